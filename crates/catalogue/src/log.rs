@@ -19,7 +19,7 @@ use crate::change::{Change, Contents, apply, as_changes, decode_frame, frames};
 use crate::head::Head;
 use crate::room::{Room, Sizes};
 use crate::store::{Error, Space, Store, Swap};
-use crate::tail::{Step, Tail};
+use crate::tail::{Draft, Tail};
 use crate::term::{Deposed, HEARTBEAT};
 
 /// The largest record. etcd refuses requests over 1.5 MiB.
@@ -105,8 +105,8 @@ impl Log {
         }
         let mut rest = &bytes[..];
         while !rest.is_empty() {
-            let step = self.apply(next_frame(&mut rest)?).await?;
-            self.remember(step);
+            let draft = self.apply(next_frame(&mut rest)?).await?;
+            self.remember_inherited(draft, rest.is_empty());
         }
         Ok(())
     }
@@ -135,21 +135,21 @@ impl Log {
             return self.heartbeat().await;
         }
         let before = self.sizes.plain;
-        let step = self.apply(changes.clone()).await?;
+        let draft = self.apply(changes.clone()).await?;
         if self.sizes.should_compact(self.space, self.sizes.plain - before) {
             self.compact().await?;
         } else {
             self.commit(changes.into_iter(), self.head.start).await?;
         }
-        self.remember(step);
+        draft.into_iter().for_each(|draft| self.tail.push(draft, true));
         Ok(())
     }
 
     /// Atomically replaces a log that has not been replayed with these contents.
     pub async fn replace(&mut self, contents: &Contents) -> Result<(), Deposed> {
-        let step = self.apply(as_changes(contents)).await?;
+        let draft = self.apply(as_changes(contents)).await?;
         self.compact().await?;
-        self.remember(step);
+        self.remember_inherited(draft, true);
         Ok(())
     }
 
@@ -227,20 +227,22 @@ impl Log {
         Ok(())
     }
 
-    fn remember(&self, step: Option<Step>) {
-        step.into_iter().for_each(|step| self.tail.push(step));
+    /// What earlier leaders wrote is not held for this one's keepers.
+    fn remember_inherited(&self, draft: Option<Draft>, is_last: bool) {
+        draft.into_iter().for_each(|draft| self.tail.push(draft, is_last));
+        self.tail.hold_from(self.tail.steps());
     }
 
-    /// Makes all the changes in memory, even if a heartbeat between them fails. The step is for the tail, once they have
+    /// Makes all the changes in memory, even if a heartbeat between them fails. The draft is for the tail, once they have
     /// been committed.
-    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<Option<Step>, Deposed> {
-        let mut step = self.store.is_shared().then(|| self.tail.next_step());
+    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<Option<Draft>, Deposed> {
+        let mut draft = self.store.is_shared().then(|| self.tail.draft());
         self.sizes.plain += WRITE_OVERHEAD;
         let mut outcome = Ok(());
         for (index, change) in changes.into_iter().enumerate() {
             let name_bytes = change.name().len();
-            if let Some(step) = &mut step {
-                step.add(change.clone(), self.contents.get(change.name()).cloned());
+            if let Some(draft) = &mut draft {
+                draft.add(change.clone(), self.contents.get(change.name()).cloned());
             }
             self.sizes.plain += change.bytes() as u64;
             if let Change::Put(..) = change {
@@ -253,7 +255,7 @@ impl Log {
                 outcome = self.heartbeat_if_due().await;
             }
         }
-        outcome.map(|()| step)
+        outcome.map(|()| draft)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The catalogue's latest writes, in a form that others can keep for when the store forgets them.
 //!
-//! A state of the catalogue is named by a *digest* of its contents, and a write is a *step* from one digest to another.
-//! Steps therefore fit together whichever leader made them, however the log was compacted, and in whatever order and however
+//! A state of the catalogue is named by a *digest* of its contents, and a write is a *step* from one digest to another, or
+//! several if it is large. Steps therefore fit together whichever leader made them, however the log was compacted, and in whatever order and however
 //! often they were handed out. A leader also remembers how to undo its latest steps, since it may have taken some of its own
 //! before it learns what the store has forgotten.
 
@@ -16,8 +16,10 @@ use crate::change::{Change, decode_frame, frames};
 
 /// How many bytes of steps, and of what undoes them, a leader remembers at the least.
 const TAIL_BYTES: usize = 16 << 20;
-/// The largest step that is remembered. It has room for the largest batch, and for a write that replaces all of that.
-const STEP_BYTES: usize = 80 << 20;
+/// How many it remembers at the most, while its keepers lack them. A batch of 32 MiB counts five times by its jobs' end.
+const HELD_BYTES: usize = 384 << 20;
+/// A write goes on in another step once it has this many.
+const STEP_BYTES: usize = 1 << 20;
 /// How many of the ends of a kept tail are tried. It gains one whenever a leader goes on from a store that has gone back.
 const ENDS: usize = 8;
 /// What a change takes in memory besides its name and its value.
@@ -33,10 +35,12 @@ fn hash(name: &str, value: &[u8]) -> u128 {
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-/// One write, or one frame of a log that was read.
-pub(crate) struct Step {
+/// Some or all of one write.
+struct Step {
     before: Digest,
     after: Digest,
+    /// Whether it is known to end a write. Otherwise the catalogue may never have been as it is after this step.
+    is_last: bool,
     changes: Vec<Change>,
     /// One for each change, to be made in reverse order.
     undoing: Vec<Change>,
@@ -44,8 +48,12 @@ pub(crate) struct Step {
 }
 
 impl Step {
-    /// Adds a change to a name that had the value `old`.
-    pub fn add(&mut self, change: Change, old: Option<Bytes>) {
+    fn from(digest: Digest) -> Self {
+        let (changes, undoing) = Default::default();
+        Self { before: digest, after: digest, is_last: false, changes, undoing, bytes: 0 }
+    }
+
+    fn add(&mut self, change: Change, old: Option<Bytes>) {
         let name = change.name();
         if let Some(old) = &old {
             self.after.0 = self.after.0.wrapping_sub(hash(name, old));
@@ -55,11 +63,25 @@ impl Step {
         }
         let undoing = old.map_or_else(|| Change::Delete(name.into()), |old| Change::Put(name.into(), old));
         self.bytes += change.bytes() + undoing.bytes() + 2 * CHANGE_OVERHEAD;
-        // A larger step is forgotten as soon as it is taken.
-        if self.bytes <= STEP_BYTES {
-            self.changes.push(change);
-            self.undoing.push(undoing);
+        self.changes.push(change);
+        self.undoing.push(undoing);
+    }
+}
+
+/// The steps of changes that have yet to be committed.
+pub(crate) struct Draft {
+    full: Vec<Step>,
+    open: Step,
+}
+
+impl Draft {
+    /// Adds a change to a name that had the value `old`.
+    pub fn add(&mut self, change: Change, old: Option<Bytes>) {
+        if self.open.bytes >= STEP_BYTES {
+            let next = Step::from(self.open.after);
+            self.full.push(std::mem::replace(&mut self.open, next));
         }
+        self.open.add(change, old);
     }
 }
 
@@ -68,6 +90,7 @@ impl Step {
 struct Packed {
     before: Digest,
     after: Digest,
+    is_last: bool,
     frames: Bytes,
 }
 
@@ -80,19 +103,39 @@ struct Steps {
     recent: VecDeque<Arc<Step>>,
     /// How many came before those.
     forgotten: u64,
+    /// How many may be forgotten, since keepers have them.
+    released: u64,
     bytes: usize,
     digest: Digest,
 }
 
-/// Consecutive steps that end at a committed write.
+impl Steps {
+    fn forget_oldest(&mut self) {
+        while let Some(oldest) = self.recent.front().map(|step| step.bytes)
+            && self.bytes - oldest >= if self.forgotten < self.released { TAIL_BYTES } else { HELD_BYTES }
+        {
+            self.recent.pop_front();
+            self.bytes -= oldest;
+            self.forgotten += 1;
+        }
+    }
+}
+
+/// Consecutive steps.
 pub struct Stretch(Vec<Arc<Step>>);
 
 impl Stretch {
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|step| step.bytes).sum()
+    }
+
     /// The bytes to keep, for [`Tail::changes_towards`]. This takes time in proportion to the steps' size.
     pub fn encode(&self) -> Bytes {
         let pack = |step: &Arc<Step>| Packed {
             before: step.before,
             after: step.after,
+            is_last: step.is_last,
             frames: Vec::from_iter(frames(step.changes.iter().cloned())).concat().into(),
         };
         postcard::to_stdvec(&Vec::from_iter(self.0.iter().map(pack))).expect("steps can be encoded").into()
@@ -100,34 +143,47 @@ impl Stretch {
 }
 
 impl Tail {
-    /// A step with no changes yet, from the last committed state.
-    pub(crate) fn next_step(&self) -> Step {
-        let digest = self.0.lock().digest;
-        Step { before: digest, after: digest, changes: Vec::new(), undoing: Vec::new(), bytes: 0 }
+    /// No changes yet to the last committed state.
+    pub(crate) fn draft(&self) -> Draft {
+        Draft { full: Vec::new(), open: Step::from(self.0.lock().digest) }
     }
 
-    /// Takes a step that has been committed.
-    pub(crate) fn push(&self, step: Step) {
+    /// Takes changes that have been committed. `is_last` says that they are known to end a write.
+    pub(crate) fn push(&self, Draft { full, open }: Draft, is_last: bool) {
         let mut steps = self.0.lock();
-        steps.digest = step.after;
-        steps.bytes += step.bytes;
-        steps.recent.push_back(step.into());
-        let is_incomplete = steps.recent.back().is_some_and(|step| step.bytes > STEP_BYTES);
-        while let Some(oldest) = steps.recent.front().map(|step| step.bytes)
-            && (is_incomplete || steps.bytes - oldest >= TAIL_BYTES)
-        {
-            steps.recent.pop_front();
-            steps.bytes -= oldest;
-            steps.forgotten += 1;
+        steps.digest = open.after;
+        for step in full.into_iter().chain([Step { is_last, ..open }]) {
+            steps.bytes += step.bytes;
+            steps.recent.push_back(step.into());
         }
+        steps.forget_oldest();
     }
 
-    /// The remembered steps after the first `handed_out`, which is raised to count them.
-    pub fn since(&self, handed_out: &mut u64) -> Stretch {
+    /// How many steps there have been.
+    pub fn steps(&self) -> u64 {
         let steps = self.0.lock();
-        let first = handed_out.saturating_sub(steps.forgotten) as usize;
-        *handed_out = steps.forgotten + steps.recent.len() as u64;
-        Stretch(steps.recent.range(first..).cloned().collect())
+        steps.forgotten + steps.recent.len() as u64
+    }
+
+    /// Lets the steps before this one be forgotten, and holds on to the rest.
+    pub fn hold_from(&self, step: u64) {
+        let mut steps = self.0.lock();
+        steps.released = step;
+        steps.forget_oldest();
+    }
+
+    /// The remembered steps after the first `handed_out`, which is raised to count them. They end once they have so many `bytes`.
+    pub fn since(&self, handed_out: &mut u64, mut bytes: usize) -> Stretch {
+        let steps = self.0.lock();
+        let first = handed_out.saturating_sub(steps.forgotten);
+        let fits = |step: &&Arc<Step>| {
+            let has_room = bytes > 0;
+            bytes = bytes.saturating_sub(step.bytes);
+            has_room
+        };
+        let stretch = Vec::from_iter(steps.recent.range(first as usize..).take_while(fits).cloned());
+        *handed_out = steps.forgotten + first + stretch.len() as u64;
+        Stretch(stretch)
     }
 
     /// For each state at which these [stretches](Stretch::encode) end, the latest first, the changes that turn the committed
@@ -139,10 +195,12 @@ impl Tail {
         let mut passed = BTreeSet::new();
         let mut ends = Vec::new();
         for step in offered.iter().rev() {
-            if passed.insert(step.after) {
+            if step.is_last && passed.insert(step.after) {
                 ends.push(step.after);
             }
-            passed.insert(step.before);
+            if passed.contains(&step.after) {
+                passed.insert(step.before);
+            }
         }
         ends.into_iter().take(ENDS).filter_map(|end| self.changes_to(end, &offered)).collect()
     }

@@ -37,7 +37,7 @@ async fn a_tail_leads_to_exactly_what_was_forgotten_over_terms_and_compactions_a
                 Change::Delete(format!("{} 1", term.wrapping_sub(1))),
             ];
             leader.write(changes).await.unwrap();
-            kept.push(leader.tail().since(&mut handed_out).encode());
+            kept.push(leader.tail().since(&mut handed_out, usize::MAX).encode());
         }
     }
     let (last, contents) = lead(&store).await;
@@ -62,7 +62,7 @@ async fn a_tail_with_a_gap_leads_no_further_than_the_gap() {
     let mut kept = Vec::new();
     for name in ["a", "b", "c"] {
         leader.write(vec![put(name, "")]).await.unwrap();
-        kept.push(leader.tail().since(&mut handed_out).encode());
+        kept.push(leader.tail().since(&mut handed_out, usize::MAX).encode());
     }
     let (successor, _) = lead(&past).await;
     assert_eq!(successor.tail().changes_towards(&kept), [["a", "b", "c"].map(|name| put(name, ""))]);
@@ -81,7 +81,7 @@ async fn a_tail_holds_the_largest_batch_and_the_writes_that_replace_it() {
         let batch = Vec::from_iter((0..4).map(|job| put(&format!("job {job}"), vec![state; 8 << 20])));
         leader.write(batch.clone()).await.unwrap();
         leader.write(vec![put("later", vec![state])]).await.unwrap();
-        kept.push(leader.tail().since(&mut handed_out).encode());
+        kept.push(leader.tail().since(&mut handed_out, usize::MAX).encode());
         let changes = lead(&past).await.0.tail().changes_towards(&kept);
         assert!(changes == [[batch, vec![put("later", vec![state])]].concat()]);
     }

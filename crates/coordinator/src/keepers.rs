@@ -2,9 +2,10 @@
 //!
 //! etcd can forget writes that it has acknowledged, and their leader may be lost at the same time. So a node on each of
 //! three machines is a *keeper*, which is sent the catalogue's [tail](Tail) with every stamp. A client is answered only once
-//! two machines have it on their disks. A keeper that fails or falls silent is replaced by another node.
+//! two machines have it on their disks. A keeper that fails or falls silent is replaced by another node. However slow
+//! they all are, one must have the write, and the leader holds on to what they lack.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use phantom_catalogue::{Stretch, Tail};
@@ -18,19 +19,32 @@ const KEEPERS: usize = 3;
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// When a keeper whose disk has failed it may be tried again.
 const RETRY: Duration = Duration::from_secs(60);
+/// About how much may be on its way to a keeper. It answers for each part, so a large write does not make it seem silent.
+const PART_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Keepers {
     keepers: BTreeMap<SessionId, Keeper>,
     /// The latest stamp that has been committed.
     stamp: Option<RunId>,
+    /// The furthest that any keeper has come.
+    kept: Progress,
+}
+
+/// How many steps of the tail, and the latest stamp whose write is among them.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Progress {
+    steps: u64,
+    stamp: Option<RunId>,
 }
 
 struct Keeper {
     machine: String,
-    /// How many steps of the tail it has been sent.
-    steps: u64,
-    sent: Option<RunId>,
+    sent: Progress,
+    /// Whether it has been sent only a part of what it lacks.
+    is_midway: bool,
+    /// The parts for which it has yet to answer, with their sizes.
+    unanswered: VecDeque<(Progress, usize)>,
     kept: Option<RunId>,
     /// When it was appointed, last answered, or was given work while it had none.
     since: Duration,
@@ -40,9 +54,33 @@ struct Keeper {
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     Active,
-    /// It is sent nothing, and not waited for, until it has caught up.
+    /// It is sent only the rest of what it has begun, and is waited for only if no other has the write.
     Excused,
     Failed,
+}
+
+impl Keeper {
+    fn new(machine: String, now: Duration) -> Self {
+        let (sent, unanswered) = Default::default();
+        Self {
+            machine,
+            sent,
+            is_midway: false,
+            unanswered,
+            kept: None,
+            since: now,
+            standing: Standing::Active,
+        }
+    }
+
+    fn wants_part(&self, stamp: RunId) -> bool {
+        let is_behind = match self.standing {
+            Standing::Active => self.sent.stamp < Some(stamp),
+            Standing::Excused => self.is_midway,
+            Standing::Failed => false,
+        };
+        is_behind && self.unanswered.iter().map(|(_, bytes)| bytes).sum::<usize>() < PART_BYTES
+    }
 }
 
 impl Keepers {
@@ -58,10 +96,13 @@ impl Keepers {
         is_up: impl Fn(SessionId) -> bool,
         mut candidates: impl Iterator<Item = (SessionId, &'a String)>,
     ) {
-        let may_retry = |keeper: &Keeper| keeper.standing == Standing::Failed && now > keeper.since + RETRY;
+        // A late answer would be taken for that to a new part.
+        let may_retry = |keeper: &Keeper| {
+            keeper.standing == Standing::Failed && keeper.unanswered.is_empty() && now > keeper.since + RETRY
+        };
         self.keepers.retain(|&session, keeper| is_up(session) && !may_retry(keeper));
         for keeper in self.keepers.values_mut().filter(|keeper| keeper.standing == Standing::Active) {
-            if keeper.kept < keeper.sent && now >= keeper.since + PATIENCE {
+            if !keeper.unanswered.is_empty() && now >= keeper.since + PATIENCE {
                 keeper.standing = Standing::Excused;
             }
         }
@@ -69,39 +110,46 @@ impl Keepers {
             && let Some((session, machine)) = candidates.next()
         {
             if self.needs(machine) && !self.keepers.contains_key(&session) {
-                let machine = machine.clone();
-                let standing = Standing::Active;
-                let keeper = Keeper { machine, steps: 0, sent: None, kept: None, since: now, standing };
-                self.keepers.insert(session, keeper);
+                self.keepers.insert(session, Keeper::new(machine.clone(), now));
             }
         }
     }
 
-    /// What each keeper must be sent to have the latest stamp's write.
-    pub fn supply(&mut self, tail: &Tail, now: Duration) -> Vec<(SessionId, RunId, Stretch)> {
+    /// The next part of what each keeper lacks of the latest stamp's write. The `tail` is told to hold on to the rest.
+    pub fn supply(&mut self, tail: &Tail, now: Duration) -> Vec<(SessionId, Stretch)> {
         let Some(stamp) = self.stamp else { return Vec::new() };
         let mut supplies = Vec::new();
-        for (&session, keeper) in &mut self.keepers {
-            if keeper.standing == Standing::Active && keeper.sent < Some(stamp) {
-                if keeper.kept == keeper.sent {
-                    keeper.since = now;
-                }
-                keeper.sent = Some(stamp);
-                supplies.push((session, stamp, tail.since(&mut keeper.steps)));
+        for (&session, keeper) in self.keepers.iter_mut().filter(|(_, keeper)| keeper.wants_part(stamp)) {
+            if keeper.unanswered.is_empty() {
+                keeper.since = now;
             }
+            let committed = tail.steps();
+            let part = tail.since(&mut keeper.sent.steps, PART_BYTES);
+            keeper.is_midway = keeper.sent.steps < committed;
+            if !keeper.is_midway {
+                keeper.sent.stamp = Some(stamp);
+            }
+            keeper.unanswered.push_back((keeper.sent, part.bytes()));
+            supplies.push((session, part));
         }
+        tail.hold_from(self.sound().map(|keeper| keeper.sent.steps).fold(self.kept.steps, u64::min));
         supplies
     }
 
-    /// Takes a keeper's word that it has all up to this stamp, or with none, that its disk has failed it.
-    pub fn hear(&mut self, session: SessionId, kept: Option<RunId>, now: Duration) {
+    /// Takes a keeper's word that one more part `is_kept`, or else that its disk has failed it.
+    pub fn hear(&mut self, session: SessionId, is_kept: bool, now: Duration) {
         let Some(mut keeper) = self.keepers.remove(&session) else { return };
-        if keeper.standing != Standing::Failed {
+        if let Some((progress, _)) = keeper.unanswered.pop_front()
+            && keeper.standing != Standing::Failed
+        {
             keeper.since = now;
-            keeper.kept = keeper.kept.max(kept);
-            if kept.is_none() {
+            if is_kept {
+                keeper.kept = progress.stamp;
+                self.kept = self.kept.max(progress);
+            } else {
                 keeper.standing = Standing::Failed;
-            } else if keeper.kept == keeper.sent {
+            }
+            if is_kept && keeper.unanswered.is_empty() && !keeper.is_midway {
                 if !self.needs(&keeper.machine) {
                     return;
                 }
@@ -115,7 +163,16 @@ impl Keepers {
     pub fn have(&self, stamp: RunId, machines: usize) -> bool {
         let has_it = |keeper: &&Keeper| keeper.kept >= Some(stamp);
         let holders = BTreeSet::from_iter(self.keepers.values().filter(has_it).map(|keeper| &keeper.machine));
-        holders.len() >= machines || self.active().all(|keeper| has_it(&keeper))
+        holders.len() >= machines || (self.have_a_copy(stamp) && self.active().all(|keeper| has_it(&keeper)))
+    }
+
+    /// Whether any has had this stamp's write, or else no node that is up can take it.
+    pub fn have_a_copy(&self, stamp: RunId) -> bool {
+        self.kept.stamp >= Some(stamp) || self.sound().next().is_none()
+    }
+
+    fn sound(&self) -> impl Iterator<Item = &Keeper> {
+        self.keepers.values().filter(|keeper| keeper.standing != Standing::Failed)
     }
 
     fn active(&self) -> impl Iterator<Item = &Keeper> {
@@ -144,17 +201,17 @@ mod tests {
         let stamp = RunId(1);
         keepers.note_commit(stamp);
         assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
-        keepers.hear(SessionId(0), Some(stamp), Duration::ZERO);
-        keepers.hear(SessionId(2), None, Duration::ZERO);
+        keepers.hear(SessionId(0), true, Duration::ZERO);
+        keepers.hear(SessionId(2), false, Duration::ZERO);
         // What follows a failure has a gap before it.
-        keepers.hear(SessionId(2), Some(stamp), Duration::ZERO);
+        keepers.hear(SessionId(2), true, Duration::ZERO);
         assert_eq!(supply(&mut keepers, PATIENCE / 2), [3]);
         assert_eq!(supply(&mut keepers, PATIENCE), [5]);
         assert!(!keepers.have(stamp, 2));
-        keepers.hear(SessionId(5), Some(stamp), PATIENCE);
+        keepers.hear(SessionId(5), true, PATIENCE);
         assert!(keepers.have(stamp, 2));
 
-        keepers.hear(SessionId(4), Some(stamp), PATIENCE);
+        keepers.hear(SessionId(4), true, PATIENCE);
         keepers.note_commit(RunId(2));
         assert_eq!(supply(&mut keepers, PATIENCE), [0, 3, 5]);
     }

@@ -84,10 +84,11 @@ struct State {
 }
 
 /// What waits to be sent to a node.
+#[allow(clippy::large_enum_variant, reason = "nearly all are orders")]
 enum Outgoing {
     Order(Order),
     /// It may be long, so it is not encoded under the lock.
-    Tail(RunId, Stretch),
+    Tail(Stretch),
 }
 
 impl State {
@@ -195,7 +196,7 @@ impl Leadership {
         self.confirm().await?;
         // The embedded store forgets nothing that it has acknowledged.
         if self.leader.has_shared_store() {
-            self.await_keepers(stamp).await;
+            self.await_keepers(stamp).await?;
             self.await_witnesses(stamp).await;
         }
         outcome
@@ -223,9 +224,9 @@ impl Leadership {
 
     /// Takes in what a session brought.
     pub fn hear(&self, session: SessionId, report: Report) {
-        if let Report::Kept(stamp) = report {
+        if let Report::Kept(is_kept) = report {
             let mut state = self.state.lock();
-            state.keepers.hear(session, stamp, self.started.elapsed());
+            state.keepers.hear(session, is_kept, self.started.elapsed());
             self.supply_keepers(&mut state);
         }
         let is_testimony = matches!(report, Report::Witnessed(_) | Report::Kept(_));
@@ -301,7 +302,7 @@ impl Leadership {
             {
                 let order = match next {
                     Outgoing::Order(order) => order,
-                    Outgoing::Tail(stamp, stretch) => Order::Keep(stamp, stretch.encode()),
+                    Outgoing::Tail(stretch) => Order::Keep(stretch.encode()),
                 };
                 let Err(error) = wire.send(&order).await else { continue };
                 let Some(refusal) = refusal_of(&order, &error) else { return };

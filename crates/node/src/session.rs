@@ -240,14 +240,14 @@ impl Session {
                     }
                 });
             }
-            Order::Keep(stamp, stretch) => {
+            Order::Keep(stretch) => {
                 self.node.keeping.take(stretch);
                 let node = self.node.clone();
                 let reports = self.reports.clone();
                 let report = move |outcome: phantom_storage::Result<()>| {
                     let outcome =
                         outcome.inspect_err(|error| warn!(%error, "cannot keep the catalogue's tail"));
-                    reports.send(Report::Kept(outcome.ok().map(|()| stamp)));
+                    reports.send(Report::Kept(outcome.is_ok()));
                 };
                 // This too must outlast the session.
                 tokio::spawn(async move { node.keeping.write(&node.store, report).await });

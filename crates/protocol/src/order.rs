@@ -57,8 +57,8 @@ pub enum Order {
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
     Stamp(RunId, Option<RunId>),
-    /// Keep this stretch of the catalogue's latest writes, which reaches that of the stamp, and say when it is on the disk.
-    Keep(RunId, Bytes),
+    /// Keep this stretch of the catalogue's latest writes, and say when it is on the disk.
+    Keep(Bytes),
     /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the next part of the [tail](crate::Report::Tail).
     Recall,
     /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.

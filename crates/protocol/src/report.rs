@@ -71,8 +71,8 @@ pub enum Report {
     Damage,
     /// This [stamp](crate::Order::Stamp) is on the disk.
     Witnessed(RunId),
-    /// All that it was told to [keep](crate::Order::Keep) up to this stamp is on the disk. With none, some of it is not.
-    Kept(Option<RunId>),
+    /// Whether one more of the stretches that it was told to [keep](crate::Order::Keep) is on the disk.
+    Kept(bool),
     /// Answers a [recall](crate::Order::Recall) with the latest stretches that it has yet to give, the oldest first, or with none.
     Tail(Vec<Bytes>),
     /// From a standby: the names of the nodes that have lately called it in search of a leader.

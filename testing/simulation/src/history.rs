@@ -336,21 +336,52 @@ pub fn only_witness_is_away(seed: u64) -> Result<Vec<String>> {
     names_of_jobs(&mut client)
 }
 
+/// Submits a batch of so many jobs of 2 MB. They fail, but their text is kept all the same, and cannot be compressed.
+fn submit_large(client: &mut Client, key: &str, jobs: usize) -> Result<()> {
+    let jobs = Vec::from_iter((0..jobs).map(|job| {
+        let text = Alphanumeric.sample_string(&mut client.world.random, 2_000_000);
+        json!({"name": format!("large-{job}"), "algorithm": "cc", "padding": text})
+    }));
+    let submission: Submission = serde_json::from_value(json!({"key": key, "graph": "graph", "jobs": jobs}))?;
+    client.call(|service| {
+        let submission = submission.clone();
+        async move { service.submit(submission).await }
+    })??;
+    Ok(())
+}
+
+/// Stops every node's disk for 10 s, while batches of so many `jobs` of 2 MB are submitted. At the instant of the last answer the
+/// store forgets them, and every process loses power. Returns how many jobs there are afterwards.
+pub fn store_forgets_while_keepers_are_slow(seed: u64, jobs: &[usize]) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    // The catalogue is then more than a leader remembers by itself.
+    submit_large(&mut client, "ballast", 9)?;
+    client.wait(Duration::from_secs(1))?;
+    let old = client.world.backend.lock().memory.copy();
+    let gates = client.world.disk_gates.clone();
+    let stall = async move {
+        let mut permits = Vec::new();
+        for gate in &gates {
+            permits.push(gate.acquire().await);
+        }
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    };
+    client.world.processes[0].as_ref().context("the node is up")?.host.runtime.spawn(stall);
+    for (batch, &jobs) in jobs.iter().enumerate() {
+        submit_large(&mut client, &format!("large-{batch}"), jobs)?;
+    }
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.hosts().for_each(|host| world.start(host));
+    Ok(names_of_jobs(&mut client)?.len())
+}
+
 /// Has the store forget so many batches of 2 MB as every process loses power, and returns how many jobs there are afterwards.
 pub fn store_forgets_large_batches(seed: u64, batches: usize) -> Result<usize> {
     let mut client = with_a_result(seed, 3, |_| {})?;
     let old = client.world.backend.lock().memory.copy();
-    for batch in 0..batches {
-        // The job fails, but its text is kept all the same, and cannot be compressed.
-        let text = Alphanumeric.sample_string(&mut client.world.random, 2_000_000);
-        let jobs = [json!({"name": "large", "algorithm": "cc", "padding": text})];
-        let submission = json!({"key": format!("large-{batch}"), "graph": "graph", "jobs": jobs});
-        let submission: Submission = serde_json::from_value(submission)?;
-        client.call(|service| {
-            let submission = submission.clone();
-            async move { service.submit(submission).await }
-        })??;
-    }
+    (0..batches).try_for_each(|batch| submit_large(&mut client, &format!("large-{batch}"), 1))?;
     let world = &mut client.world;
     world.backend.lock().memory = old;
     world.hosts().for_each(|host| world.cut_power(host));

@@ -7,7 +7,8 @@ use phantom_simulation::{
     crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_lack_the_stamp,
     loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
     sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_forgets_large_batches,
-    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm, wrong_clocks,
+    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
+    storm, structure_storm, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -83,6 +84,16 @@ fn every_batch_survives_a_store_that_returns_to_any_state_that_it_has_had() {
 #[test]
 fn many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost() {
     assert_eq!(store_forgets_large_batches(0, 10).unwrap(), 11);
+}
+
+#[test]
+fn no_write_is_acknowledged_before_a_slow_keeper_has_it() {
+    assert_eq!(store_forgets_while_keepers_are_slow(0, &[1]).unwrap(), 11);
+}
+
+#[test]
+fn keepers_that_are_slow_to_take_the_largest_batch_are_left_with_no_gap() {
+    assert_eq!(store_forgets_while_keepers_are_slow(0, &[15, 15, 1]).unwrap(), 41);
 }
 
 /// A panic fails the next simulation on its thread too, so a check that is expected to fail has a thread of its own.

@@ -322,7 +322,7 @@ impl Cluster {
         self.spread_stamp();
     }
 
-    /// Keepers are sent writes only with a stamp, and must get them before they have passed out of the leader's tail. That
+    /// Keepers are sent writes only with a stamp, and until then the leader's tail must hold on to them. That
     /// also holds the records that are deleted, which may be of any size.
     fn stamp_if_much_is_unstamped(&mut self) {
         let bytes = |change: &Change| match change {

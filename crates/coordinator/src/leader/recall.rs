@@ -7,6 +7,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::Change;
 use phantom_protocol::{NodeHello, Order, Report, RunId, Silence, Term};
 use phantom_transport::{Receiver, Sender};
@@ -56,9 +58,9 @@ impl Leadership {
         let candidates =
             nodes.filter_map(|node| Some((roster.session_of(node)?, &roster.process(node).machine)));
         state.keepers.review(now, |session| roster.node_of(session).is_some(), candidates);
-        for (session, stamp, stretch) in state.keepers.supply(self.leader.tail(), now) {
+        for (session, stretch) in state.keepers.supply(self.leader.tail(), now) {
             if let Some(outbox) = state.outboxes.get(&session) {
-                outbox.send(Outgoing::Tail(stamp, stretch)).ok();
+                outbox.send(Outgoing::Tail(stretch)).ok();
             }
         }
         let copies = state.cluster.view().members.copies();
@@ -70,20 +72,32 @@ impl Leadership {
     }
 
     /// Waits until the keepers have the write of a stamp that has been committed. If they are silent, so may their
-    /// replacements be, and those are waited for too.
-    pub(super) async fn await_keepers(&self, stamp: Option<RunId>) {
-        let Some(stamp) = stamp else { return };
+    /// replacements be, and those are waited for too. The first to have it is waited for without limit: a node that is
+    /// paused is evicted in the end, and one whose disk hangs says that it has failed.
+    pub(super) async fn await_keepers(&self, stamp: Option<RunId>) -> Result<()> {
+        let Some(stamp) = stamp else { return Ok(()) };
+        let deadline = Instant::now() + 2 * PATIENCE;
         let is_kept = || {
             let mut state = self.state.lock();
             self.supply_keepers(&mut state);
             state.keepers.have(stamp, state.cluster.view().members.copies())
+                || (Instant::now() >= deadline && state.keepers.have_a_copy(stamp))
         };
-        let deadline = Instant::now() + 2 * PATIENCE;
         while let testimony = self.testimony.notified()
             && !is_kept()
-            && Instant::now() < deadline
         {
-            let _ = timeout(TICK, testimony).await;
+            if timeout(TICK, testimony).await.is_err() {
+                self.check_term()?;
+            }
+        }
+        // The sessions of a term that is over end too, which leaves no keeper to wait for.
+        self.check_term()
+    }
+
+    fn check_term(&self) -> Result<()> {
+        match self.leader.deposed().now_or_never() {
+            Some(_) => Err(ErrorKind::NotLeader.because("this coordinator no longer leads")),
+            None => self.check_history(),
         }
     }
 
