@@ -36,9 +36,10 @@ leaves, and a request that costs far more than its size. The rules on failed job
 - **`stale-labels`** puts back the bug of `fd78bde`. A band in which every vertex has two edges did not show it. One of 100,000 edges from random vertices, with 400,000
   random edges that the filter removes, showed it in four jobs of four in groups of two nodes, and in none of four on all four nodes. With `--habits components` the audit found three
   wrong answers in 39 s.
-- **`swapped-width`** has each attempt overwrite the pass's width, and takes the width out of the label. When it was written, `pause_then_kill` got a pass of width 64 a second attempt of width 16,
-  and the audit found that 19 jobs lost their checkpoint. **It misses the bug now.** In two strikes of two the second attempt also had width 64, and a third, with 48 MiB on the small
-  machines, missed too. With 40 MiB the graph does not load. The fault needs a new aim, and until then `scripts/plant-bugs` reports this bug as not found. A wrong answer needs a checkpoint at one exact superstep. We tried to aim at that with a rehearsal, and
+- **`swapped-width`** has each attempt overwrite the pass's width, and takes the width out of the label. `pause_then_kill` gets a pass of width 64 a second attempt of width 16, and the audit
+  finds that 19 jobs lose their checkpoint. For a while it missed, because the fault left two things to chance. The paused machine's two roomy partners could form a group and take the pass at its
+  full width. And a pass of 32 lanes or fewer may fit the small group too. Now no two machines have room for 64 lanes, and the fault drafts its searches again until the timeline shows a pass of 64 and
+  a second attempt in a smaller group. It then found the bug in four strikes of four, and nothing in two against the sound build. Those were debug builds on a busy host. A wrong answer needs a checkpoint at one exact superstep. We tried to aim at that with a rehearsal, and
   missed in four runs, so the fault aims at the loss, which any checkpoint shows.
 
 ## What it found
@@ -50,8 +51,33 @@ Against `9fc7536`, `mistakes` and `swollen_footer` showed 122 failed jobs of an 
 The new checker was itself wrong once. It can excuse a result only if it knows the name of its output, which a thread asked for in the background. On a starved host that
 thread fell behind, batches were removed first, and 505 sightings during the loss of three machines went unexcused. Every result is now named before it is removed.
 
-**One objection is not settled.** `stutter` gives a node 10 ms in each 760. On a host with over 200 runnable threads, that node sent no heartbeat for 3 s and was evicted before it
-was named as slow, which `a_slow_machine_stays_up` forbids. Work went on, and no answer was wrong. Making sure that the node's threads had a processor in each gap did not
-end that, so the fault is as it was. It has not been run on a quiet host since, and `half_machines` is not in `scripts/test`.
+**One fault was wrong, too.** `stutter` gave a node 10 ms in each 760, by the clock. On a host with over 200 runnable threads that node sent nothing for 3 s and was evicted, in two strikes of three,
+which `a_slow_machine_stays_up` forbids. We read the kernel's account of the thread that sends heartbeats. It spent most of such gaps in a run queue, and in the four of 81 in which it sent nothing it had run for
+0, 0.1, 2.4 and 4.8 ms. After three of those in a row a node has been silent for the failure timeout, and evicting it is what is promised. So a gap now lasts until that thread has run for 10 ms or has nothing to do. On a quiet
+host that is the same fault, and the rule is unchanged. In six strikes, with up to 248 runnable threads, no node was evicted. Nine gaps of 106 still seemed to pass in silence, but never two in a row. Heartbeats share their thread with the node's other sockets.
 
-**What the audit still lacks:** a hundred thousand kept results, a full disk under the embedded catalogue, another program's out-of-memory kills, Ray, and users who fill etcd or pass their quotas.
+## Hoarders and other programs
+
+- `race_quotas` sends batches, reruns and loads that each fit a small quota, eight at once, and `nobody_passes_their_quota` counts what the user then holds.
+- `fill_etcd` has two users keep megabytes until they are refused, and rerun them six times. With `--etcd-mib 128` they kept 29 MiB and wrote 174 more. Each member of etcd took up to 1.6 GiB of memory.
+- `kill_leader_over_kept_results` kills the leader's machine while 4,000 results are kept. That shows progress, but is far too few to bring [the old bug](bugs/kept-results-depose-leaders.md) back.
+- `restart_beside_memory_kills` restarts five nodes in turn under a job with no checkpoint, and raises the count of out-of-memory kills each time. It lays a copy over the kernel's counters, since a real kill would show on the whole host. Against `9fc7536` the job fails.
+
+Each was run once, and every promise was kept. None is in `scripts/test`.
+
+## What the audit cannot do
+
+| fault | why not | where it is tested |
+|---|---|---|
+| a full disk under the embedded catalogue | The audit's three coordinators share etcd, and its faults and rules count on that. An embedded catalogue has one coordinator | on real processes, `a_cluster_whose_disk_is_full_starts_and_removes_its_results` in `tests/cluster/disks.rs` |
+| Ray restarts on a host | The audit starts and watches every process itself, and under Ray the actors do | on real processes, `tests/known_issues/test_ray_host_never_returns.py` |
+| 120,000 kept results | They take over 20 minutes to make, and the audit lists all jobs several times a second | only in the state machine, by `no_event_looks_at_every_shard_of_every_kept_result`. No test on real processes keeps so many |
+
+## A second reading
+
+Four changes to tests were read by someone who had not made them.
+
+- **Naming results before `rm`** changes no rule. A name excuses nothing by itself, and a done job that has no manifest now counts as stuck.
+- **`hang_disk`** demands a load and two jobs besides all that it did.
+- **Load and export roots** admit one folder, and a load from outside it must still be refused. But that load named the cluster's secret, which is no table, and so would have failed even if it had been read. It now names a sound table.
+- **`a_leader_offers_the_lead_if_the_sessions_of_most_machines_keep_breaking`** had come to ask only `keeps_losing_sessions`, so its three negative cases no longer ruled out an offer for another reason. It asks both again.
