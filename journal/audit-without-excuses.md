@@ -59,7 +59,7 @@ host that is the same fault, and the rule is unchanged. In six strikes, with up 
 ## Hoarders and other programs
 
 - `race_quotas` sends batches, reruns and loads that each fit a small quota, eight at once, and `nobody_passes_their_quota` counts what the user then holds.
-- `fill_etcd` has two users keep megabytes until they are refused, and rerun them six times. With `--etcd-mib 128` they kept 29 MiB and wrote 174 more. Each member of etcd took up to 1.6 GiB of memory.
+- `fill_etcd` has two users keep megabytes until they are refused, and rerun them six times. With `--etcd-mib 128` they kept 29 MiB and wrote 174 more. Each member of etcd took up to 1.6 GiB of memory. Against `9fc7536` etcd fills, and nobody leads again.
 - `kill_leader_over_kept_results` kills the leader's machine while 4,000 results are kept. That shows progress, but is far too few to bring [the old bug](bugs/kept-results-depose-leaders.md) back.
 - `restart_beside_memory_kills` restarts five nodes in turn under a job with no checkpoint, and raises the count of out-of-memory kills each time. It lays a copy over the kernel's counters, since a real kill would show on the whole host. Against `9fc7536` the job fails.
 
