@@ -29,5 +29,5 @@ pub use change::{Change, Contents};
 pub use leader::Leader;
 pub use room::Room;
 pub use store::{Embedded, Error, Etcd, EtcdTls, Memory, Store};
-pub use tail::{Stretch, Tail};
+pub use tail::{Base, BasePart, Stretch, Tail};
 pub use term::Deposed;

@@ -4,15 +4,19 @@
 //! several if it is large. Steps therefore fit together whichever leader made them, however the log was compacted, and in whatever order and however
 //! often they were handed out. A leader also remembers how to undo its latest steps, since it may have taken some of its own
 //! before it learns what the store has forgotten.
+//!
+//! A *base* is the whole catalogue, as steps from an empty one. Any catalogue can be emptied, so a base and the steps since then
+//! make up for a store that has gone back by any length.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::change::{Change, decode_frame, frames};
+use crate::change::{Change, Contents, apply, decode_frame, frames};
 
 /// How many bytes of steps, and of what undoes them, a leader remembers at the least.
 const TAIL_BYTES: usize = 16 << 20;
@@ -107,6 +111,8 @@ struct Steps {
     released: u64,
     bytes: usize,
     digest: Digest,
+    /// What has that digest. Its values are shared with the log, and the rest is copied only if a base is being handed out.
+    contents: Arc<Contents>,
 }
 
 impl Steps {
@@ -125,6 +131,11 @@ impl Steps {
 pub struct Stretch(Vec<Arc<Step>>);
 
 impl Stretch {
+    /// How many it has.
+    pub fn steps(&self) -> u64 {
+        self.0.len() as u64
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|step| step.bytes).sum()
@@ -142,7 +153,57 @@ impl Stretch {
     }
 }
 
+/// One state of the catalogue, which is handed out a part at a time.
+pub struct Base {
+    contents: Arc<Contents>,
+    digest: Digest,
+    /// The last name that has been handed out, and what stands for the digest of all up to it.
+    reached: Option<(String, Digest)>,
+}
+
+/// Some of a [`Base`].
+pub struct BasePart {
+    /// Its one step.
+    pub stretch: Stretch,
+    /// Whether it begins the base.
+    pub is_first: bool,
+    /// Whether it completes the base.
+    pub is_last: bool,
+}
+
+impl Base {
+    /// The part after those that it has given, of which none was the last.
+    pub fn next_part(&mut self) -> BasePart {
+        let reached = self.reached.take();
+        let is_first = reached.is_none();
+        let (start, before) =
+            reached.map_or((Unbounded, Digest::default()), |(name, at)| (Excluded(name), at));
+        let mut rest = self.contents.range((start, Unbounded));
+        let mut step = Step::from(before);
+        while step.bytes < STEP_BYTES
+            && let Some((name, value)) = rest.next()
+        {
+            step.bytes += name.len() + value.len() + CHANGE_OVERHEAD;
+            step.changes.push(Change::Put(name.clone(), value.clone()));
+        }
+        step.is_last = rest.next().is_none();
+        step.after = self.digest;
+        if let Some(change) = step.changes.last().filter(|_| !step.is_last) {
+            // It need only differ from every other state, so the values are not hashed again.
+            step.after = Digest(hash(change.name(), &self.digest.0.to_le_bytes()));
+            self.reached = Some((change.name().into(), step.after));
+        }
+        BasePart { is_first, is_last: step.is_last, stretch: Stretch(vec![step.into()]) }
+    }
+}
+
 impl Tail {
+    /// The last committed state.
+    pub fn base(&self) -> Base {
+        let steps = self.0.lock();
+        Base { contents: steps.contents.clone(), digest: steps.digest, reached: None }
+    }
+
     /// No changes yet to the last committed state.
     pub(crate) fn draft(&self) -> Draft {
         Draft { full: Vec::new(), open: Step::from(self.0.lock().digest) }
@@ -153,6 +214,8 @@ impl Tail {
         let mut steps = self.0.lock();
         steps.digest = open.after;
         for step in full.into_iter().chain([Step { is_last, ..open }]) {
+            let contents = Arc::make_mut(&mut steps.contents);
+            step.changes.iter().for_each(|change| _ = apply(contents, change.clone()));
             steps.bytes += step.bytes;
             steps.recent.push_back(step.into());
         }
@@ -187,8 +250,8 @@ impl Tail {
     }
 
     /// For each state at which these [stretches](Stretch::encode) end, the latest first, the changes that turn the committed
-    /// contents into exactly that. A state is left out unless the stretches lead there from one that is remembered. The changes
-    /// undo all that was committed since then, so the caller must know that no client was told of it.
+    /// contents into exactly that. A state is left out unless the stretches lead there from one that is remembered, or hold a base.
+    /// The changes undo all that was committed since then, so the caller must know that no client was told of it.
     pub fn changes_towards(&self, stretches: &[Bytes]) -> Vec<Vec<Change>> {
         let decode = |stretch: &Bytes| postcard::from_bytes::<Vec<Packed>>(stretch).unwrap_or_default();
         let offered = Vec::from_iter(stretches.iter().flat_map(decode));
@@ -207,12 +270,16 @@ impl Tail {
 
     fn changes_to(&self, end: Digest, offered: &[Packed]) -> Option<Vec<Change>> {
         let onward = ways_to(end, offered);
-        let (mut digest, mut own) = {
+        let (mut digest, mut own, contents) = {
             let steps = self.0.lock();
-            (steps.digest, steps.recent.clone())
+            (steps.digest, steps.recent.clone(), steps.contents.clone())
         };
         let mut changes = BTreeMap::new();
         let mut make = |change: Change| drop(changes.insert(change.name().to_owned(), change));
+        if !onward.contains_key(&digest) && own.iter().all(|step| !onward.contains_key(&step.before)) {
+            digest = Some(Digest::default()).filter(|empty| onward.contains_key(empty))?;
+            contents.keys().cloned().map(Change::Delete).for_each(&mut make);
+        }
         while !onward.contains_key(&digest) {
             let step = own.pop_back()?;
             step.undoing.iter().rev().cloned().for_each(&mut make);
@@ -225,7 +292,11 @@ impl Tail {
             }
             digest = step.after;
         }
-        Some(changes.into_values().collect())
+        let is_news = |change: &Change| match change {
+            Change::Put(name, value) => contents.get(name) != Some(value),
+            Change::Delete(name) => contents.contains_key(name),
+        };
+        Some(changes.into_values().filter(is_news).collect())
     }
 }
 

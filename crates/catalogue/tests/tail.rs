@@ -86,3 +86,46 @@ async fn a_tail_holds_the_largest_batch_and_the_writes_that_replace_it() {
         assert!(changes == [[batch, vec![put("later", vec![state])]].concat()]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_base_and_the_writes_since_lead_there_from_any_catalogue_and_part_of_one_leads_nowhere() {
+    let store = large_store().await;
+    let past = store.copy();
+    lead(&past).await.0.write(vec![put("stray", ""), Change::Delete("ballast 1".into())]).await.unwrap();
+    let (leader, _) = lead(&store).await;
+    leader.write(vec![Change::Delete("ballast 0".into()), put("before", "")]).await.unwrap();
+    let mut base = leader.tail().base();
+    let mut handed_out = leader.tail().steps();
+    leader.write(vec![Change::Delete("ballast 9".into()), put("since", "")]).await.unwrap();
+    let mut kept = Vec::new();
+    loop {
+        let part = base.next_part();
+        kept.push(part.stretch.encode());
+        if part.is_last {
+            break;
+        }
+    }
+    kept.push(leader.tail().since(&mut handed_out, usize::MAX).encode());
+
+    let (successor, _) = lead(&past).await;
+    for lost in 0..kept.len() - 1 {
+        assert!(successor.tail().changes_towards(&[&kept[..lost], &kept[lost + 1..]].concat()).is_empty());
+        assert!(successor.tail().changes_towards(&kept[..lost]).is_empty());
+    }
+    let changes = successor.tail().changes_towards(&kept).remove(0);
+    assert_eq!(changes.len(), 6, "only what differs is written");
+    successor.recover(changes, leader.term()).await.unwrap();
+    assert!(lead(&past).await.1 == lead(&store).await.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn part_of_a_write_leads_nowhere() {
+    let store = large_store().await;
+    let (successor, _) = lead(&store.copy()).await;
+    let (leader, _) = lead(&store).await;
+    let mut handed_out = leader.tail().steps();
+    leader.write(["a", "b"].map(|name| put(name, vec![0; 1 << 20])).into()).await.unwrap();
+    let kept = [(); 2].map(|()| leader.tail().since(&mut handed_out, 1).encode());
+    assert!(successor.tail().changes_towards(&kept[..1]).is_empty());
+    assert_eq!(successor.tail().changes_towards(&kept).len(), 1);
+}

@@ -4,11 +4,14 @@
 //! three machines is a *keeper*, which is sent the catalogue's [tail](Tail) with every stamp. A client is answered only once
 //! two machines have it on their disks. A keeper that fails or falls silent is replaced by another node. However slow
 //! they all are, one must have the write, and the leader holds on to what they lack.
+//!
+//! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap, and again whenever the writes since outweigh it.
+//! It drops only writes that are older than its base, so it does not matter how far etcd goes back.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use phantom_catalogue::{Stretch, Tail};
+use phantom_catalogue::{Base, BasePart, Stretch, Tail};
 use phantom_protocol::RunId;
 
 use crate::ids::SessionId;
@@ -21,6 +24,14 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_secs(60);
 /// About how much may be on its way to a keeper. It answers for each part, so a large write does not make it seem silent.
 const PART_BYTES: usize = 4 << 20;
+/// A keeper is sent at least this much before its base is renewed.
+const BETWEEN_BASES: usize = 64 << 20;
+
+/// What a keeper is sent.
+pub enum Part {
+    Writes(Stretch),
+    Base(BasePart),
+}
 
 #[derive(Default)]
 pub struct Keepers {
@@ -46,6 +57,11 @@ struct Keeper {
     /// The parts for which it has yet to answer, with their sizes.
     unanswered: VecDeque<(Progress, usize)>,
     kept: Option<RunId>,
+    /// The base that it is being sent, and how many answers are to come before it has the last part that was.
+    base: Option<Base>,
+    answers_until_base_part: usize,
+    /// How many bytes of writes it may be sent before it is due another base.
+    allowance: usize,
     /// When it was appointed, last answered, or was given work while it had none.
     since: Duration,
     standing: Standing,
@@ -61,19 +77,67 @@ enum Standing {
 
 impl Keeper {
     fn new(machine: String, now: Duration) -> Self {
-        let (sent, unanswered) = Default::default();
         Self {
             machine,
-            sent,
+            sent: Progress::default(),
             is_midway: false,
-            unanswered,
+            unanswered: VecDeque::new(),
             kept: None,
+            base: None,
+            answers_until_base_part: 0,
+            allowance: 0,
             since: now,
             standing: Standing::Active,
         }
     }
 
-    fn wants_part(&self, stamp: RunId) -> bool {
+    /// The next part of what it lacks of this stamp's write.
+    fn next_writes(&mut self, tail: &Tail, stamp: RunId, now: Duration) -> Option<Part> {
+        if !self.wants_writes(stamp) {
+            return None;
+        }
+        let committed = tail.steps();
+        let first = self.sent.steps;
+        let stretch = tail.since(&mut self.sent.steps, PART_BYTES);
+        self.allowance = self.allowance.saturating_sub(stretch.bytes());
+        if self.sent.steps - first > stretch.steps() {
+            // No base from before a gap is of use.
+            self.base = None;
+            self.allowance = 0;
+        }
+        self.is_midway = self.sent.steps < committed;
+        if !self.is_midway {
+            self.sent.stamp = Some(stamp);
+        }
+        self.note_sent(&stretch, now);
+        Some(Part::Writes(stretch))
+    }
+
+    /// One part is on its way at a time, so that a write waits behind no more than that.
+    fn next_of_base(&mut self, tail: &Tail, now: Duration) -> Option<Part> {
+        if self.standing == Standing::Failed || self.answers_until_base_part > 0 {
+            return None;
+        }
+        if self.base.is_none() && self.allowance == 0 && self.standing == Standing::Active {
+            self.base = Some(tail.base());
+            self.allowance = BETWEEN_BASES;
+        }
+        let part = self.base.as_mut()?.next_part();
+        self.base.take_if(|_| part.is_last);
+        self.allowance += part.stretch.bytes();
+        self.note_sent(&part.stretch, now);
+        self.answers_until_base_part = self.unanswered.len();
+        Some(Part::Base(part))
+    }
+
+    fn note_sent(&mut self, stretch: &Stretch, now: Duration) {
+        if self.unanswered.is_empty() {
+            self.since = now;
+        }
+        self.unanswered.push_back((self.sent, stretch.bytes()));
+    }
+
+    fn wants_writes(&self, stamp: RunId) -> bool {
         let is_behind = match self.standing {
             Standing::Active => self.sent.stamp < Some(stamp),
             Standing::Excused => self.is_midway,
@@ -115,22 +179,16 @@ impl Keepers {
         }
     }
 
-    /// The next part of what each keeper lacks of the latest stamp's write. The `tail` is told to hold on to the rest.
-    pub fn supply(&mut self, tail: &Tail, now: Duration) -> Vec<(SessionId, Stretch)> {
+    /// The next part of what each keeper lacks of the latest stamp's write, and of its base. The `tail` is told to hold on to the
+    /// rest. No base is sent until the nodes `are_back`, since one of them may show that this catalogue is old.
+    pub fn supply(&mut self, tail: &Tail, are_back: bool, now: Duration) -> Vec<(SessionId, Part)> {
         let Some(stamp) = self.stamp else { return Vec::new() };
         let mut supplies = Vec::new();
-        for (&session, keeper) in self.keepers.iter_mut().filter(|(_, keeper)| keeper.wants_part(stamp)) {
-            if keeper.unanswered.is_empty() {
-                keeper.since = now;
+        for (&session, keeper) in &mut self.keepers {
+            supplies.extend(keeper.next_writes(tail, stamp, now).map(|part| (session, part)));
+            if are_back {
+                supplies.extend(keeper.next_of_base(tail, now).map(|part| (session, part)));
             }
-            let committed = tail.steps();
-            let part = tail.since(&mut keeper.sent.steps, PART_BYTES);
-            keeper.is_midway = keeper.sent.steps < committed;
-            if !keeper.is_midway {
-                keeper.sent.stamp = Some(stamp);
-            }
-            keeper.unanswered.push_back((keeper.sent, part.bytes()));
-            supplies.push((session, part));
         }
         tail.hold_from(self.sound().map(|keeper| keeper.sent.steps).fold(self.kept.steps, u64::min));
         supplies
@@ -143,17 +201,20 @@ impl Keepers {
             && keeper.standing != Standing::Failed
         {
             keeper.since = now;
+            keeper.answers_until_base_part = keeper.answers_until_base_part.saturating_sub(1);
             if is_kept {
                 keeper.kept = progress.stamp;
                 self.kept = self.kept.max(progress);
             } else {
                 keeper.standing = Standing::Failed;
+                keeper.base = None;
             }
             if is_kept && keeper.unanswered.is_empty() && !keeper.is_midway {
-                if !self.needs(&keeper.machine) {
+                if self.needs(&keeper.machine) {
+                    keeper.standing = Standing::Active;
+                } else if keeper.base.is_none() {
                     return;
                 }
-                keeper.standing = Standing::Active;
             }
         }
         self.keepers.insert(session, keeper);
@@ -192,7 +253,7 @@ mod tests {
     fn supply(keepers: &mut Keepers, now: Duration) -> Vec<u64> {
         let machines = ["a", "a", "b", "b", "c", "c", "d", "d"].map(String::from);
         keepers.review(now, |_| true, (0..).map(SessionId).zip(&machines));
-        keepers.supply(&Tail::default(), now).into_iter().map(|(session, ..)| session.0).collect()
+        keepers.supply(&Tail::default(), false, now).into_iter().map(|(session, ..)| session.0).collect()
     }
 
     #[test]

@@ -17,10 +17,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
-use phantom_catalogue::{Backup, Contents, Deposed, Leader, Stretch};
+use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
 use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
+use phantom_storage::Note;
 use phantom_transport::Sender;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -32,7 +33,7 @@ use crate::Config;
 use crate::cluster::Cluster;
 use crate::context::Effects;
 use crate::ids::SessionId;
-use crate::keepers::Keepers;
+use crate::keepers::{Keepers, Part};
 use crate::scheduler::Scheduler;
 use crate::view::View;
 
@@ -88,7 +89,7 @@ struct State {
 enum Outgoing {
     Order(Order),
     /// It may be long, so it is not encoded under the lock.
-    Tail(Stretch),
+    Tail(Part),
 }
 
 impl State {
@@ -302,7 +303,10 @@ impl Leadership {
             {
                 let order = match next {
                     Outgoing::Order(order) => order,
-                    Outgoing::Tail(stretch) => Order::Keep(stretch.encode()),
+                    Outgoing::Tail(Part::Writes(stretch)) => Order::Keep(Note::Latest(stretch.encode())),
+                    Outgoing::Tail(Part::Base(BasePart { stretch, is_first, is_last })) => {
+                        Order::Keep(Note::Base { bytes: stretch.encode(), is_first, is_last })
+                    }
                 };
                 let Err(error) = wire.send(&order).await else { continue };
                 let Some(refusal) = refusal_of(&order, &error) else { return };

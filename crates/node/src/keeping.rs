@@ -2,19 +2,19 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_storage::{Result, Store};
+use phantom_storage::{Note, Result, Store};
 
 /// The stretches of the catalogue's tail that are on their way to the disk.
 #[derive(Default)]
 pub struct Keeping {
     /// Bounded by the leader, which sends no more to a node that does not answer.
-    waiting: Mutex<Vec<Bytes>>,
+    waiting: Mutex<Vec<Note>>,
     writing: tokio::sync::Mutex<()>,
 }
 
 impl Keeping {
     /// Puts a stretch in line. They reach the disk in this order.
-    pub fn take(&self, stretch: Bytes) {
+    pub fn take(&self, stretch: Note) {
         self.waiting.lock().push(stretch);
     }
 

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
 use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
-use phantom_storage::{Object, Want};
+use phantom_storage::{Note, Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +56,8 @@ pub enum Order {
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
     Stamp(RunId, Option<RunId>),
-    /// Keep this stretch of the catalogue's latest writes, and say when it is on the disk.
-    Keep(Bytes),
+    /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk.
+    Keep(Note),
     /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the next part of the [tail](crate::Report::Tail).
     Recall,
     /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.

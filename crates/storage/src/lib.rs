@@ -45,4 +45,5 @@ pub use scratch::{Scratch, Spill};
 pub use sending::Room;
 pub use stock::{ShardCopy, Stock};
 pub use store::Store;
+pub use tail::Note;
 pub use upload::Upload;

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::pack_store::PackStore;
 use crate::sending::{Room, SendLimit};
 use crate::spares::Spares;
-use crate::tail::Tail;
+use crate::tail::{Note, Tail};
 use crate::values::Values;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Stock};
 
@@ -272,12 +272,13 @@ impl Store {
         self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
     }
 
-    /// Adds notes durably to a series of which only the latest are kept.
-    pub async fn extend_tail(&self, notes: Vec<Bytes>) -> Result<()> {
-        self.blocking(move |inner| Ok(inner.tail.lock().append(&*inner.pack_store.disk, &notes)?)).await
+    /// Adds notes durably to a series of which only a base and the latest are kept.
+    pub async fn extend_tail(&self, notes: Vec<Note>) -> Result<()> {
+        self.blocking(move |inner| Ok(inner.tail.lock().keep(&*inner.pack_store.disk, notes)?)).await
     }
 
-    /// A few megabytes of those notes, the oldest first. `age` counts back from the latest such part, as far as any is kept.
+    /// A few megabytes of those notes, the oldest first. `age` counts back from the latest such part, as far as any is kept, and
+    /// then goes through the base.
     pub async fn tail(&self, age: usize) -> Result<Option<Vec<Bytes>>> {
         self.blocking(move |inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk, age)?)).await
     }

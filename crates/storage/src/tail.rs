@@ -2,61 +2,134 @@
 //!
 //! Notes are appended to one file, each after its length and its checksum. Once that file is long it is given a number, and
 //! the oldest of those with numbers are removed. The notes are read a file at a time, so that they take little memory.
+//!
+//! A *base* is a file of notes that stand for all before them. Its name has the number of the first file that it does not stand
+//! for. That file and the later ones are not removed until there is another base, unless the disk is short of room.
 
 use std::cmp::Reverse;
 use std::io;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use crate::disk::{Disk, File};
 
 const FILE: &str = "tail";
 const OLD_PREFIX: &str = "tail.";
+const BASE_PREFIX: &str = "tail.base.";
+const UNFINISHED_BASE: &str = "tail.base";
 const FILE_BYTES: u64 = 4 << 20;
-/// How much is kept, unless that is over one part in [`SHARE`] of what the disk has free.
+/// How much is kept even if a base stands for it, unless that is over one part in [`SHARE`] of what the disk has free.
 const KEPT_BYTES: u64 = 128 << 20;
 const SHARE: u64 = 16;
+/// Neither a base nor the notes since may take over one part in this many of what the disk has free.
+const BASE_SHARE: u64 = 4;
 const HEADER_BYTES: usize = 8;
+
+/// What is added to a store's tail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    /// The next of the series.
+    Latest(Bytes),
+    /// Part of a base, which stands for all that came before its first part.
+    Base {
+        /// The part.
+        bytes: Bytes,
+        /// Whether it begins a base, in place of any that is unfinished.
+        is_first: bool,
+        /// Whether it completes the base.
+        is_last: bool,
+    },
+}
 
 #[derive(Default)]
 pub(crate) struct Tail {
     /// The newer file, and where its last durable note ends.
     open: Option<(Box<dyn File>, u64)>,
+    unfinished: Option<UnfinishedBase>,
+}
+
+struct UnfinishedBase {
+    file: Box<dyn File>,
+    end: u64,
+    /// The number that it will have.
+    number: u64,
 }
 
 impl Tail {
+    /// Adds the notes durably. A base that cannot be written is given up, so that the latest notes still have their room.
+    pub fn keep(&mut self, disk: &dyn Disk, notes: Vec<Note>) -> io::Result<()> {
+        let mut latest = Vec::new();
+        for note in notes {
+            match note {
+                Note::Latest(bytes) => latest.push(bytes),
+                Note::Base { bytes, is_first, is_last } => {
+                    if let Err(error) = self.extend_base(disk, &bytes, is_first, is_last) {
+                        warn!(%error, "cannot keep a copy of the catalogue");
+                        disk.remove(UNFINISHED_BASE).ok();
+                    }
+                }
+            }
+        }
+        if latest.is_empty() { Ok(()) } else { self.append(disk, &latest) }
+    }
+
+    fn extend_base(&mut self, disk: &dyn Disk, note: &[u8], is_first: bool, is_last: bool) -> io::Result<()> {
+        let mut base = match self.unfinished.take() {
+            _ if is_first => {
+                UnfinishedBase { number: next_number(disk)?, file: disk.create(UNFINISHED_BASE)?, end: 0 }
+            }
+            Some(base) => base,
+            None => return Ok(()),
+        };
+        if base.end + note.len() as u64 > share_of(disk, BASE_SHARE) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        base.end = write_note(&*base.file, base.end, note)?;
+        // One sync of the whole would make the keeper seem silent.
+        base.file.sync()?;
+        if !is_last {
+            self.unfinished = Some(base);
+            return Ok(());
+        }
+        disk.rename(UNFINISHED_BASE, &base_name(base.number))?;
+        disk.sync()?;
+        let mut others = numbers(disk, BASE_PREFIX)?.into_iter().filter(|&number| number != base.number);
+        others.try_for_each(|number| disk.remove(&base_name(number)))
+    }
+
     /// Appends the notes durably. If that fails, the next ones take their place.
-    pub fn append(&mut self, disk: &dyn Disk, notes: &[Bytes]) -> io::Result<()> {
+    fn append(&mut self, disk: &dyn Disk, notes: &[Bytes]) -> io::Result<()> {
         if self.open.is_none() {
             self.open = Some(open(disk)?);
         }
         if self.open.take_if(|(_, end)| *end >= FILE_BYTES).is_some() {
-            let number = old_numbers(disk)?.first().map_or(0, |latest| latest + 1);
-            disk.rename(FILE, &old_name(number))?;
-            drop_oldest(disk)?;
+            disk.rename(FILE, &old_name(next_number(disk)?))?;
+            let unfinished = self.unfinished.as_ref().map(|base| base.number);
+            drop_oldest(disk, numbers(disk, BASE_PREFIX)?.first().copied().or(unfinished))?;
             self.open = Some(open(disk)?);
         }
         let (file, end) = self.open.as_mut().expect("it was just opened");
-        let mut offset = *end;
-        for note in notes {
-            let header = [note.len() as u32, phantom_runtime::checksum(note)].map(u32::to_le_bytes);
-            file.write_at(offset, header.as_flattened())?;
-            file.write_at(offset + HEADER_BYTES as u64, note)?;
-            offset += (HEADER_BYTES + note.len()) as u64;
-        }
+        let offset = notes.iter().try_fold(*end, |offset, note| write_note(&**file, offset, note))?;
         file.sync()?;
         *end = offset;
         disk.check_place()
     }
 
-    /// The notes that can be read in the file that has so many newer ones, if there is such a file.
+    /// The notes that can be read in the file that has so many newer ones. After the oldest file come the base's notes, one by one.
     pub fn read(&self, disk: &dyn Disk, age: usize) -> io::Result<Option<Vec<Bytes>>> {
-        let mut names = std::iter::once(FILE.to_owned()).chain(old_numbers(disk)?.into_iter().map(old_name));
-        let notes_of = |name: String| match disk.open_to_read(&name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            file => notes_in(&*file?),
-        };
-        names.nth(age).map(notes_of).transpose()
+        let old_names = numbers(disk, OLD_PREFIX)?.into_iter().map(old_name);
+        let names = Vec::from_iter(std::iter::once(FILE.to_owned()).chain(old_names));
+        if let Some(name) = names.get(age) {
+            return match disk.open_to_read(name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(Vec::new())),
+                file => notes_in(&*file?).map(Some),
+            };
+        }
+        let Some(&number) = numbers(disk, BASE_PREFIX)?.first() else { return Ok(None) };
+        nth_note(&*disk.open_to_read(&base_name(number))?, age - names.len())
     }
 }
 
@@ -64,27 +137,65 @@ fn old_name(number: u64) -> String {
     format!("{OLD_PREFIX}{number}")
 }
 
+fn base_name(number: u64) -> String {
+    format!("{BASE_PREFIX}{number}")
+}
+
 /// The latest first.
-fn old_numbers(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+fn numbers(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<u64>> {
     let names = disk.list()?;
-    let mut numbers =
-        Vec::from_iter(names.iter().filter_map(|name| name.strip_prefix(OLD_PREFIX)?.parse().ok()));
+    let mut numbers = Vec::from_iter(names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()));
     numbers.sort_by_key(|&number| Reverse(number));
     Ok(numbers)
 }
 
+/// The number that the newest file will be given.
+fn next_number(disk: &dyn Disk) -> io::Result<u64> {
+    Ok(numbers(disk, OLD_PREFIX)?.first().map_or(0, |latest| latest + 1))
+}
+
+fn share_of(disk: &dyn Disk, share: u64) -> u64 {
+    disk.free_space().map_or(u64::MAX, |free| (free.bytes / share).max(1))
+}
+
 /// The latest file with a number always stays.
-fn drop_oldest(disk: &dyn Disk) -> io::Result<()> {
-    let wanted = disk.free_space().map_or(KEPT_BYTES, |free| (free.bytes / SHARE).clamp(1, KEPT_BYTES));
+fn drop_oldest(disk: &dyn Disk, base: Option<u64>) -> io::Result<()> {
+    let since_base = share_of(disk, BASE_SHARE);
+    let otherwise = share_of(disk, SHARE).min(KEPT_BYTES);
     let mut kept = 0;
-    for name in old_numbers(disk)?.into_iter().map(old_name) {
-        if kept < wanted {
+    for number in numbers(disk, OLD_PREFIX)? {
+        let name = old_name(number);
+        if kept < if base.is_some_and(|base| number >= base) { since_base } else { otherwise } {
             kept += disk.open_to_read(&name).and_then(|file| file.size()).unwrap_or(FILE_BYTES);
         } else {
             disk.remove(&name)?;
         }
     }
     Ok(())
+}
+
+/// Returns where it ends.
+fn write_note(file: &dyn File, offset: u64, note: &[u8]) -> io::Result<u64> {
+    let header = [note.len() as u32, phantom_runtime::checksum(note)].map(u32::to_le_bytes);
+    file.write_at(offset, header.as_flattened())?;
+    file.write_at(offset + HEADER_BYTES as u64, note)?;
+    Ok(offset + (HEADER_BYTES + note.len()) as u64)
+}
+
+/// The note that has so many before it, unless the file has fewer or is damaged there.
+fn nth_note(file: &dyn File, index: usize) -> io::Result<Option<Vec<Bytes>>> {
+    let size = file.size()?;
+    let mut note = 0..0;
+    for _ in 0..=index {
+        let mut length = [0; 4];
+        if note.end + HEADER_BYTES as u64 > size {
+            return Ok(None);
+        }
+        file.read_at(note.end, &mut length)?;
+        note = note.end..size.min(note.end + HEADER_BYTES as u64 + u64::from(u32::from_le_bytes(length)));
+    }
+    let notes = notes_between(file, note)?;
+    Ok((!notes.is_empty()).then_some(notes))
 }
 
 fn open(disk: &dyn Disk) -> io::Result<(Box<dyn File>, u64)> {
@@ -99,8 +210,12 @@ fn open(disk: &dyn Disk) -> io::Result<(Box<dyn File>, u64)> {
 
 /// The notes before the first that is torn or damaged.
 fn notes_in(file: &dyn File) -> io::Result<Vec<Bytes>> {
-    let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
+    notes_between(file, 0..file.size()?)
+}
+
+fn notes_between(file: &dyn File, range: Range<u64>) -> io::Result<Vec<Bytes>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_at(range.start, &mut bytes)?;
     let mut rest = Bytes::from(bytes);
     let next = || {
         let length = rest.try_get_u32_le().ok()? as usize;
@@ -149,5 +264,48 @@ mod tests {
         (0..80).for_each(|number| tail.append(&disk, &[note(number)]).unwrap());
         assert!(all_notes(&tail, &disk).into_iter().eq((14..80).map(note)));
         assert!(disk.used() < KEPT_BYTES + 2 * FILE_BYTES);
+    }
+
+    fn base(name: &str) -> Vec<Note> {
+        let part = |part| Note::Base {
+            bytes: format!("{name}{part}").into(),
+            is_first: part == 0,
+            is_last: part == 2,
+        };
+        (0..3).map(part).collect()
+    }
+
+    #[test]
+    fn no_note_is_dropped_until_a_whole_base_stands_for_it() {
+        let disk = MemoryDisk::default();
+        Tail::default().keep(&disk, base("a")).unwrap();
+        let mut tail = Tail::default();
+        (0..80).for_each(|number| tail.append(&disk, &[note(number)]).unwrap());
+        tail.keep(&disk, base("b")[..2].to_vec()).unwrap();
+        (80..84).for_each(|number| tail.append(&disk, &[note(number)]).unwrap());
+        let notes = all_notes(&tail, &disk);
+        assert!(notes[..3] == ["a2", "a1", "a0"] && notes[3..].iter().cloned().eq((0..84).map(note)));
+
+        tail.keep(&disk, base("c")).unwrap();
+        tail.append(&disk, &[note(84)]).unwrap();
+        assert_eq!(all_notes(&tail, &disk)[..3], ["c2", "c1", "c0"]);
+        assert!(disk.used() < KEPT_BYTES + 2 * FILE_BYTES);
+    }
+
+    #[test]
+    fn a_power_loss_at_any_step_leaves_one_base_or_the_other() {
+        for (steps, seed) in (0..20).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
+            let disk = MemoryDisk::default();
+            let mut tail = Tail::default();
+            tail.keep(&disk, base("a")).unwrap();
+            (0..3 * (seed % 2)).for_each(|number| tail.append(&disk, &[note(number as u8)]).unwrap());
+            disk.set_fault(Some(Fault::StopAfter(steps)));
+            tail.keep(&disk, base("b")).unwrap();
+            let found = &all_notes(&Tail::default(), &disk.after_power_loss(seed))[..3];
+            assert!(
+                found == ["b2", "b1", "b0"] || (found == ["a2", "a1", "a0"] && disk.has_stopped()),
+                "{steps}"
+            );
+        }
     }
 }

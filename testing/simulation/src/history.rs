@@ -377,6 +377,26 @@ pub fn store_forgets_while_keepers_are_slow(seed: u64, jobs: &[usize]) -> Result
     Ok(names_of_jobs(&mut client)?.len())
 }
 
+/// Has the store forget more than a leader remembers, after every node has lost the tail that it had then. Returns how many jobs
+/// there are afterwards.
+pub fn store_forgets_what_came_before_its_keepers(seed: u64) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    submit_large(&mut client, "large", 9)?;
+    for (host, disk) in client.world.disks.clone().into_iter().enumerate() {
+        client.world.kill(host);
+        disk.list()?.iter().filter(|name| name.starts_with("tail")).try_for_each(|name| disk.remove(name))?;
+        client.world.start(host);
+        client.wait(Duration::from_secs(5))?;
+    }
+    submit(&mut client, "last")?;
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.hosts().for_each(|host| world.start(host));
+    Ok(names_of_jobs(&mut client)?.len())
+}
+
 /// Has the store forget so many batches of 2 MB as every process loses power, and returns how many jobs there are afterwards.
 pub fn store_forgets_large_batches(seed: u64, batches: usize) -> Result<usize> {
     let mut client = with_a_result(seed, 3, |_| {})?;

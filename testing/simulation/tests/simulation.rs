@@ -7,8 +7,8 @@ use phantom_simulation::{
     crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_lack_the_stamp,
     loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
     sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_forgets_large_batches,
-    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    storm, structure_storm, wrong_clocks,
+    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
+    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -96,16 +96,19 @@ fn keepers_that_are_slow_to_take_the_largest_batch_are_left_with_no_gap() {
     assert_eq!(store_forgets_while_keepers_are_slow(0, &[15, 15, 1]).unwrap(), 41);
 }
 
+#[test]
+fn keepers_give_back_what_was_written_before_they_were_appointed() {
+    assert_eq!(store_forgets_what_came_before_its_keepers(0).unwrap(), 11);
+}
+
 /// A panic fails the next simulation on its thread too, so a check that is expected to fail has a thread of its own.
 fn apart(check: fn()) {
     std::thread::spawn(check).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
 }
 
-/// An open bug: see `journal/bugs/tail-too-short.md`.
 #[test]
-#[should_panic = "the catalogue has gone back"]
 fn more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost() {
-    apart(|| assert_eq!(store_forgets_large_batches(0, 72).unwrap(), 73));
+    assert_eq!(store_forgets_large_batches(0, 72).unwrap(), 73);
 }
 
 /// An open bug: see `journal/bugs/only-witness-is-away.md`.

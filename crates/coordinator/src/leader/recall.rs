@@ -5,6 +5,7 @@
 //! does the same to the next term.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -22,7 +23,7 @@ use crate::keepers::PATIENCE;
 /// For how many failure timeouts the keepers have to turn up.
 const RECALL_TIMEOUTS: u32 = 2;
 /// A tail comes in parts, the latest first. No node has as many as this.
-const MOST_PARTS: usize = 64;
+const MOST_PARTS: usize = 1 << 14;
 /// From how many nodes at once more than one part is fetched.
 pub(super) const LONG_RECALLS: usize = 3;
 
@@ -58,9 +59,10 @@ impl Leadership {
         let candidates =
             nodes.filter_map(|node| Some((roster.session_of(node)?, &roster.process(node).machine)));
         state.keepers.review(now, |session| roster.node_of(session).is_some(), candidates);
-        for (session, stretch) in state.keepers.supply(self.leader.tail(), now) {
+        let are_back = state.cluster.is_assembled();
+        for (session, part) in state.keepers.supply(self.leader.tail(), are_back, now) {
             if let Some(outbox) = state.outboxes.get(&session) {
-                outbox.send(Outgoing::Tail(stretch)).ok();
+                outbox.send(Outgoing::Tail(part)).ok();
             }
         }
         let copies = state.cluster.view().members.copies();
@@ -107,9 +109,11 @@ impl Leadership {
             warn!("the store has forgotten writes, so the nodes are asked for them; see docs/etcd.md");
             // A keeper may have been let in because it never got the stamp. It is asked when it calls again.
             self.state.lock().outboxes.clear();
-            self.leader.show_progress(2 * RECALL_TIMEOUTS * self.failure_timeout);
+            // Every wait below has an end, though a large catalogue takes long to fetch.
+            self.leader.show_progress(Duration::MAX);
             sleep(RECALL_TIMEOUTS * self.failure_timeout).await;
             // A recovery that has begun must not be cut short, and none may begin once the term is disowned.
+            let _turns = self.long_recalls.acquire_many(LONG_RECALLS as u32).await;
             let recalled = self.recalled.lock().await.take();
             if let Some((changes, spent_term)) = recalled.and_then(|recalled| recalled.last_resort)
                 && self.peek(|view| view.tables.root.sequel(&changes, spent_term).is_some())
