@@ -14,8 +14,11 @@ nothing. And every place above a folder was waited for, whoever was to mount it.
 **Fix.** A coordinator does not use a catalogue that is marked as copied: it waits for the disk, and then exits and names the mark. A node with such a folder waits if its
 disk is announced. Only places on the folder's own file system are waited for, and units only where systemd runs (`src/daemon/late_mount.rs`, `mounts.rs`).
 
-**Test.** The last three in `tests/known_issues/test_stop_before_mount_hides_data.py`, which all failed before.
+**Test.** `test_a_catalogue_that_has_moved_to_its_disk_is_not_used_without_it` and the last two in `tests/known_issues/test_stop_before_mount_hides_data.py`, which all failed before.
 
 **Cost.** If the disk is lost for good, the operator must remove one file to go back to the old catalogue.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** It failed if the disk came while the coordinator ran. The disk then has a catalogue of its own at the next start, so the one beneath was neither
+copied nor marked, and the cluster later started on it without a snapshot. A hidden catalogue is now marked in that case too, and the mark is synced.
+`test_a_catalogue_that_was_covered_while_it_ran_is_not_used_once_its_disk_has_gone_on` failed before. A process without `CAP_SYS_ADMIN` cannot reach beneath a mount, and so
+marks nothing.

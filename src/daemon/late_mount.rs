@@ -84,6 +84,10 @@ pub async fn uncover_data(folder: &Path, disk: &Arc<Folder>, workers: &Workers) 
 /// As [`uncover_data`], for the embedded catalogue.
 pub fn uncover_catalogue(folder: &Path) {
     for hidden in uncopied(folder).filter(|hidden| Embedded::is_in(&hidden.path)) {
+        // The disk's own catalogue goes on from here, so the hidden one falls behind even though it cannot be copied.
+        if Embedded::is_in(folder) {
+            mark_as_copied(&hidden);
+        }
         note_copy(&hidden, Embedded::copy(&hidden.path, folder).map_err(Into::into));
     }
 }
@@ -102,10 +106,16 @@ fn note_copy(hidden: &Hidden, outcome: Result<()>) {
     match outcome {
         Ok(()) => {
             info!("copied what had been stored beneath the mount at {mount_point}");
-            let _ = crate::files::append_privately(&hidden.path.join(COPIED));
+            mark_as_copied(hidden);
         }
         Err(error) => warn!("the mount at {mount_point} hides data that cannot be copied to it: {error:#}"),
     }
+}
+
+fn mark_as_copied(hidden: &Hidden) {
+    // The mark must outlast a power cut, after which the disk may well be late.
+    let _ = crate::files::append_privately(&hidden.path.join(COPIED));
+    let _ = fs::File::open(&hidden.path).and_then(|folder| folder.sync_all());
 }
 
 /// Returns the folder on such a disk, once it has all that the node has.

@@ -111,6 +111,24 @@ def test_a_catalogue_that_has_moved_to_its_disk_is_not_used_without_it():
     assert up.wait() == 0 and is_whole(cluster), "the cluster has not started on its disks"
 
 
+def test_a_catalogue_that_was_covered_while_it_ran_is_not_used_once_its_disk_has_gone_on():
+    cluster = Cluster(2)
+    mount_disks(cluster, ["coordinator-0"])
+    until("the disk to get the catalogue", lambda: cluster.logged("is given every write"))
+    cluster.run("down", "--dir", cluster.folder)
+    mount_disks(cluster, NODES)
+    cluster.run("up", "--dir", cluster.folder)
+    load(cluster)
+    cluster.run("down", "--dir", cluster.folder)
+    names = [*NODES, "coordinator-0"]
+    run("umount", *(cluster.folder / name for name in names))
+    up = cluster.start("up", "--dir", cluster.folder)
+    until("the coordinator to decide", lambda: cluster.logged("is not mounted") or up.poll() is not None)
+    assert up.poll() is None, "the cluster has started on its past, without the snapshot"
+    mount_disks(cluster, names)
+    assert up.wait() == 0 and is_whole(cluster), "the cluster has not started on its disks"
+
+
 def starts_in_container(folder: Path, files: dict[str, str]) -> bool:
     """Whether a cluster starts without waiting, when `/etc` holds these files and systemd does not run."""
     for name, text in files.items():
