@@ -266,3 +266,32 @@ async fn a_journal_that_has_lost_a_copy_takes_removals_however_few_bytes_are_lef
         assert_eq!(lead(&open(disk.after_power_loss(0), 0)).await.1, Contents::new());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_run_of_kills_and_power_losses_on_a_full_disk_undoes_a_removal_or_loses_a_job() {
+    let text = |job: u8| Vec::from_iter((0..200).map(|n| phantom_runtime::checksum(&[job, n]) as u8));
+    let original = MemoryDisk::default();
+    let (leader, _) = lead(&open(original.clone(), 0)).await;
+    let jobs = (0..JOBS as u8).map(|job| Change::Put(job.to_string(), text(job).into()));
+    leader.write(jobs.collect()).await.unwrap();
+    for seed in 0..1000u16 {
+        let mut disk = original.after_power_loss(0);
+        let mut removed = Vec::new();
+        for job in 0..6 {
+            let [steps, luck, ..] =
+                phantom_runtime::checksum(format!("{seed} {job}").as_bytes()).to_le_bytes().map(u64::from);
+            if remove_one(&disk, job, steps % 48).await {
+                removed.push(job);
+            }
+            let survivor = disk.after_power_loss(luck);
+            if luck % 3 == 0 {
+                disk = survivor.after_power_loss(0);
+            }
+            let store = Embedded::on_disk(Arc::new(survivor));
+            let store = store.unwrap_or_else(|error| panic!("seed {seed}, job {job}: {error}"));
+            let (_, contents) = lead(&Catalogue::new(store)).await;
+            let is_listed = |job: usize| contents.contains_key(&job.to_string());
+            assert!((job + 1..JOBS).all(is_listed) && !removed.iter().copied().any(is_listed), "seed {seed}");
+        }
+    }
+}

@@ -258,6 +258,25 @@ mod tests {
     }
 
     #[test]
+    fn the_latest_notes_survive_a_power_loss_while_the_oldest_are_dropped() {
+        let full = MemoryDisk::default();
+        let mut tail = Tail::default();
+        (0..66).for_each(|number| tail.append(&full, &[note(number)]).unwrap());
+        for steps in 0..8 {
+            let disk = full.after_power_loss(0);
+            disk.set_fault(Some(Fault::StopAfter(steps)));
+            Tail::default().append(&disk, &["unanswered".into()]).ok();
+            let disk = disk.after_power_loss(steps);
+            let mut tail = Tail::default();
+            tail.append(&disk, &["last".into()]).unwrap();
+            let notes = all_notes(&tail, &disk);
+            let latest = notes.iter().skip_while(|&kept| *kept != note(2)).take(64).cloned();
+            assert!(latest.eq((2..66).map(note)) && notes.last().unwrap() == "last", "{steps}");
+            assert!(disk.used() < KEPT_BYTES + 2 * FILE_BYTES, "{steps}");
+        }
+    }
+
+    #[test]
     fn the_latest_notes_are_kept_and_the_files_stay_bounded() {
         let disk = MemoryDisk::default();
         let mut tail = Tail::default();
