@@ -26,7 +26,7 @@ At first a stamp went out together with its write. A power cut then left one nod
 cluster stopped for a write of which no client knew. A stamp now waits for the keepers, and so does a deletion. The audit's `old_catalogue` then
 found passes that began again from superstep 0, since checkpoints drew no stamp. With etcd they now do.
 
-The tail is bounded. If etcd goes back by more, or no node was up to keep the write, it
+The tail [reaches back to a base](tail-too-short.md) of the whole catalogue. If no node was up to keep the write, it
 is as before: the last leader writes back if it lives, and otherwise the stamps keep anything from being deleted.
 
 **Test.** `testing/simulation/tests/simulation.rs`, `a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too`, which

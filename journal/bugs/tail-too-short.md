@@ -1,29 +1,33 @@
-# etcd can forget more than the nodes' tail holds
+# etcd could forget more than the nodes' tail held
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** On three real members, one was down for 5 s while 6 MB of batches ran. Another came back with an old disk, and the leader died. Its
-successors exited with `the catalogue has gone back`. Nothing was deleted, but acknowledged results needed a backup. A single batch of over
-16 MiB was never kept at all.
+successors exited with `the catalogue has gone back`. Nothing was deleted, but acknowledged results needed a backup. With a longer tail the same
+happened after 45 MB of jobs' text, and after one batch of 30 MB on a busy host.
 
-**Cause.** A keeper had 4 to 8 MiB of the latest writes, and a job's text is written again when it starts and when it ends. Writes without a
-stamp, such as those starts, could also pass out of the leader's memory before any keeper was sent them.
+**Cause.** A keeper had only the latest writes, at first 4 to 8 MiB and then 128, and a job's text is written again when it starts and when it ends. Keepers that took
+over 2 s for a write were no longer waited for, so it could be acknowledged though none had it. They were also sent nothing until later writes had left the leader's memory.
 
-**What was tried.** A keeper now has 128 MiB, or a sixteenth of its disk's free space if that is less. The leader fetches that a part at a time, the
-latest first, and only as far as it must. A write of up to 80 MiB is kept, which has room for the largest batch. A stamp is drawn for each megabyte and each
-deletion. On real members the case above now holds, and so do 20 MB in ten batches.
+**Fix.** A keeper holds a *base*, which is the whole catalogue, and drops only writes that are older than that (`storage/src/tail.rs`). It is sent one
+when it is appointed, after a gap, and once the writes since outweigh the last by 64 MiB (`coordinator/src/keepers.rs`). A base is a series of steps from the empty
+catalogue, so a successor that shares no state with a tail starts from there, and commits what differs (`catalogue/src/tail.rs`). It fetches a tail a part at a time, the latest first
+and the base last, and only as far as it must.
 
-One batch of 30 MB still failed on a busy host. Keepers that took over 2 s to write it were no longer waited for, and were sent nothing until the writes
-that started and ended its jobs had left the leader's memory. That is mended. A write is cut into steps of 1 MiB, so none is too large, and a keeper answers for each
-4 MiB. The leader holds on to what keepers lack, up to 384 MiB, and answers no client until one has the write, unless no node is up with a disk that takes it.
+A write is cut into steps of 1 MiB, so none is too large, and a keeper answers for each 4 MiB. The leader holds on to what keepers lack, up to 384 MiB. It answers no client
+until one has the write, unless no node is up with a disk that takes it. A stamp is drawn for each megabyte and each deletion, since keepers are sent writes with a stamp.
 
-One limit remains: 128 MiB is about 45 MB of jobs' text.
+No answer waits for a base. Until a new keeper has its own, what came before it is only on the earlier keepers. A disk with less than four times the compressed catalogue free
+takes no base.
 
-**Test.** `testing/simulation/tests/simulation.rs`, `many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost`, and in
-`crates/catalogue/tests/tail.rs`, `a_tail_holds_the_largest_batch_and_the_writes_that_replace_it`. In the coordinator,
+**Test.** In `testing/simulation/tests/simulation.rs`, `more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost`, which was the expected failure,
+`keepers_give_back_what_was_written_before_they_were_appointed`, `no_write_is_acknowledged_before_a_slow_keeper_has_it`,
+`keepers_that_are_slow_to_take_the_largest_batch_are_left_with_no_gap` and `many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost`.
+`crates/catalogue/tests/tail.rs` has the largest batch, and bases and writes with a part missing. `storage/src/tail.rs` has power losses. In the coordinator,
 `a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_get_it`.
-`no_write_is_acknowledged_before_a_slow_keeper_has_it` and `keepers_that_are_slow_to_take_the_largest_batch_are_left_with_no_gap` are simulations.
-`more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost` is expected to fail.
 
-**Cost.** With etcd only. A keeper's disk holds up to 128 MiB more, and removed jobs' text for longer. While keepers lag, the leader remembers up
-to 384 MiB instead of 16. If every node is paused, or every disk hangs, answers wait until the nodes are evicted or their disks are given up, which takes 30 s or more.
+**Cost.** With etcd only. Each new leader sends the whole catalogue to three nodes, a megabyte at a time. Their disks hold 128 MiB and up to three times the catalogue, compressed,
+and removed jobs' text for longer. The leader has the catalogue's names once more, and up to 384 MiB instead of 16 while keepers lag. A recovery holds the tails of up to three nodes in memory.
+If every node is paused, or every disk hangs, answers wait until the nodes are evicted or their disks are given up, which takes 30 s or more.
+
+**Attempt to break it.** Not yet made.
