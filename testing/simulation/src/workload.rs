@@ -365,7 +365,11 @@ impl Workload {
             world.hosts().for_each(|host| world.start(host));
             let files = world.disks.iter().map(phantom_storage::Disk::list);
             let files = files.collect::<Result<Vec<_>, _>>()?;
-            if files.iter().flatten().all(|name| ["values", "tail", "tail.old"].contains(&name.as_str())) {
+            if files
+                .iter()
+                .flatten()
+                .all(|name| ["values", "tail", "tail.base", "tail.base.0"].contains(&name.as_str()))
+            {
                 return Ok(());
             }
             self.client.wait(PATIENCE).with_context(|| format!("garbage is left: {files:?}"))?;
