@@ -17,8 +17,10 @@ and the base last, and only as far as it must.
 A write is cut into steps of 1 MiB, so none is too large, and a keeper answers for each 4 MiB. The leader holds on to what keepers lack, up to 384 MiB. It answers no client
 until one has the write, unless no node is up with a disk that takes it. A stamp is drawn for each megabyte and each deletion, since keepers are sent writes with a stamp.
 
-No answer waits for a base. Until a new keeper has its own, what came before it is only on the earlier keepers. A disk with less than four times the compressed catalogue free
-takes no base.
+At first no answer waited for a base. With every size cut to a few kilobytes, a tenth of the simulation's seeds then stopped: a lost leader's last writes, which no keeper had, left
+a gap before its successor's. So a keeper with a gap counts for no write until it has its base.
+
+A disk with less than four times the compressed catalogue free takes no base, and reaches back only as far as its writes do.
 
 **Test.** In `testing/simulation/tests/simulation.rs`, `more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost`, which was the expected failure,
 `keepers_give_back_what_was_written_before_they_were_appointed`, `no_write_is_acknowledged_before_a_slow_keeper_has_it`,
@@ -26,7 +28,7 @@ takes no base.
 `crates/catalogue/tests/tail.rs` has the largest batch, and bases and writes with a part missing. `storage/src/tail.rs` has power losses. In the coordinator,
 `a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_get_it`.
 
-**Cost.** With etcd only. Each new leader sends the whole catalogue to three nodes, a megabyte at a time. Their disks hold 128 MiB and up to three times the catalogue, compressed,
+**Cost.** With etcd only. Each new leader sends the whole catalogue to three nodes, a megabyte at a time, and if its log has over 16 MiB it answers no client before one has all of it. Their disks hold 128 MiB and up to three times the catalogue, compressed,
 and removed jobs' text for longer. The leader has the catalogue's names once more, and up to 384 MiB instead of 16 while keepers lag. A recovery holds the tails of up to three nodes in memory.
 If every node is paused, or every disk hangs, answers wait until the nodes are evicted or their disks are given up, which takes 30 s or more.
 

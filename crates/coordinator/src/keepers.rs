@@ -6,7 +6,8 @@
 //! they all are, one must have the write, and the leader holds on to what they lack.
 //!
 //! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap, and again whenever the writes since outweigh it.
-//! It drops only writes that are older than its base, so it does not matter how far etcd goes back.
+//! It drops only writes that are older than its base, so it does not matter how far etcd goes back. After a gap it counts for
+//! no write until it has its base.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -57,6 +58,8 @@ struct Keeper {
     /// The parts for which it has yet to answer, with their sizes.
     unanswered: VecDeque<(Progress, usize)>,
     kept: Option<RunId>,
+    /// Whether all that it has been sent is too little to make the catalogue from nothing.
+    has_gap: bool,
     /// The base that it is being sent, and how many answers are to come before it has the last part that was.
     base: Option<Base>,
     answers_until_base_part: usize,
@@ -83,6 +86,7 @@ impl Keeper {
             is_midway: false,
             unanswered: VecDeque::new(),
             kept: None,
+            has_gap: false,
             base: None,
             answers_until_base_part: 0,
             allowance: 0,
@@ -104,6 +108,7 @@ impl Keeper {
             // No base from before a gap is of use.
             self.base = None;
             self.allowance = 0;
+            self.has_gap = true;
         }
         self.is_midway = self.sent.steps < committed;
         if !self.is_midway {
@@ -123,7 +128,10 @@ impl Keeper {
             self.allowance = BETWEEN_BASES;
         }
         let part = self.base.as_mut()?.next_part();
-        self.base.take_if(|_| part.is_last);
+        if part.is_last {
+            self.base = None;
+            self.has_gap = false;
+        }
         self.allowance += part.stretch.bytes();
         self.note_sent(&part.stretch, now);
         self.answers_until_base_part = self.unanswered.len();
@@ -134,7 +142,8 @@ impl Keeper {
         if self.unanswered.is_empty() {
             self.since = now;
         }
-        self.unanswered.push_back((self.sent, stretch.bytes()));
+        let progress = if self.has_gap { Progress::default() } else { self.sent };
+        self.unanswered.push_back((progress, stretch.bytes()));
     }
 
     fn wants_writes(&self, stamp: RunId) -> bool {

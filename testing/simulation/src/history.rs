@@ -383,12 +383,11 @@ pub fn store_forgets_what_came_before_its_keepers(seed: u64) -> Result<usize> {
     let mut client = with_a_result(seed, 3, |_| {})?;
     let old = client.world.backend.lock().memory.copy();
     submit_large(&mut client, "large", 9)?;
-    for (host, disk) in client.world.disks.clone().into_iter().enumerate() {
-        client.world.kill(host);
+    client.world.hosts().for_each(|host| client.world.kill(host));
+    for disk in &client.world.disks {
         disk.list()?.iter().filter(|name| name.starts_with("tail")).try_for_each(|name| disk.remove(name))?;
-        client.world.start(host);
-        client.wait(Duration::from_secs(5))?;
     }
+    client.world.hosts().for_each(|host| client.world.start(host));
     submit(&mut client, "last")?;
     let world = &mut client.world;
     world.backend.lock().memory = old;
