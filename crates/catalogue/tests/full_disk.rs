@@ -7,6 +7,7 @@ use std::time::Duration;
 use phantom_catalogue::{Catalogue, Change, Contents, Embedded, Leader};
 use phantom_storage::disk::{Fault, File};
 use phantom_storage::{Disk, MemoryDisk};
+use tokio::runtime::Builder;
 use tokio::time::timeout;
 
 const RESERVE: u64 = 1 << 20;
@@ -210,14 +211,19 @@ async fn a_journal_with_no_room_for_its_lost_copy_takes_removals_and_makes_the_c
 }
 
 /// Opens the journal on a disk with no byte left, removes a job, and stops after so many steps. Says whether it got to the end.
-async fn remove_one(disk: &MemoryDisk, job: usize, steps: u64) -> bool {
+fn remove_one(disk: &MemoryDisk, job: usize, steps: u64) -> bool {
     disk.set_fault(Some(Fault::StopAfter(steps)));
     let remove = async {
         let store = Embedded::with_reserve(Arc::new(Small(disk.clone(), disk.used())), RESERVE).ok()?;
         let (leader, _) = Catalogue::new(store).campaign("leader", Duration::ZERO).await;
         leader.write(vec![Change::Delete(job.to_string())]).await.ok()
     };
-    timeout(Duration::from_secs(1), remove).await == Ok(Some(()))
+    // A leader that is still trying its write must end here, as a killed one does, so it has a runtime of its own.
+    let process = || {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(async { timeout(Duration::from_secs(1), remove).await })
+    };
+    std::thread::scope(|scope| scope.spawn(process).join().unwrap()) == Ok(Some(()))
 }
 
 #[tokio::test(start_paused = true)]
@@ -236,8 +242,8 @@ async fn a_kill_while_one_copy_is_compacted_and_a_power_loss_at_the_next_start_l
         let mut is_finished = false;
         for second_steps in 0..STEPS_TO_OPEN {
             let disk = original.after_power_loss(0);
-            is_finished = remove_one(&disk, 0, first_steps).await;
-            remove_one(&disk, 1, second_steps).await;
+            is_finished = remove_one(&disk, 0, first_steps);
+            remove_one(&disk, 1, second_steps);
             for luck in 0..10 {
                 let store = Embedded::on_disk(Arc::new(disk.after_power_loss(luck)));
                 let store = store.unwrap_or_else(|error| panic!("{first_steps}, {second_steps}: {error}"));
@@ -280,7 +286,7 @@ async fn no_run_of_kills_and_power_losses_on_a_full_disk_undoes_a_removal_or_los
         for job in 0..6 {
             let [steps, luck, ..] =
                 phantom_runtime::checksum(format!("{seed} {job}").as_bytes()).to_le_bytes().map(u64::from);
-            if remove_one(&disk, job, steps % 48).await {
+            if remove_one(&disk, job, steps % 48) {
                 removed.push(job);
             }
             let survivor = disk.after_power_loss(luck);
