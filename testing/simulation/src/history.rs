@@ -1,12 +1,12 @@
 //! Faults that mislead a leader about the past: clocks that step, and a store that forgets its last write.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use phantom_api::{Service, Submission};
-use phantom_catalogue::Store;
+use phantom_catalogue::{Backup, Catalogue, Store};
 use phantom_io::generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, MemoryDisk};
@@ -394,6 +394,43 @@ pub fn store_forgets_what_came_before_its_keepers(seed: u64) -> Result<usize> {
     world.hosts().for_each(|host| world.cut_power(host));
     world.hosts().for_each(|host| world.start(host));
     Ok(names_of_jobs(&mut client)?.len())
+}
+
+/// Has the store forget a batch after a backup was restored. Some nodes then have tails from before the restore, or of another
+/// cluster that has gone further. Returns the jobs that are there in the end.
+pub fn keepers_have_other_tails(seed: u64) -> Result<Vec<String>> {
+    let mut other = with_a_result(seed + 1000, 3, |_| {})?;
+    (0..5).try_for_each(|batch| submit(&mut other, &format!("foreign-{batch}")))?;
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    let backup = client.call(|service| async move { service.backup().await })??;
+    (0..3).try_for_each(|batch| submit(&mut client, &format!("given-up-{batch}")))?;
+    let before_restore = client.world.disks[0].after_power_loss(0);
+
+    let world = &mut client.world;
+    world.coordinators().for_each(|host| world.kill(host));
+    let catalogue = Catalogue::new(world.backend.lock().memory.clone());
+    let restore = catalogue.restore(Backup::decode(&backup)?, UNIX_EPOCH + DAY);
+    Host::new().runtime.block_on(restore)?;
+    let restored = world.backend.lock().memory.copy();
+    world.coordinators().for_each(|host| world.start(host));
+    submit(&mut client, "last")?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = restored;
+    world.hosts().for_each(|host| world.cut_power(host));
+    let source = if seed.is_multiple_of(2) { &before_restore } else { &other.world.disks[0] };
+    let victim = &world.disks[seed as usize % 3];
+    for name in source.list()?.iter().filter(|name| name.starts_with("tail")) {
+        let file = source.open(name)?;
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(0, &mut bytes)?;
+        victim.create(name)?.write_at(0, &bytes)?;
+    }
+    // It is asked first.
+    world.coordinators().chain([seed as usize % 3]).for_each(|host| world.start(host));
+    client.wait(FAILURE_TIMEOUT)?;
+    client.world.hosts().for_each(|host| client.world.start(host));
+    names_of_jobs(&mut client)
 }
 
 /// Has the store forget so many batches of 2 MB as every process loses power, and returns how many jobs there are afterwards.

@@ -4,11 +4,12 @@ use std::num::NonZeroU32;
 
 use phantom_simulation::{
     Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
-    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_lack_the_stamp,
-    loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_forgets_large_batches,
-    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
-    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm, wrong_clocks,
+    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_have_other_tails,
+    keepers_lack_the_stamp, loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved,
+    slow_nodes_during, sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch,
+    store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
+    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
+    storm, structure_storm, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -99,6 +100,12 @@ fn keepers_that_are_slow_to_take_the_largest_batch_are_left_with_no_gap() {
 #[test]
 fn keepers_give_back_what_was_written_before_they_were_appointed() {
     assert_eq!(store_forgets_what_came_before_its_keepers(0).unwrap(), 11);
+}
+
+#[test]
+fn no_tail_from_before_a_restore_or_of_another_cluster_is_followed() {
+    let run = |seed| assert_eq!(keepers_have_other_tails(seed).unwrap(), ["job", "last"], "seed {seed}");
+    (0..24).into_par_iter().for_each(run);
 }
 
 /// A panic fails the next simulation on its thread too, so a check that is expected to fail has a thread of its own.
