@@ -16,4 +16,6 @@ if the entries did not fit.
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** It held through 1,000 runs of six starts on a full disk, each stopped at a random step by a kill or a power loss: no removal was undone and no job lost.
+`no_run_of_kills_and_power_losses_on_a_full_disk_undoes_a_removal_or_loses_a_job` keeps 200 of them. At first that failed now and then, at a different seed each time, because a "killed" leader
+went on trying its write beside the next. Each now has a runtime that ends with it, in the first test above too.

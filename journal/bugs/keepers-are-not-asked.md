@@ -20,4 +20,6 @@ latest stamp, which is [another bug](only-witness-is-away.md). In `crates/catalo
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A successor was first offered a tail from before a restore, or that of another cluster which had gone further. It followed neither, and
+recovered from the other keepers (`no_tail_from_before_a_restore_or_of_another_cluster_is_followed`). With tails cut to a few kilobytes the second test failed on a tenth of its seeds,
+until [keepers with a gap waited for a base](tail-too-short.md).

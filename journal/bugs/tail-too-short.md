@@ -18,7 +18,8 @@ A write is cut into steps of 1 MiB, so none is too large, and a keeper answers f
 until one has the write, unless no node is up with a disk that takes it. A stamp is drawn for each megabyte and each deletion, since keepers are sent writes with a stamp.
 
 At first no answer waited for a base. With every size cut to a few kilobytes, a tenth of the simulation's seeds then stopped: a lost leader's last writes, which no keeper had, left
-a gap before its successor's. So a keeper with a gap counts for no write until it has its base.
+a gap before its successor's. So a keeper with a gap counts for no write until it has its base. With those sizes 3,000 seeds of stores that go back then held.
+On three real members, so did 40 and 200 MB of batches.
 
 A disk with less than four times the compressed catalogue free takes no base, and reaches back only as far as its writes do.
 
@@ -26,7 +27,10 @@ A disk with less than four times the compressed catalogue free takes no base, an
 `keepers_give_back_what_was_written_before_they_were_appointed`, `no_write_is_acknowledged_before_a_slow_keeper_has_it`,
 `keepers_that_are_slow_to_take_the_largest_batch_are_left_with_no_gap` and `many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost`.
 `crates/catalogue/tests/tail.rs` has the largest batch, and bases and writes with a part missing. `storage/src/tail.rs` has power losses. In the coordinator,
-`a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_get_it`.
+`a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_get_it`. That one, the five simulations and the test of the largest batch were each seen to fail without their fix.
+
+An earlier test of power losses in `storage/src/tail.rs` failed at its 17th step, and was itself wrong. The note was synced there, and only the check for a covering mount failed. The test took that
+note for lost, and so asked for three notes where two were promised. Its successors ask for every acknowledged note, also while the oldest are dropped.
 
 **Cost.** With etcd only. Each new leader sends the whole catalogue to three nodes, a megabyte at a time, and if its log has over 16 MiB it answers no client before one has all of it. Their disks hold 128 MiB and up to three times the catalogue, compressed,
 and removed jobs' text for longer. The leader has the catalogue's names once more, and up to 384 MiB instead of 16 while keepers lag. A recovery holds the tails of up to three nodes in memory.

@@ -280,7 +280,7 @@ async fn no_run_of_kills_and_power_losses_on_a_full_disk_undoes_a_removal_or_los
     let (leader, _) = lead(&open(original.clone(), 0)).await;
     let jobs = (0..JOBS as u8).map(|job| Change::Put(job.to_string(), text(job).into()));
     leader.write(jobs.collect()).await.unwrap();
-    for seed in 0..1000u16 {
+    for seed in 0..200 {
         let mut disk = original.after_power_loss(0);
         let mut removed = Vec::new();
         for job in 0..6 {
