@@ -98,7 +98,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 
 **Open**
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
-- [etcd can forget more than the nodes' tail holds](bugs/tail-too-short.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
@@ -203,6 +202,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
 - [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
+- [On a busy host one good measurement cleared a node that was stopped most of the time](bugs/one-good-measurement-clears-stutter.md)
 - [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
@@ -236,6 +236,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
 - [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
+- [On two machines, a load was refused if the second booted late](bugs/second-of-two-machines-boots-late.md)
 - [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
 - [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
@@ -255,6 +256,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A job that ran alone shut out all others](bugs/suspect-job-blocks-all.md)
 - [A pass that has often been suspended waits for many minutes](bugs/suspended-pass-waits-ever-longer.md)
 - [Another user's job could fail a load](bugs/suspension-fails-load.md)
+- [etcd could forget more than the nodes' tail held](bugs/tail-too-short.md)
 - [The timelines of kept jobs counted against no quota](bugs/timelines-escape-job-bytes.md)
 - [PageRank with a tolerance stopped at twenty iterations, in silence](bugs/tolerance-stops-at-twenty.md)
 - [Two literals were compared as floats](bugs/two-literals-rounded.md)
