@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::AsyncBufReadExt;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +29,10 @@ use crate::{
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// The task that accepts gets only one turn of each burst that a busy thread grants, which is too few for a crowd of members.
+/// So each connection that authenticates lets two more be accepted without a turn, up to so many in a row.
+const MOST_FREE_ACCEPTS: usize = 16;
 
 type Reply = BoxFuture<'static, io::Result<(Bytes, Vec<Bytes>)>>;
 type Handler = Box<dyn Fn(&[u8], Vec<Bytes>) -> io::Result<Reply> + Send + Sync>;
@@ -101,14 +106,20 @@ impl Server {
         let mut connections = JoinSet::new();
         let (turns, grant_turns) = Turns::new();
         connections.spawn(grant_turns);
+        let free_accepts = Arc::new(Semaphore::new(0));
         loop {
-            match turns.step_through(listener.port.accept()).await {
+            let accepted = match free_accepts.forget_permits(1) {
+                0 => turns.step_through(listener.port.accept()).await,
+                _ => listener.port.accept().await,
+            };
+            match accepted {
                 Ok(connection) => {
                     let eviction = Eviction::default();
                     let place = strangers.admit(connection.peer.map(party_at), &eviction).await;
                     let server = server.clone();
                     let network = listener.network.clone();
                     let turns = turns.clone();
+                    let free_accepts = free_accepts.clone();
                     let served = async move {
                         let (connection, opening) = tokio::select! {
                             biased;
@@ -116,6 +127,9 @@ impl Server {
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
                         place.authenticated();
+                        free_accepts.add_permits(
+                            MOST_FREE_ACCEPTS.saturating_sub(free_accepts.available_permits()).min(2),
+                        );
                         server.serve_connection(&network, connection, opening).await
                     };
                     connections.spawn(served.map(|ended| {
@@ -207,7 +221,7 @@ mod tests {
     use futures::future::{join_all, try_join_all};
     use tokio::io::AsyncWriteExt;
     use tokio::task::{unconstrained, yield_now};
-    use tokio::time::Instant;
+    use tokio::time::{Instant, advance};
 
     use super::*;
     use crate::pipes::Pipes;
@@ -288,6 +302,25 @@ mod tests {
                 .retain_mut(|stranger| unconstrained(stranger.reader.fill_buf()).now_or_never().is_none());
             assert!(waiting - strangers.len() <= 2, "{} were answered in a row", waiting - strangers.len());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thread_that_is_busy_answers_many_members_who_all_call_at_once() {
+        const MEMBERS: usize = 500;
+        let sockets = Shared::default();
+        let (_client, address) = serve(&sockets).await;
+        tokio::spawn(async {
+            loop {
+                advance(Duration::from_millis(10)).await;
+            }
+        });
+        let call = |_| {
+            let network = Network::over(sockets.clone(), Secret::new("secret")).with_silence_timeout(TIMEOUT);
+            let address = address.clone();
+            async move { Client::new(network).call(&address, &Ping).await }
+        };
+        let answers = JoinSet::from_iter((0..MEMBERS).map(call)).join_all().await;
+        assert_eq!(answers.iter().flatten().count(), MEMBERS);
     }
 
     #[tokio::test(start_paused = true)]
