@@ -87,7 +87,9 @@ fn a_literal_is_not_rounded_beside_integers_or_times() {
 
 #[test]
 fn a_literal_is_not_rounded_beside_another_unless_one_has_an_exponent() {
+    let beyond_floats = "9".repeat(400);
     expect(&[
+        (&format!("{beyond_floats}.1 = {beyond_floats}"), &[]),
         ("0.1 = 0.10000000000000000001", &[]),
         ("1000000000000000.02 IN (999999999999999.99, 1.5)", &[]),
         ("-0.1 > -0.10000000000000000001 AND 0.10 = .1 AND -0.0 = 0.0", &[0, 1, 2, 3, 4]),

@@ -94,7 +94,9 @@ fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Fie
         (Operand::Literal(literal), Operand::Column(name)) => {
             with_literal(name, right_kind, operator.mirrored(), literal)
         }
-        (Operand::Literal(a), Operand::Literal(b)) if let Some((a, b)) = Number::of(a).zip(Number::of(b)) => {
+        (Operand::Literal(a), Operand::Literal(b))
+            if let Some((a, b)) = Number::of_any_size(a).zip(Number::of_any_size(b)) =>
+        {
             Ok(Test::Constant(Some(operator.accepts(decimal::order(&a.plain, &b.plain)))))
         }
         (Operand::Literal(a), Operand::Literal(b)) => {

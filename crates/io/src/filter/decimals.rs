@@ -28,11 +28,14 @@ pub struct Number {
 
 impl Number {
     pub fn of(literal: &Literal) -> Option<Self> {
+        Self::of_any_size(literal).filter(|number| number.float.is_finite())
+    }
+
+    /// As [`Self::of`], even if it is too large for a float.
+    pub fn of_any_size(literal: &Literal) -> Option<Self> {
         match literal {
             Literal::Int(value) => Some(Self { float: *value as f64, plain: value.to_string() }),
-            Literal::Float(float, _, Some(plain)) if float.is_finite() => {
-                Some(Self { float: *float, plain: plain.clone() })
-            }
+            Literal::Float(float, _, Some(plain)) => Some(Self { float: *float, plain: plain.clone() }),
             _ => None,
         }
     }
