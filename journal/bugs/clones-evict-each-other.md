@@ -17,3 +17,4 @@ other 14,677 times in half a minute, and a load did not end.
 **Attempt to break it.** Two containers on one host, with the same flags and each with a volume of its own, still evicted each other, because the first fix went by the
 folder's path. That is mended. A node that returned while its old session was half open was let in after 8 s, and all three of a cluster after 26 s, and a waiting job was done.
 A running machine that is cloned with its memory cannot be told from its clone.
+A node that was killed and started again on a copy of its folder, or on a mount over it, was up within a second, and the next job was done.

@@ -14,4 +14,5 @@ On a busy host the PageRank now takes 0.7 s without the flood, and 1.5 to 2.9 s 
 
 **Cost.** A handshake takes a few more turns of the runtime. A flood can still keep the thread busy whenever it has nothing else to do.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Two nodes were killed during each of three floods on a node's or the leader's port. Each was back within half a second, and the next job was done.
+But a busy thread [accepted too few of a crowd of members](busy-thread-accepts-few.md), which is mended.

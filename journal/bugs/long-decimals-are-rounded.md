@@ -28,3 +28,4 @@ precisions and scales mixed with integers and text across files, in `where`, `so
 holds, and a column named as the hidden one gave wrong ids if it was chosen for them. Both are mended, with
 `a_value_that_no_float_holds_is_not_refused_among_decimals` and `a_column_that_is_named_as_a_decimals_digits_are_is_never_read`, which failed before.
 Text in a decimal's column may now have leading zeros.
+`--with`, `export` and `--join` were run too, and show the floats and no hidden column. A snapshot of 9fc7536 opens and compares its floats, as the cost says.

@@ -24,3 +24,4 @@ its node.
 **Attempt to break it.** In 400 seeds of the state machine, any disks hung and recovered among cuts, failing writes, drains, restarts and changes of leader. No copy was
 dropped unless two others were on disks that answered, no drain of 593 ended on fewer than two copies, and all 5,086 jobs were done once the faults were over. While
 a node sits out for its disk, a job that does not fit or whose shard is on no node waits too. That is left so, because the same outage may have silenced the holders.
+Two real disks of three were frozen twice for 45 s under 20 jobs and a load, on nodes of one thread. All 23 downloads of an earlier result meanwhile were right, and the work ended after each thaw.

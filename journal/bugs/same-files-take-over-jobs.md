@@ -18,4 +18,5 @@ operator's load then awaited hers, and all failed when the operator took the nam
 **Cost.** If the operator loads again what a user had loaded, that user's jobs must be submitted again and cannot be rerun. So must
 jobs that awaited a user's load across the upgrade, or whose snapshot she loaded before it and again after it. No record changes its form.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On a running cluster the same files were loaded again. Jobs were rerun, by their user or by the operator, if the loader was the same, and were refused if not.
+The operator's snapshot of faf19f1 still passed its jobs on, and a user's did not, as the cost says. Jobs of 9fc7536 were rerun on their own snapshots.

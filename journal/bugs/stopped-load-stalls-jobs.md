@@ -13,11 +13,12 @@ has 2 s, after which its reads fail, and one of S3 is broken off. That error is 
 mount that hangs, so a stopped load is waited for for 20 s at most.
 
 **Test.** `crates/bsp/tests/rounds.rs`, `a_round_that_nobody_waits_for_starts_no_further_task`, and `tests/cluster/input.rs`,
-`a_load_that_is_stopped_gives_up_its_read_of_s3_and_holds_up_no_job`, both of which failed without the fix; and
-`a_stopped_load_that_hangs_is_waited_for_only_once_and_not_for_ever` in `crates/node/src/running.rs`. The job above now takes 2.3 s. No real
-mount was hung.
+`a_load_that_is_stopped_gives_up_its_read_of_s3_and_holds_up_no_job`, and
+`a_stopped_load_that_hangs_is_waited_for_only_once_and_not_for_ever` in `crates/node/src/running.rs`. All three failed without the fix. The job above now takes 2.3 s.
 
 **Cost.** A node whose read was broken off reads all of its edges again. A load that hangs keeps its memory and its threads until the
 mount answers, so work that needs those is stopped at the limit, or waits.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A node was killed in the middle of six loads of Parquet, CSV and gzip, while reads of S3 took 1 s or 5 s, so within the 2 s and beyond
+them. Each snapshot had the counts and the PageRank of an undisturbed one. With a real FUSE mount that stopped answering, the first job after a load's
+cancellation took 20 s, and the next no longer than usual. But a third such load [took the nodes' last driver](hung-loads-take-every-driver.md).

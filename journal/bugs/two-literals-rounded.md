@@ -14,4 +14,5 @@ before, and in `testing/reference/src/value.rs`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 676 pairs of literals were held against exact arithmetic on a running cluster: signed zeros, bare points, the ends of int64, and 400 digits on either side of the point.
+Two that were both too large for a float compared as equal, though not in the reference. That is mended, with one more case in the engine's test, which failed before.

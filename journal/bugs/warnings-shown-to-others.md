@@ -13,4 +13,5 @@ the operator's file, and a line of it that had been read as a comment.
 
 **Cost.** Other users see which columns a snapshot has, but not why one is missing or is text.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** With snapshots that faf19f1 had loaded, one user had a job on the operator's and another had none. Neither found another's quoted line in the lists of
+snapshots, loads and jobs, in the status, or in the refusal of a load of the same name and file.

@@ -13,4 +13,5 @@ Under the same flood the job now takes 0.6 s.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On a running cluster, tokens that 9fc7536 had issued were taken, and a replaced one and a revoked one were refused, at once and after a restart.
+Two users cannot have one hash, because the leader draws each token at random and takes none from a client.
