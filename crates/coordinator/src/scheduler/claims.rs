@@ -29,8 +29,8 @@ pub struct Claims {
     pub first: Option<Candidate>,
     /// Whether an export must have a claim of its own to start.
     pub holds_exports: bool,
-    /// Whether the latest round has let other work past a claim.
-    pub is_backfilling: bool,
+    /// If the latest round has let other work past claims, for how long protected work holds up every one of those anyway.
+    pub backfill: Option<Duration>,
     /// Until then nothing is suspended to give anything a further turn.
     paused_until: Duration,
 }
@@ -74,7 +74,8 @@ impl Scheduler {
                         }
                         Step::Hold => None,
                         Step::Backfill => {
-                            self.claims.is_backfilling = true;
+                            let held_up = self.suspensions.protected_for(view, &victims, age);
+                            self.claims.backfill = self.claims.backfill.into_iter().chain([held_up]).min();
                             self.ages.note_backfill(waiter, view.cx.now());
                             round.claims.insert(waiter.clone());
                             continue;
@@ -98,14 +99,14 @@ impl Scheduler {
 
     /// Whether work must not be let past a claim, because it could not be stopped again when that claim's room is there.
     pub(super) fn would_outstay(&self, candidate: &Candidate) -> bool {
+        let Some(held_up) = self.claims.backfill else { return false };
         let work = match candidate {
-            _ if !self.claims.is_backfilling => return false,
             Candidate::Job(_) => return false,
             Candidate::Pass(id) => Work::Pass(*id),
             Candidate::Load(key) => Work::Load(key.clone()),
             Candidate::Export(key) => Work::Export(key.clone()),
         };
-        self.suspensions.needs_a_long_turn(&work)
+        self.suspensions.long_turn(&work) > held_up
     }
 
     fn may_claim(&self, view: View, age: &Age) -> bool {

@@ -173,7 +173,7 @@ impl Scheduler {
             self.ages.review(view, &self.queue);
             self.ages.hurry(view, self.suspensions.latest_save);
             self.claims.holds_exports = false;
-            self.claims.is_backfilling = false;
+            self.claims.backfill = None;
         }
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
             self.reservation = None;

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use phantom_protocol::RunId;
 
+use super::ages::Age;
 use super::decision::{Decision, Need};
 use super::turns::Turns;
 use super::victims::{self, Reluctance};
@@ -220,9 +221,17 @@ impl Suspensions {
         self.turns.protects(view, attempt, pressure.is_for_newcomer)
     }
 
-    /// Whether an attempt at this work would be protected for a while.
-    pub fn needs_a_long_turn(&self, work: &Work) -> bool {
-        self.turns.has_lost_a_turn(work)
+    /// For how long an attempt at this work would be protected.
+    pub fn long_turn(&self, work: &Work) -> Duration {
+        self.turns.protection(work)
+    }
+
+    /// How much longer any of a claim's victims is protected from it, however late it gets.
+    pub fn protected_for(&self, view: View, victims: &[&Attempt], claim: &Age) -> Duration {
+        let is_for_newcomer = claim.is_at_stake(self.latest_save);
+        let protected = victims.iter().filter(|victim| self.turns.protects(view, victim, is_for_newcomer));
+        let left = |victim: &&Attempt| self.long_turn(&victim.work) - (view.cx.now() - victim.started_at);
+        protected.map(left).max().unwrap_or_default()
     }
 
     fn is_slow(&self, view: View, attempt: &Attempt) -> bool {

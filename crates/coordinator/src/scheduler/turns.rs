@@ -47,7 +47,12 @@ impl Turns {
 
     /// Whether an earlier attempt at this work was fruitless.
     pub fn has_lost_a_turn(&self, work: &Work) -> bool {
-        self.0.get(work).is_some_and(|history| !history.protection.is_zero())
+        !self.protection(work).is_zero()
+    }
+
+    /// For how long from its start an attempt at this work is protected.
+    pub fn protection(&self, work: &Work) -> Duration {
+        self.0.get(work).map_or(Duration::ZERO, |history| history.protection)
     }
 
     /// Notes that an attempt is stopped, and not because it has saved a checkpoint.

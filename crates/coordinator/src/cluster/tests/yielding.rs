@@ -136,6 +136,28 @@ fn however_a_user_times_her_jobs_the_operators_load_takes_little_over_twice_as_l
 }
 
 #[test]
+fn a_pass_that_has_lost_a_turn_goes_on_beside_the_operators_load_although_a_larger_job_waits_for_that() {
+    let mut working = with_a_result();
+    let load = working.begin_load_of(None, 0, 1000);
+    // This costs the load so much that it yields no more.
+    working.work(130);
+    working.submit("g", vec![(large(0, "first"), 1)], 0);
+    working.work(60);
+    let larger = working.submit("g", vec![(large(1, "bob"), 1)], 0);
+    working.pace = 100;
+    let slow = working.submit("g", vec![(small(0, "ann"), 2)], 0);
+    working.work(10);
+    working.pace = 1;
+    let visit = working.submit("g", vec![(small(1, "visitor"), 1)], 0);
+    working.seconds_until_done(visit, PROMISED).unwrap();
+
+    assert!(working.seconds_until(PROMISED, |working| working.rig.running() == [slow]).is_some());
+    assert_eq!(working.rig.job(slow).resumed_from, [0]);
+    assert!(ends_within(&mut working, load, 1000));
+    assert!(working.seconds_until_done(larger, 5).is_some());
+}
+
+#[test]
 fn a_load_or_an_export_gets_its_long_turn_among_passes_that_are_slow_to_save() {
     for is_load in [false, true] {
         let mut working = with_a_result();
