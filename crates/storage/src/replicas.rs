@@ -12,7 +12,6 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use phantom_runtime::memory::with_room_while;
 use phantom_transport::{Address, Client};
 use tokio::time::timeout;
 
@@ -52,9 +51,7 @@ impl Replicas {
 
     /// Reads a blob from this node if it can, and otherwise from the first of `holders` to deliver.
     pub async fn fetch(&self, id: BlobId, holders: &[Address]) -> Result<Bytes, Failure> {
-        // The thread that reads the disk cannot be stopped at the memory limit, so the caller makes room for it.
-        let size = async { self.store.size(id).await.unwrap_or(0) as usize };
-        let mut failure = match with_room_while(size, self.store.get(id)).await {
+        let mut failure = match self.store.get_with_room(id).await {
             Ok(bytes) => return Ok(bytes),
             Err(error) => self.local_failure(error),
         };

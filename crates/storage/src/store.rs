@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
+use phantom_runtime::memory::room_for_task;
 use tokio::sync::watch;
 
 use crate::pack_store::PackStore;
@@ -117,8 +118,18 @@ impl Store {
         self.reading(move |inner| inner.pack_store.read(id)).await
     }
 
+    /// As [`get`](Self::get). The thread that reads the disk cannot be stopped at the memory limit, so the caller makes room for it.
+    pub(crate) async fn get_with_room(&self, id: BlobId) -> Result<Bytes> {
+        let room = room_for_task(async { self.size(id).await.unwrap_or(0) as usize }).await;
+        self.reading(move |inner| {
+            let _room = room;
+            inner.pack_store.read(id)
+        })
+        .await
+    }
+
     /// The size of a blob that is here.
-    pub(crate) async fn size(&self, id: BlobId) -> Result<u64> {
+    async fn size(&self, id: BlobId) -> Result<u64> {
         self.reading(move |inner| inner.pack_store.size(id)).await
     }
 

@@ -181,7 +181,7 @@ pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
 }
 
 /// Room that has been granted to memory that is about to become resident.
-pub(super) struct Reservation(u64);
+pub struct Reservation(u64);
 
 impl Drop for Reservation {
     #[inline]

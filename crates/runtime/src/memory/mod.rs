@@ -23,10 +23,10 @@ pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
 pub(crate) use budget::trim_if_worthwhile;
-pub use budget::{OutOfMemory, Usage, check, on_pressure, set_limit, usage};
+pub use budget::{OutOfMemory, Reservation, Usage, check, on_pressure, set_limit, usage};
 pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
 pub use spare::Precedence;
-pub use stop::{is_abandoned, is_overdue, safe_point, with_room, with_room_while};
+pub use stop::{is_abandoned, is_overdue, room_for_task, safe_point, with_room};

@@ -79,10 +79,10 @@ pub fn with_room<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// As [`with_room`], for work that another thread does meanwhile. The size is asked for only if this work can be stopped.
-pub async fn with_room_while<T>(bytes: impl Future<Output = usize>, work: impl Future<Output = T>) -> T {
-    let _room = if SIGNAL.with_borrow(Option::is_some) { reserve(bytes.await) } else { None };
-    work.await
+/// As [`with_room`], for a task that is to be given to another thread. The size is asked for only if this thread's work
+/// can be stopped. The task itself must drop the reservation, or its memory is counted twice until this thread does.
+pub async fn room_for_task(bytes: impl Future<Output = usize>) -> Option<Reservation> {
+    if SIGNAL.with_borrow(Option::is_some) { reserve(bytes.await) } else { None }
 }
 
 #[cold]
