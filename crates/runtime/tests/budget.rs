@@ -260,3 +260,23 @@ fn room_that_many_keep_is_refused_although_each_keeps_little() {
     assert!(within_budget(|_| async { keep_room(LIMIT / EACH / 2) }).is_ok());
     assert!(within_budget(|_| async { keep_room(LIMIT / EACH + 1) }).is_err());
 }
+
+#[test]
+fn work_is_not_stopped_for_room_that_another_thread_has_already_filled() {
+    let _turn = take_turn();
+    let outcome = within_budget(|_| async {
+        let room = memory::room_for_task(async { LIMIT / 2 }).await;
+        let (filled, is_filled) = std::sync::mpsc::channel();
+        let task = std::thread::spawn(move || {
+            let _room = room;
+            let bytes = black_box(vec![1u8; LIMIT / 2]);
+            filled.send(()).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            bytes
+        });
+        is_filled.recv().unwrap();
+        memory::with_room(MIB, || ());
+        task.join().unwrap();
+    });
+    assert_eq!(outcome, Ok(()));
+}

@@ -180,6 +180,10 @@ pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
     Ok(reservation)
 }
 
+pub(super) fn has_reservations() -> bool {
+    BUDGET.get().is_some_and(|budget| budget.reserved.load(Relaxed) > 0)
+}
+
 /// Room that has been granted to memory that is about to become resident.
 pub struct Reservation(u64);
 

@@ -57,7 +57,8 @@ pub(crate) fn is_awaited() -> bool {
     !SPARE.lock().waiting.is_empty()
 }
 
-/// Tries again to reserve `bytes` for the work with this signal, once all that gives way to it has been stopped.
+/// Tries again to reserve `bytes` for the work with this signal, once all that gives way to it has been stopped,
+/// and others have filled the room that they keep.
 pub(super) fn reclaim(
     signal: &StopSignal,
     bytes: usize,
@@ -76,7 +77,10 @@ pub(super) fn reclaim(
 
     stopped.iter().filter_map(Weak::upgrade).for_each(|work| _ = work.send_replace(Some(error)));
     let deadline = Instant::now() + PATIENCE;
-    while stopped.iter().any(|work| work.strong_count() > 0) && Instant::now() < deadline {
+    // Memory is counted twice from when it is touched until its reservation is dropped.
+    let is_uncertain = || budget::has_reservations() && signal.borrow().is_none();
+    while (stopped.iter().any(|work| work.strong_count() > 0) || is_uncertain()) && Instant::now() < deadline
+    {
         std::thread::sleep(POLL);
     }
     // Even if there was none, some may have ended since the refusal.
