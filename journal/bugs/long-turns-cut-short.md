@@ -29,4 +29,6 @@ had stopped each other once each by the time it looked.
 | 70 | 20, 1 | 1,400 | 10,714, 1,461 | 199, 1,252 |
 | 200 | 20, 1 | 4,000 | 25,200, 6,501 | 199, 2,135 |
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In the state machine, 40 random nights had a load of 700 s among new users' jobs of all sizes and paces. In four, work that had lost a turn
+[was kept out of free memory](lost-turn-waits-for-load.md) for minutes, which is mended. The changed test in `backfill.rs` is as strict as before: its wait and assertions
+are the same, and it fails if a job that needs the returned node is refused. Without the report, the search is now rightly suspended after 50 s.

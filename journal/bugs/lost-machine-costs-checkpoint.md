@@ -32,3 +32,5 @@ crate is narrowed only if it gives `narrowed_needs`. An order for a pass has one
 resumed up to four times in a row, from any superstep and on other layouts, with random jobs left out or withdrawn and at random breadths. On real nodes the limit was lowered
 again and again under shared passes, among kills, pauses, new leaders and cancellations. That lost checkpoints only where a job had no room to read one, which is now tried all the same.
 In random histories of the leader no pass was resumed at another width, or with a lane that its checkpoint had left out.
+The try without room was made in the state machine, among overruns, suspensions and new leaders: each of 62 jobs that fitted in one lane ended. In 400 random histories a
+checkpoint was given up twice, each time as meant, after a job of a wider pass had been stopped at the limit once more while it ran alone.

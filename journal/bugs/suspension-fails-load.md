@@ -15,4 +15,5 @@ little. Two users' loads that ran out of memory whenever they met were started s
 
 **Cost.** A load that fits nowhere may be tried once more before it fails. A user's load can now take all of the memory, and is suspended like any other.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 400 random histories of the leader had users' and the operator's loads among suspensions, new leaders and reports of too little memory at any moment.
+No load was tried without end, and no leader panicked. It was not tried on real nodes.

@@ -19,8 +19,19 @@ reading, and a pass nothing within a superstep.
 **What was tried.** Most of what comes before those bounds is mended: [the line](batch-users-wait-in-line.md), [loads and exports](loads-and-exports-never-yield.md) and
 [passes](pass-that-does-not-save-holds-on.md). With s = 2 the scheduler serves 14 users in time where the bound allows 32, because a turn computes for at least 2 s, and a
 line must stand still for 10 s first. Without those, every night in scarce memory would begin by suspending its passes. Stopping passes unsaved, so that each user of a long line at least begins,
-[made nights several times as long](long-turns-cut-short.md), and such a turn is of no use. Work that keeps nothing yields to three first turns, or until it has lost
+[made nights several times as long](long-turns-cut-short.md), and such a turn is of no use. Shorter turns and an earlier hurry were tried, as below, and not kept: none serves 32, and those that serve more than 16 double a night of short jobs.
+Work that keeps nothing yields to three first turns, or until it has lost
 two minutes to them. More would [multiply the length of the nightly load](users-delay-nightly-load.md). A load keeps what it has read, and saving its later steps would shorten T but not bound it.
+
+These are nights of the state machine, in seconds. Each user has one job that needs all the memory, and saving and restoring take 2 s each.
+
+| shortest turn, standstill | users served in time | 20 jobs of 3 s | 40 of 3 s | 20 of 8 s | 20 of 25 s |
+|---|---|---|---|---|---|
+| 2 s, 10 s (as it is) | 14 | 60 | 120 | 248 | 684 |
+| 2 s, none | 16 | 60 | 120 | 268 | 688 |
+| 1 s, 10 s | 18 | 72 | 240 | 272 | 704 |
+| 1 s, 2 s | 21 | 72 | 256 | 292 | 708 |
+| 1 ms, none | 13 | 72 | 256 | 280 | 676 |
 
 **Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `so_has_one_whose_checkpoints_alone_take_more_than_a_minute`, and in `yielding.rs`
 `a_load_that_keeps_nothing_ends_although_every_visitor_gets_a_turn_in_time`, which are expected to fail.

@@ -13,4 +13,4 @@ that layout built it again at once.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In 400 random histories of the leader, many with exports, up to four snapshots and scarce memory, the leader always stopped giving orders and every export ended.

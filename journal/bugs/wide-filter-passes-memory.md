@@ -17,4 +17,5 @@ a blob before it is read from the node's disk, and again before a column or a se
 **Cost.** Each such read first looks up the blob's size, which was not timed. `estimate` does not know which columns are the wide ones, so on a table of many columns it asks for more than most filters need.
 A blob that comes from another node is still counted only once it has arrived.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Three algorithms on three graphs ran in exactly their estimated limits, through up to three restarts from checkpoints, and none was stopped. Below the estimate,
+the room that is kept for blobs [was counted twice](room-counted-twice.md), and a search that had fitted before now failed. That is mended.
