@@ -16,4 +16,5 @@ A band takes about 28 bytes a row while it is sorted, and the threads sorted all
 **Cost.** The layout is the same. The estimated limit is higher where building the layout decides it. A layout is still admitted on the prediction for a power law, so in less memory than
 `estimate` gives it can be admitted and then stopped at the limit.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A graph of 1.2 million pairs on two nodes of eight threads, and a fan on one, were laid out after a restart in exactly the estimated limits of three algorithms.
+None was stopped, and each table equalled that of the build before.

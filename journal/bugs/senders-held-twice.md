@@ -13,4 +13,5 @@ large free chunks copies it and keeps the earlier copies resident. Those come to
 
 **Cost.** Not timed. A task no longer spans two lists, so there are a few more.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** `triangles` and `communities` ran on real nodes in exactly their estimated limits, on a fan of 600,000 vertices, a power law and 1.2 million pairs.
+None was stopped, and each table equalled that of the build before. The first failure was not seen again.
