@@ -97,6 +97,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
+- [Many loads from a mount that hangs hold up all work on their nodes](bugs/hung-loads-take-every-driver.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
@@ -108,6 +109,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A user far back in a batch waits for more than a minute](bugs/batch-users-wait-in-line.md)
 - [A blank disk that was mounted late hid both copies](bugs/blank-mount-hides-data.md)
 - [The memory limit was passed between two looks at it](bugs/budget-passed-between-looks.md)
+- [A busy thread accepted too few of a crowd of members](bugs/busy-thread-accepts-few.md)
 - [Lines that end in CR loaded as one row or none](bugs/carriage-returns-drop-rows.md)
 - [The catalogue's heartbeat waited for the leader's lock, and for a large catalogue](bugs/catalogue-heartbeat-waits.md)
 - [Damage to the embedded catalogue's last write was taken for a torn write](bugs/catalogue-last-write-damaged.md)
@@ -192,6 +194,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Work that needs a long turn was stopped again and again, or never ended](bugs/long-turns-cut-short.md)
 - [A lost machine cost jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
 - [One snapshot that was beyond repair kept every later one at a single copy](bugs/lost-snapshot-blocks-repair.md)
+- [A pass that had lost a turn waited for the nightly load, although it fitted](bugs/lost-turn-waits-for-load.md)
 - [Forming a pass walked a job's sources once for each job that might join it](bugs/many-sources-stall-scheduler.md)
 - [While most disks hung, their copies counted](bugs/most-disks-hang-and-count.md)
 - [A cluster started on the folders that it had left beneath its disks](bugs/moved-catalogue-is-used-again.md)
@@ -233,6 +236,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
+- [A job that fitted was stopped, because the blobs that it had read were counted twice](bugs/room-counted-twice.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
 - [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
