@@ -24,7 +24,8 @@ const TAIL_BYTES: usize = 16 << 20;
 const HELD_BYTES: usize = 384 << 20;
 /// A write goes on in another step once it has this many.
 const STEP_BYTES: usize = 1 << 20;
-/// How many of the ends of a kept tail are tried. It gains one whenever a leader goes on from a store that has gone back.
+/// How many of the latest ends of a kept tail are tried. It gains one with each gap, and whenever a leader goes on from a store that
+/// has gone back.
 const ENDS: usize = 8;
 /// What a change takes in memory besides its name and its value.
 const CHANGE_OVERHEAD: usize = 64;
@@ -265,7 +266,9 @@ impl Tail {
                 passed.insert(step.before);
             }
         }
-        ends.into_iter().take(ENDS).filter_map(|end| self.changes_to(end, &offered)).collect()
+        // A base comes first, though it may be of a later state than all the writes.
+        let first = ends.pop();
+        ends.into_iter().take(ENDS).chain(first).filter_map(|end| self.changes_to(end, &offered)).collect()
     }
 
     fn changes_to(&self, end: Digest, offered: &[Packed]) -> Option<Vec<Change>> {

@@ -129,3 +129,28 @@ async fn part_of_a_write_leads_nowhere() {
     assert!(successor.tail().changes_towards(&kept[..1]).is_empty());
     assert_eq!(successor.tail().changes_towards(&kept).len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_base_is_found_however_many_gaps_the_writes_before_it_have() {
+    let store = large_store().await;
+    let past = store.copy();
+    let (leader, _) = lead(&store).await;
+    let mut kept = Vec::new();
+    for write in 0..20 {
+        let mut handed_out = leader.tail().steps();
+        leader.write(vec![put("name", vec![write])]).await.unwrap();
+        if write % 2 == 0 {
+            kept.push(leader.tail().since(&mut handed_out, usize::MAX).encode());
+        }
+    }
+    // A node gives its base last, and so it comes first.
+    let mut base = leader.tail().base();
+    loop {
+        let part = base.next_part();
+        kept.insert(0, part.stretch.encode());
+        if part.is_last {
+            break;
+        }
+    }
+    assert!(lead(&past).await.0.tail().changes_towards(&kept).contains(&vec![put("name", vec![19])]));
+}
