@@ -3,6 +3,7 @@
 //! The node says which cluster its disk belongs to and how far that cluster's catalogue had come. A leader with another
 //! catalogue, or an older one, can thus be stopped before it deletes what it does not know.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -35,10 +36,18 @@ pub struct Connection {
     pub epoch: Epoch,
 }
 
+/// What a coordinator says to a node's hello.
+enum Answer {
+    Welcome(Connection),
+    Refusal,
+    /// Its store has forgotten writes, and it asks for the node's tail.
+    Recall(Sender<Report>, Receiver<Order>),
+}
+
 /// Runs while the leader is silent. Returns a connection to a new leader if one turns up, and nothing once even a
 /// strained cluster would have evicted the node. It waits that long because the leader may only be slow or paused, and
 /// to hang up on it would end every run.
-pub async fn await_successor(node: &Context, leader: &Address) -> Option<Connection> {
+pub async fn await_successor(node: &Arc<Context>, leader: &Address) -> Option<Connection> {
     let timeout = node.config.failure_timeout;
     // No standby takes over sooner.
     sleep(timeout / 2).await;
@@ -48,13 +57,17 @@ pub async fn await_successor(node: &Context, leader: &Address) -> Option<Connect
 /// Returns once a coordinator, other than `except`, has accepted the node.
 ///
 /// Each is tried on its own schedule, so that one that is silent does not delay the others.
-pub async fn find(node: &Context, except: Option<&Address>) -> Connection {
+pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Connection {
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
             match Silence(node.network.silence_timeout()).bear(greet(node, coordinator)).await {
-                Some(Ok(Some(connection))) => return connection,
-                Some(Ok(None)) => sleep(AFTER_REFUSAL).await,
+                Some(Ok(Answer::Welcome(connection))) => return connection,
+                Some(Ok(Answer::Refusal)) => sleep(AFTER_REFUSAL).await,
+                // A tail may take longer than any search for a leader lasts, and one that is cut short is of no use.
+                Some(Ok(Answer::Recall(reports, orders))) => {
+                    _ = tokio::spawn(give_tail(node.clone(), reports, orders)).await;
+                }
                 Some(Err(error)) if error.kind() == std::io::ErrorKind::PermissionDenied => {
                     warn!(%coordinator, %error, "the coordinator has other credentials or another version");
                     sleep(AFTER_REFUSAL).await;
@@ -106,8 +119,8 @@ pub async fn record_stamp(
     node.store.raise(STAMP, node.latest_stamp.load(Relaxed)).await
 }
 
-/// Opens a session and says hello. Returns nothing if the node is turned away.
-async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<Connection>> {
+/// Opens a session and says hello.
+async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer> {
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
     let is_disk_hung = node.disk.watchdog().verdict() == DiskState::Hung;
     let stock = if is_disk_hung { Stock::default() } else { upkeep::stock(node).await };
@@ -130,24 +143,42 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<
             info!(%coordinator, %epoch, "joined");
             node.store.give_up_waiting(false);
             node.unreported_crash.lock().take();
-            Ok(Some(Connection { coordinator: coordinator.clone(), reports, orders, cluster, epoch }))
+            Ok(Answer::Welcome(Connection {
+                coordinator: coordinator.clone(),
+                reports,
+                orders,
+                cluster,
+                epoch,
+            }))
         }
         Order::Refuse(reason) => {
             warn!(%coordinator, reason, "turned away");
-            Ok(None)
+            Ok(Answer::Refusal)
         }
-        Order::Recall => {
-            let mut given = 0;
-            loop {
-                let part =
-                    node.keeping.recall(&node.store, &mut given).await.map_err(std::io::Error::other)?;
-                reports.send(&Report::Tail(part)).await?;
-                // The leader hangs up once it has used the tail, and the next term must hear of this node without delay.
-                if !matches!(orders.receive().await?, Order::Recall) {
-                    return Err(std::io::ErrorKind::InvalidData.into());
-                }
+        Order::Recall => Ok(Answer::Recall(reports, orders)),
+        _ => Err(std::io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// Gives one part of the tail after another, until the leader hangs up or falls silent. It hangs up once it has used the tail, and
+/// the next term must hear of this node without delay.
+async fn give_tail(
+    node: Arc<Context>,
+    mut reports: Sender<Report>,
+    mut orders: Receiver<Order>,
+) -> Option<()> {
+    let silence = Silence(node.network.silence_timeout());
+    let mut given = 0;
+    loop {
+        let part = silence.bear(node.keeping.recall(&node.store, &mut given)).await?;
+        let part = part.inspect_err(|error| warn!(%error, "cannot read the catalogue's tail")).ok()?;
+        silence.bear(reports.send(&Report::Tail(part))).await?.ok()?;
+        loop {
+            match silence.bear(orders.receive()).await?.ok()? {
+                Order::Recall => break,
+                Order::Heartbeat => {}
+                _ => return None,
             }
         }
-        _ => Err(std::io::ErrorKind::InvalidData.into()),
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use phantom_api::{Service, Submission};
-use phantom_catalogue::{Backup, Catalogue, Store};
+use phantom_catalogue::{Backup, Catalogue, Memory, Store};
 use phantom_io::generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, MemoryDisk};
@@ -443,4 +443,106 @@ pub fn store_forgets_large_batches(seed: u64, batches: usize) -> Result<usize> {
     world.hosts().for_each(|host| world.cut_power(host));
     world.hosts().for_each(|host| world.start(host));
     Ok(names_of_jobs(&mut client)?.len())
+}
+
+/// Has the store go back to `past` as every process loses power.
+fn go_back(world: &mut World, past: Memory) {
+    world.backend.lock().memory = past;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.hosts().for_each(|host| world.start(host));
+}
+
+/// Has the store forget 30 MB as its leader loses power. Every call to a disk then takes 2 s for a while, so that to fetch a tail
+/// outlasts every timeout. Returns how many jobs there are afterwards.
+pub fn tails_are_slow_to_fetch(seed: u64) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    (0..15).try_for_each(|batch| submit_large(&mut client, &format!("large-{batch}"), 1))?;
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.cut_power(client.preferred);
+    for gate in world.disk_gates.clone() {
+        let delay = async move {
+            for _ in 0..45 {
+                let _permit = gate.acquire().await;
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
+        };
+        world.processes[0].as_ref().context("the node is up")?.host.runtime.spawn(delay);
+    }
+    Ok(names_of_jobs(&mut client)?.len())
+}
+
+/// Has one leader after another lose power while its keepers have part of a base. The store is then empty for a while, and at last
+/// goes back to before the catalogue was large. Returns how many jobs there are afterwards.
+pub fn bases_are_cut_short(seed: u64) -> Result<usize> {
+    let mut client = with_a_result(seed, 3 + seed as usize % 3, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    submit_large(&mut client, "large", 9)?;
+    for round in 0..3 {
+        let world = &mut client.world;
+        world.coordinators().for_each(|host| world.cut_power(host));
+        for disk in &world.disks {
+            disk.remove("tail.base").ok();
+        }
+        world.coordinators().for_each(|host| world.start(host));
+        let bytes = world.random.random_range(1..8_000_000);
+        let has_begun =
+            |disk: &MemoryDisk| disk.open("tail.base").and_then(|file| file.size()).unwrap_or(0) > bytes;
+        while !world.disks.iter().any(has_begun) {
+            world.step()?;
+        }
+        if round == 1 {
+            submit(&mut client, "last")?;
+        }
+    }
+    go_back(&mut client.world, Memory::default());
+    client.wait(3 * FAILURE_TIMEOUT)?;
+    go_back(&mut client.world, old);
+    Ok(names_of_jobs(&mut client)?.len())
+}
+
+/// Has the store of a large catalogue go back to before a backup was restored over it. A node may come back with the disk that it
+/// had then, after a delay. Returns the jobs that are there in the end.
+pub fn store_forgets_a_restore(seed: u64, old_disk_after: Option<Duration>) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    submit_large(&mut client, "large", 9)?;
+    let backup = client.call(|service| async move { service.backup().await })??;
+    submit(&mut client, "given-up")?;
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "given-up-later")?;
+    let old_disk = client.world.disks[0].after_power_loss(0);
+
+    let world = &mut client.world;
+    world.coordinators().for_each(|host| world.kill(host));
+    let catalogue = Catalogue::new(world.backend.lock().memory.clone());
+    Host::new().runtime.block_on(catalogue.restore(Backup::decode(&backup)?, UNIX_EPOCH + DAY))?;
+    world.coordinators().for_each(|host| world.start(host));
+    submit(&mut client, "last")?;
+    go_back(&mut client.world, old);
+    if let Some(delay) = old_disk_after {
+        client.world.cut_power(0);
+        client.world.disks[0] = old_disk;
+        client.wait(delay)?;
+        client.world.start(0);
+        client.wait(FAILURE_TIMEOUT)?;
+    }
+    let mut names = names_of_jobs(&mut client)?;
+    names.retain(|name| !name.starts_with("large"));
+    Ok(names)
+}
+
+/// Has the leader of a large catalogue die as a node's disk hangs, and returns how long the next batch waits for its answer.
+pub fn failover_beside_a_hung_keeper(seed: u64) -> Result<Duration> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    submit_large(&mut client, "large", 9)?;
+    let world = &mut client.world;
+    world.kill(client.preferred);
+    let start = world.now();
+    while world.disks.iter().all(|disk| disk.open("tail.base").is_err()) {
+        world.step()?;
+    }
+    let _hang = world.disk_gates[seed as usize % 3].clone().try_acquire_owned()?;
+    submit(&mut client, "last")?;
+    Ok(client.world.now() - start)
 }

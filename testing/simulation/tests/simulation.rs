@@ -1,15 +1,17 @@
 //! The promises, in simulation. A seed that fails here replays with `--replay`.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
-    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_have_other_tails,
-    keepers_lack_the_stamp, loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved,
-    slow_nodes_during, sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch,
+    Ailment, Crash, Tally, bases_are_cut_short, cramped_storm, crash_during_commits,
+    crash_during_dependent_search, crash_during_load, crash_during_split_jobs, dependent_storm,
+    failover_beside_a_hung_keeper, grouped_storm, keepers_have_other_tails, keepers_lack_the_stamp,
+    loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
+    sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_forgets_a_restore,
     store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    storm, structure_storm, wrong_clocks,
+    storm, structure_storm, tails_are_slow_to_fetch, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -106,6 +108,36 @@ fn keepers_give_back_what_was_written_before_they_were_appointed() {
 fn no_tail_from_before_a_restore_or_of_another_cluster_is_followed() {
     let run = |seed| assert_eq!(keepers_have_other_tails(seed).unwrap(), ["job", "last"], "seed {seed}");
     (0..24).into_par_iter().for_each(run);
+}
+
+#[test]
+fn a_tail_that_takes_longer_to_fetch_than_any_timeout_is_given_back() {
+    assert_eq!(tails_are_slow_to_fetch(0).unwrap(), 16);
+}
+
+#[test]
+fn a_base_outlasts_leaders_that_are_lost_midway_and_a_store_that_is_emptied() {
+    (0..3).into_par_iter().for_each(|seed| assert_eq!(bases_are_cut_short(seed).unwrap(), 11));
+}
+
+#[test]
+fn a_restore_survives_a_store_that_forgets_it() {
+    for old_disk_after in [None, Some(Duration::from_secs(60))] {
+        assert_eq!(store_forgets_a_restore(0, old_disk_after).unwrap(), ["job", "last"]);
+    }
+}
+
+/// An open bug: see `journal/bugs/old-node-stops-recovery.md`.
+#[test]
+#[should_panic = "the catalogue has gone back"]
+fn a_restore_survives_a_store_and_a_node_that_forget_it() {
+    apart(|| assert_eq!(store_forgets_a_restore(0, Some(Duration::ZERO)).unwrap(), ["job", "last"]));
+}
+
+#[test]
+fn a_keeper_that_hangs_midway_through_its_base_holds_up_no_answer_for_long() {
+    let wait = failover_beside_a_hung_keeper(0).unwrap();
+    assert!(wait < Duration::from_secs(16), "{wait:?}");
 }
 
 /// A panic fails the next simulation on its thread too, so a check that is expected to fail has a thread of its own.

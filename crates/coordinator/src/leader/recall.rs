@@ -5,13 +5,14 @@
 //! does the same to the next term.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{NodeHello, Order, Report, RunId, Silence, Term};
+use phantom_protocol::{NodeHello, Order, Report, RunId, Silence, Term, heartbeat};
 use phantom_transport::{Receiver, Sender};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -166,15 +167,26 @@ impl Leadership {
             let is_last = part.is_empty() || parts == MOST_PARTS;
             stretches.splice(..0, part);
             let is_due = is_last || parts.is_power_of_two();
-            let is_enough = is_due && self.use_tail(hello, &stretches).await;
+            let is_enough = is_due && self.keep_waiting(&mut orders, self.use_tail(hello, &stretches)).await;
             if is_enough || is_last {
                 break;
             }
             if parts == 1 {
-                _turn = self.long_recalls.acquire().await.ok();
+                _turn = self.keep_waiting(&mut orders, self.long_recalls.acquire()).await.ok();
             }
         }
         self.recalled.lock().await.iter_mut().for_each(|recalled| _ = recalled.nodes.insert(node.clone()));
+    }
+
+    /// Sends a node heartbeats until the `work` is done, so that it stays to give the rest of its tail.
+    async fn keep_waiting<T>(&self, orders: &mut Sender<Order>, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            if let Ok(outcome) = timeout(heartbeat(self.failure_timeout), &mut work).await {
+                return outcome;
+            }
+            orders.send(&Order::Heartbeat).await.ok();
+        }
     }
 
     /// Recovers from the latest part of a node's tail if that is enough, and says whether there is no use in fetching more.
