@@ -7,7 +7,8 @@
 //!
 //! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap, and again whenever the writes since outweigh it.
 //! It drops only writes that are older than its base, so it does not matter how far etcd goes back. After a gap it counts for
-//! no write until it has its base.
+//! no write until it has its base. One whose disk has no room for a base is still sent the writes, but another is appointed
+//! beside it, and it counts only if no keeper has room.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -57,7 +58,9 @@ struct Keeper {
     is_midway: bool,
     /// The parts for which it has yet to answer, with their sizes.
     unanswered: VecDeque<(Progress, usize)>,
-    kept: Option<RunId>,
+    kept: Progress,
+    /// Whether its disk has given up a base, or writes since.
+    lacks_base: bool,
     /// Whether all that it has been sent is too little to make the catalogue from nothing.
     has_gap: bool,
     /// The base that it is being sent, and how many answers are to come before it has the last part that was.
@@ -85,7 +88,8 @@ impl Keeper {
             sent: Progress::default(),
             is_midway: false,
             unanswered: VecDeque::new(),
-            kept: None,
+            kept: Progress::default(),
+            lacks_base: false,
             has_gap: false,
             base: None,
             answers_until_base_part: 0,
@@ -179,7 +183,7 @@ impl Keepers {
                 keeper.standing = Standing::Excused;
             }
         }
-        while self.active().count() < KEEPERS
+        while self.has_place()
             && let Some((session, machine)) = candidates.next()
         {
             if self.needs(machine) && !self.keepers.contains_key(&session) {
@@ -199,8 +203,16 @@ impl Keepers {
                 supplies.extend(keeper.next_of_base(tail, now).map(|part| (session, part)));
             }
         }
+        if self.sound().all(|keeper| keeper.lacks_base) {
+            self.kept = self.sound().map(|keeper| keeper.kept).fold(self.kept, Progress::max);
+        }
         tail.hold_from(self.sound().map(|keeper| keeper.sent.steps).fold(self.kept.steps, u64::min));
         supplies
+    }
+
+    /// Takes a keeper's word that its disk has given up its base, or writes since.
+    pub fn note_lack_of_base(&mut self, session: SessionId) {
+        self.keepers.entry(session).and_modify(|keeper| keeper.lacks_base = true);
     }
 
     /// Takes a keeper's word that one more part `is_kept`, or else that its disk has failed it.
@@ -212,8 +224,10 @@ impl Keepers {
             keeper.since = now;
             keeper.answers_until_base_part = keeper.answers_until_base_part.saturating_sub(1);
             if is_kept {
-                keeper.kept = progress.stamp;
-                self.kept = self.kept.max(progress);
+                keeper.kept = progress;
+                if !keeper.lacks_base {
+                    self.kept = self.kept.max(progress);
+                }
             } else {
                 keeper.standing = Standing::Failed;
                 keeper.base = None;
@@ -231,8 +245,9 @@ impl Keepers {
 
     /// Whether so many `machines` have this stamp's write, or else all from which it can be expected.
     pub fn have(&self, stamp: RunId, machines: usize) -> bool {
-        let has_it = |keeper: &&Keeper| keeper.kept >= Some(stamp);
-        let holders = BTreeSet::from_iter(self.keepers.values().filter(has_it).map(|keeper| &keeper.machine));
+        let has_it = |keeper: &&Keeper| keeper.kept.stamp >= Some(stamp);
+        let holders = self.keepers.values().filter(has_it).filter(|keeper| !keeper.lacks_base);
+        let holders = BTreeSet::from_iter(holders.map(|keeper| &keeper.machine));
         holders.len() >= machines || (self.have_a_copy(stamp) && self.active().all(|keeper| has_it(&keeper)))
     }
 
@@ -249,8 +264,14 @@ impl Keepers {
         self.keepers.values().filter(|keeper| keeper.standing == Standing::Active)
     }
 
+    /// Keepers without a base take no place, but there is a limit to them.
+    fn has_place(&self) -> bool {
+        self.active().filter(|keeper| !keeper.lacks_base).count() < KEEPERS
+            && self.active().count() < 2 * KEEPERS
+    }
+
     fn needs(&self, machine: &str) -> bool {
-        self.active().count() < KEEPERS && self.active().all(|keeper| keeper.machine != machine)
+        self.has_place() && self.active().all(|keeper| keeper.machine != machine)
     }
 }
 
@@ -284,5 +305,25 @@ mod tests {
         keepers.hear(SessionId(4), true, PATIENCE);
         keepers.note_commit(RunId(2));
         assert_eq!(supply(&mut keepers, PATIENCE), [0, 3, 5]);
+    }
+
+    #[test]
+    fn keepers_without_room_for_a_base_count_only_if_no_other_machine_has_room() {
+        let mut keepers = Keepers::default();
+        let stamp = RunId(1);
+        keepers.note_commit(stamp);
+        assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
+        for session in [0, 2, 4].map(SessionId) {
+            keepers.note_lack_of_base(session);
+            keepers.hear(session, true, Duration::ZERO);
+        }
+        assert_eq!(supply(&mut keepers, Duration::ZERO), [6]);
+        assert!(!keepers.have(stamp, 2) && !keepers.have_a_copy(stamp));
+
+        keepers.hear(SessionId(6), false, Duration::ZERO);
+        assert_eq!(supply(&mut keepers, Duration::ZERO), [7]);
+        keepers.note_lack_of_base(SessionId(7));
+        keepers.hear(SessionId(7), true, Duration::ZERO);
+        assert!(supply(&mut keepers, Duration::ZERO).is_empty() && keepers.have(stamp, 2));
     }
 }

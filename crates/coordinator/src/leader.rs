@@ -225,6 +225,9 @@ impl Leadership {
 
     /// Takes in what a session brought.
     pub fn hear(&self, session: SessionId, report: Report) {
+        if let Report::LacksBase = report {
+            self.state.lock().keepers.note_lack_of_base(session);
+        }
         if let Report::Kept(is_kept) = report {
             let mut state = self.state.lock();
             state.keepers.hear(session, is_kept, self.started.elapsed());

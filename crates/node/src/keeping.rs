@@ -19,11 +19,11 @@ impl Keeping {
     }
 
     /// Writes down all that is in line, and gives the outcome to `report`. A stretch may be written by an earlier call,
-    /// whose failure is then reported before this call's success.
-    pub async fn write(&self, store: &Store, report: impl FnOnce(Result<()>)) {
+    /// whose failure is then reported before this call's success. A success says whether the disk has been found to lack its base.
+    pub async fn write(&self, store: &Store, report: impl FnOnce(Result<bool>)) {
         let _turn = self.writing.lock().await;
         let stretches = std::mem::take(&mut *self.waiting.lock());
-        report(if stretches.is_empty() { Ok(()) } else { store.extend_tail(stretches).await });
+        report(if stretches.is_empty() { Ok(false) } else { store.extend_tail(stretches).await });
     }
 
     /// The next part of what is kept, going back from the latest, or nothing once all has been `given`.

@@ -244,7 +244,10 @@ impl Session {
                 self.node.keeping.take(stretch);
                 let node = self.node.clone();
                 let reports = self.reports.clone();
-                let report = move |outcome: phantom_storage::Result<()>| {
+                let report = move |outcome: phantom_storage::Result<bool>| {
+                    if let Ok(true) = outcome {
+                        reports.send(Report::LacksBase);
+                    }
                     let outcome =
                         outcome.inspect_err(|error| warn!(%error, "cannot keep the catalogue's tail"));
                     reports.send(Report::Kept(outcome.is_ok()));

@@ -81,6 +81,8 @@ pub enum Report {
     Probed(Address, bool),
     /// Answers the [measurement](crate::Measurement) of this round, with the speed if one could be found.
     Measured(Resource, u64, Option<Speed>),
+    /// Its disk has not taken its base, or has dropped writes since. It comes before the [answer](Self::Kept) for that stretch.
+    LacksBase,
 }
 
 /// A step in one node's part of a run.

@@ -283,9 +283,15 @@ impl Store {
         self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
     }
 
-    /// Adds notes durably to a series of which only a base and the latest are kept.
-    pub async fn extend_tail(&self, notes: Vec<Note>) -> Result<()> {
-        self.blocking(move |inner| Ok(inner.tail.lock().keep(&*inner.pack_store.disk, notes)?)).await
+    /// Adds notes durably to a series of which only a base and the latest are kept. Says whether the disk lacks the base,
+    /// or some of the notes since.
+    pub async fn extend_tail(&self, notes: Vec<Note>) -> Result<bool> {
+        self.blocking(move |inner| {
+            let mut tail = inner.tail.lock();
+            tail.keep(&*inner.pack_store.disk, notes)?;
+            Ok(tail.lacks_base())
+        })
+        .await
     }
 
     /// A few megabytes of those notes, the oldest first. `age` counts back from the latest such part, as far as any is kept, and

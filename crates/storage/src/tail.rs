@@ -49,6 +49,8 @@ pub(crate) struct Tail {
     /// The newer file, and where its last durable note ends.
     open: Option<(Box<dyn File>, u64)>,
     unfinished: Option<UnfinishedBase>,
+    /// Whether a base, or a note since, has been given up after the last base was begun.
+    lacks_base: bool,
 }
 
 struct UnfinishedBase {
@@ -59,6 +61,11 @@ struct UnfinishedBase {
 }
 
 impl Tail {
+    /// Whether the notes cannot be made up from the last base that was begun, since the disk did not take all that this needs.
+    pub fn lacks_base(&self) -> bool {
+        self.lacks_base
+    }
+
     /// Adds the notes durably. A base that cannot be written is given up, so that the latest notes still have their room.
     pub fn keep(&mut self, disk: &dyn Disk, notes: Vec<Note>) -> io::Result<()> {
         let mut latest = Vec::new();
@@ -69,6 +76,7 @@ impl Tail {
                     if let Err(error) = self.extend_base(disk, &bytes, is_first, is_last) {
                         warn!(%error, "cannot keep a copy of the catalogue");
                         disk.remove(UNFINISHED_BASE).ok();
+                        self.lacks_base = true;
                     }
                 }
             }
@@ -79,6 +87,7 @@ impl Tail {
     fn extend_base(&mut self, disk: &dyn Disk, note: &[u8], is_first: bool, is_last: bool) -> io::Result<()> {
         let mut base = match self.unfinished.take() {
             _ if is_first => {
+                self.lacks_base = false;
                 UnfinishedBase { number: next_number(disk)?, file: disk.create(UNFINISHED_BASE)?, end: 0 }
             }
             Some(base) => base,
@@ -108,7 +117,9 @@ impl Tail {
         if self.open.take_if(|(_, end)| *end >= FILE_BYTES).is_some() {
             disk.rename(FILE, &old_name(next_number(disk)?))?;
             let unfinished = self.unfinished.as_ref().map(|base| base.number);
-            drop_oldest(disk, numbers(disk, BASE_PREFIX)?.first().copied().or(unfinished))?;
+            let finished = numbers(disk, BASE_PREFIX)?.first().copied();
+            let dropped = drop_oldest(disk, finished.or(unfinished))?;
+            self.lacks_base |= unfinished.or(finished).is_some_and(|base| dropped >= Some(base));
             self.open = Some(open(disk)?);
         }
         let (file, end) = self.open.as_mut().expect("it was just opened");
@@ -158,20 +169,22 @@ fn share_of(disk: &dyn Disk, share: u64) -> u64 {
     disk.free_space().map_or(u64::MAX, |free| (free.bytes / share).max(1))
 }
 
-/// The latest file with a number always stays.
-fn drop_oldest(disk: &dyn Disk, base: Option<u64>) -> io::Result<()> {
+/// Returns the highest number that it has removed. The latest file with a number always stays.
+fn drop_oldest(disk: &dyn Disk, base: Option<u64>) -> io::Result<Option<u64>> {
     let since_base = share_of(disk, BASE_SHARE);
     let otherwise = share_of(disk, SHARE).min(KEPT_BYTES);
     let mut kept = 0;
+    let mut dropped = None;
     for number in numbers(disk, OLD_PREFIX)? {
         let name = old_name(number);
         if kept < if base.is_some_and(|base| number >= base) { since_base } else { otherwise } {
             kept += disk.open_to_read(&name).and_then(|file| file.size()).unwrap_or(FILE_BYTES);
         } else {
             disk.remove(&name)?;
+            dropped = dropped.max(Some(number));
         }
     }
-    Ok(())
+    Ok(dropped)
 }
 
 /// Returns where it ends.
@@ -309,6 +322,18 @@ mod tests {
         tail.append(&disk, &[note(84)]).unwrap();
         assert_eq!(all_notes(&tail, &disk)[..3], ["c2", "c1", "c0"]);
         assert!(disk.used() < KEPT_BYTES + 2 * FILE_BYTES);
+    }
+
+    #[test]
+    fn a_base_that_is_given_up_is_known_to_be_lacking_until_the_next() {
+        let disk = MemoryDisk::default();
+        let mut tail = Tail::default();
+        disk.set_fault(Some(Fault::Full));
+        tail.keep(&disk, base("a")).unwrap();
+        assert!(tail.lacks_base());
+        disk.set_fault(None);
+        tail.keep(&disk, base("b")).unwrap();
+        assert!(!tail.lacks_base());
     }
 
     #[test]
