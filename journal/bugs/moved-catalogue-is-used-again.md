@@ -22,3 +22,6 @@ disk is announced. Only places on the folder's own file system are waited for, a
 copied nor marked, and the cluster later started on it without a snapshot. A hidden catalogue is now marked in that case too, and the mark is synced.
 `test_a_catalogue_that_was_covered_while_it_ran_is_not_used_once_its_disk_has_gone_on` failed before. A process without `CAP_SYS_ADMIN` cannot reach beneath a mount, and so
 marks nothing.
+
+That mend was tried in turn, and held. A folder that is mounted on itself is not marked. A disk with an older catalogue does mark the newer one beneath it, but the coordinator stops
+for the nodes' stamps, and the cluster is whole once the disk and the mark are removed.

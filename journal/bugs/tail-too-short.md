@@ -21,7 +21,7 @@ At first no answer waited for a base. With every size cut to a few kilobytes, a 
 a gap before its successor's. So a keeper with a gap counts for no write until it has its base. With those sizes 3,000 seeds of stores that go back then held.
 On three real members, so did 40 and 200 MB of batches.
 
-A disk with less than four times the compressed catalogue free takes no base, and reaches back only as far as its writes do.
+A disk with less than four times the compressed catalogue free takes no base, and reaches back only as far as its writes do. Another keeper is appointed beside it.
 
 **Test.** In `testing/simulation/tests/simulation.rs`, `more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost`, which was the expected failure,
 `keepers_give_back_what_was_written_before_they_were_appointed`, `no_write_is_acknowledged_before_a_slow_keeper_has_it`,
@@ -36,4 +36,7 @@ note for lost, and so asked for three notes where two were promised. Its success
 and removed jobs' text for longer. The leader has the catalogue's names once more, and up to 384 MiB instead of 16 while keepers lag. A recovery holds the tails of up to three nodes in memory.
 If every node is paused, or every disk hangs, answers wait until the nodes are evicted or their disks are given up, which takes 30 s or more.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Three faults left acknowledged writes beyond a successor's reach, and are mended: [a tail that was slow to fetch](long-recall-cut-short.md),
+[a base behind many gaps](base-behind-many-gaps.md) and [keepers with no room for a base](keepers-without-room.md). [One needless stop](old-node-stops-recovery.md) is open. None made a successor take an old state for a later one.
+In the simulation, with a catalogue of 18 MB, these held and are now tests: three leaders in a row lost midway through a base, a store that was empty for a while, a store that went back to before a restore, and a
+failover as a keeper's disk hung. A leader on an empty store makes another cluster, so it neither uses the bases nor replaces them. Nodes' memory and a catalogue near etcd's quota were not tried.
