@@ -1,6 +1,6 @@
 //! Policy for passes on one layout: whether an interrupted one resumes as it is, and which jobs form a new one.
 
-use std::cmp::Reverse;
+use std::cmp::{Reverse, min_by_key};
 
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
@@ -100,11 +100,13 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
         None if !fits || hides_a_suspect => return Ok(Decision::SplitPass(record.id)),
         None => {}
     }
+    wait_for_a_place(view, layout)?;
     if is_stranded {
-        // Progress can be made again, so it is not worth waiting for a checkpoint's holders.
+        // Progress can be made again, so it is not worth waiting for a checkpoint's holders. But they may return
+        // before the pass could start afresh.
+        wait_for_memory(view, layout, min_by_key(room.grant(&lanes), grant, |grant| grant.bytes))?;
         return Ok(Decision::DropCheckpoint(record.id));
     }
-    wait_for_a_place(view, layout)?;
     wait_for_memory(view, layout, grant)?;
     Ok(Decision::ResumePass(
         record.id,

@@ -119,3 +119,24 @@ fn jobs_whose_checkpoint_is_gone_start_again_at_once_although_their_pass_was_div
     }
     assert!((1..=JOBS).all(|job| rig.job(job).state == JobState::Done));
 }
+
+#[test]
+fn a_pass_that_has_to_wait_anyway_keeps_a_checkpoint_that_is_out_of_reach_meanwhile() {
+    let (mut rig, checkpoint) = full_pass();
+    rig.census.vertices = rig.census.vertices * 3 / 2;
+    rig.kill(3);
+    rig.wait(1);
+    // Of the two halves, the first saves a checkpoint of its own. It resumes from that, and leaves the second no room.
+    rig.checkpoint(10, 0..3);
+    let disks = rig.disks.clone();
+    rig.disks.iter_mut().for_each(|disk| disk.retain(|&copy, _| copy != (checkpoint, 0)));
+    rig.hand_over();
+    assert_eq!(rig.running(), [1, 2, 3, 4]);
+
+    rig.disks = disks;
+    rig.hand_over();
+    while !rig.passes.is_empty() {
+        rig.finish();
+    }
+    assert_eq!((rig.job(JOBS).state, rig.job(JOBS).resumed_from), (JobState::Done, vec![5]));
+}
