@@ -12,9 +12,10 @@ MANIFEST = event("manifest", job="b0-0", output="output-7-0", ids="snapshot-5-0"
 OBJECTS = ["output-7-0", "snapshot-5-0", "snapshot-5-1", "checkpoint-7-8"]
 
 
-def stock(machine, came=(), went=(), is_destroyed=False):
+def stock(machine, came=(), went=(), is_destroyed=False, is_hidden=False):
     shards = {"came": {name: [0] for name in came}, "went": {name: [0] for name in went}}
-    return event("stock", process=f"{machine}-n0", machine=machine, is_destroyed=is_destroyed, **shards)
+    causes = {"is_destroyed": is_destroyed, "is_hidden": is_hidden}
+    return event("stock", process=f"{machine}-n0", machine=machine, **causes, **shards)
 
 
 def away(*machines, role="node", start=5, end=50):
@@ -129,6 +130,22 @@ def test_a_silent_or_wiped_machine_counts_only_if_the_copy_was_on_its_disk(answe
     rule = durability.done_means_on_two_machines
     assert not breaches(rule, [*on("m0", "m1"), *loss, search], tmp_path)
     assert breaches(rule, [*on("m0"), fault("wipe", "m1"), search], tmp_path)
+
+
+def test_a_copy_that_a_mount_has_hidden_counts_only_until_none_is_said_to_be_missing(tmp_path):
+    def objections(*events):
+        answers = [
+            {"machine": "m0", "status": 200, "digest": "a"},
+            {"machine": "m1", "status": 404, "digest": None},
+        ]
+        search = event("copies", job="b0-0", blob="output-7-0-0-0", answers=answers, start=30, end=31)
+        events = [*on("m0", "m1"), fault("mount_late", "m1"), *events, search]
+        return breaches(durability.done_means_on_two_machines, events, tmp_path)
+
+    hidden = stock("m1", went=OBJECTS, is_hidden=True) | {"start": 10, "end": 10}
+    assert not objections(hidden)
+    assert objections(hidden, status() | {"start": 20, "end": 21})
+    assert objections(hidden | {"is_hidden": False})
 
 
 def test_groups_are_counted_in_the_timeline_whatever_the_report_says(tmp_path):

@@ -51,6 +51,10 @@ Against `9fc7536`, `mistakes` and `swollen_footer` showed 122 failed jobs of an 
 The new checker was itself wrong once. It can excuse a result only if it knows the name of its output, which a thread asked for in the background. On a starved host that
 thread fell behind, batches were removed first, and 505 sightings during the loss of three machines went unexcused. Every result is now named before it is removed.
 
+It was wrong again about `mount_late`. Two jobs were done on two disks, the audit unmounted one of those, and the checker blamed the nodes that it had started on the empty mount
+point for having no copy. The audit now records which copies its own change of mounts has hidden. They count as those do that it has destroyed: only if it saw them, and only
+until `status` says that no copy is missing.
+
 **One fault was wrong, too.** `stutter` gave a node 10 ms in each 760, by the clock. On a host with over 200 runnable threads that node sent nothing for 3 s and was evicted, in two strikes of three,
 which `a_slow_machine_stays_up` forbids. We read the kernel's account of the thread that sends heartbeats. It spent most of such gaps in a run queue, and in the four of 81 in which it sent nothing it had run for
 0, 0.1, 2.4 and 4.8 ms. After three of those in a row a node has been silent for the failure timeout, and evicting it is what is promised. So a gap now lasts until that thread has run for 10 ms or has nothing to do. On a quiet

@@ -38,7 +38,7 @@ def _holders(history: History, search: dict) -> set[str]:
     rotten = {machine for fault in faults if fault["kind"] == "rot" for machine in fault["machines"]}
     unable = {answer["machine"] for answer in silent} | rotten
     when = (search["blob"], search["start"], search["end"])
-    return served | (unable & history.evidence.on_disks(*when)) | history.evidence.destroyed(*when)
+    return served | (unable & history.evidence.on_disks(*when)) | history.evidence.taken_away(*when)
 
 
 def no_job_is_done_before_its_snapshot_is_loaded(history: History):

@@ -33,6 +33,7 @@ class Copy:
     came: float
     went: float = math.inf
     is_destroyed: bool = False
+    is_hidden: bool = False
 
 
 class Evidence:
@@ -101,9 +102,9 @@ class Evidence:
         """The machines whose disks had that blob's shard at some moment of this time."""
         return {copy.machine for copy in self._of_blob(blob) if copy.came <= end and start <= copy.went}
 
-    def destroyed(self, blob: str, start: float, end: float) -> set[str]:
-        """The machines that had it until the audit emptied them, so lately that it may not be rebuilt yet."""
-        copies = [copy for copy in self._of_blob(blob) if copy.is_destroyed]
+    def taken_away(self, blob: str, start: float, end: float) -> set[str]:
+        """The machines that had it until the audit emptied or hid it, too lately for it to be rebuilt."""
+        copies = [copy for copy in self._of_blob(blob) if copy.is_destroyed or copy.is_hidden]
         return {copy.machine for copy in copies if copy.went <= end and start <= self._whole_after(copy.went)}
 
     def no_coordinator_was_in_reach(self, start: float, end: float) -> bool:
@@ -155,6 +156,7 @@ class Evidence:
                 copy = [copy for copy in self._copies[name][shard] if copy.process == stock["process"]][-1]
                 copy.went = stock["end"]
                 copy.is_destroyed = stock["is_destroyed"]
+                copy.is_hidden = stock["is_hidden"]
 
     def _note_absences(self, absences: list[dict]):
         """A node that returns together with all the others has kept nobody waiting, and was never gone."""

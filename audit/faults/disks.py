@@ -21,8 +21,8 @@ def hide_disk(target: Target):
 def make_disk_read_only(target: Target):
     target.machine.disk.go_read_only()
     yield
-    with killed(target.machine.nodes), target.machine.disk.unmounted():
-        pass
+    with killed(target.machine.nodes):
+        target.machine.remount_disk()
 
 
 @contextmanager
@@ -42,10 +42,7 @@ def mount_late(target: Target):
     machine = target.machine
     for node in machine.nodes:
         node.kill()
-    machine.take_stock()
-    with machine.disk.unmounted():
-        # What an earlier late mount has left under the disk.
-        machine.disk.empty()
+    with machine.without_disk():
         for node in machine.nodes:
             node.start()
         time.sleep(target.random.uniform(0.5, 4))

@@ -68,7 +68,7 @@ class BlockDisk(MemoryDisk):
         self.path = path
         path.mkdir()
         shell(f"truncate --size {SIZE} '{self._image}'; mkfs.ext4 -q -m 0 '{self._image}'")
-        self._mount()
+        self.mount()
 
     def cut_power(self):
         folder = os.open(self.path, os.O_RDONLY)
@@ -77,14 +77,11 @@ class BlockDisk(MemoryDisk):
 
     def restore_power(self):
         """The processes that used the disk must have ended."""
-        with self.unmounted():
-            pass
+        self.unmount()
+        self.mount()
 
-    @contextmanager
-    def unmounted(self):
+    def unmount(self):
         unmount(self.path)
-        yield
-        self._mount()
 
     def go_read_only(self):
         """As ext4 does when it meets an error. It stays so until it is mounted again."""
@@ -110,7 +107,7 @@ class BlockDisk(MemoryDisk):
         finally:
             shell(f"fsfreeze --unfreeze '{self.path}'")
 
-    def _mount(self):
+    def mount(self):
         # By default ext4 covers for careless programs: it commits every 5 s, and flushes a renamed file.
         options = "loop,discard,noauto_da_alloc,commit=300,errors=remount-ro"
         shell(f"mount -o {options} '{self._image}' '{self.path}'")

@@ -1,7 +1,10 @@
 """One failure domain: a network namespace, its disks, and the processes that run there."""
 
+import os
 import shutil
+from contextlib import ExitStack, contextmanager
 from functools import partial
+from pathlib import Path
 
 from ..record import Record
 from . import network
@@ -45,6 +48,36 @@ class Machine:
     def take_stock(self):
         for stock in self._stocks:
             stock.look()
+
+    def remount_disk(self):
+        """The nodes must have been killed."""
+        with self._unwatched():
+            self.disk.unmount()
+            self.disk.mount()
+
+    @contextmanager
+    def without_disk(self):
+        """Leaves the nodes an empty mount point. They must have been killed, but may run by the end."""
+        with self._unwatched():
+            self.disk.unmount()
+            # What an earlier late mount has left under the disk.
+            self.disk.empty()
+            for stock in self._stocks:
+                stock.hide()
+        yield
+        mount_point = os.open(self.disk.path, os.O_RDONLY)
+        with self._unwatched():
+            self.disk.mount()
+            for stock in self._stocks:
+                stock.hide(beneath=Path(f"/proc/self/fd/{mount_point}") / stock.node.folder.name)
+        os.close(mount_point)
+
+    @contextmanager
+    def _unwatched(self):
+        with ExitStack() as stack:
+            for stock in self._stocks:
+                stack.enter_context(stock.unwatched())
+            yield
 
     def destroy_copies(self):
         """Empties the nodes' disk. They must have been killed."""

@@ -9,6 +9,7 @@ import struct
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from .process import Process
@@ -42,20 +43,37 @@ class Stock:
             self._packs = {}
             self._record(set(), is_destroyed)
 
-    def _look(self):
+    @contextmanager
+    def unwatched(self):
+        """Nobody looks at the folder meanwhile."""
+        with self._lock:
+            self._look()
+            yield
+
+    def hide(self, beneath: Path | None = None):
+        """Records that a change of mounts, made while unwatched, has hidden all that the node had.
+
+        A node that runs may have stored more since the last look, which is found in the folder `beneath`.
+        """
+        if beneath:
+            self._look(beneath)
+        self._packs = {}
+        self._record(set(), is_hidden=True)
+
+    def _look(self, folder: Path | None = None):
         try:
-            packs = self._read_packs()
+            packs = self._read_packs(folder or self.node.folder)
         except OSError:
             return
         if packs.keys() != self._packs.keys():
             self._packs = packs
-            self._record(set().union(*packs.values()), is_destroyed=False)
+            self._record(set().union(*packs.values()))
 
-    def _read_packs(self) -> dict:
+    def _read_packs(self, folder: Path) -> dict:
         """A pack that goes meanwhile may have been merged into a new one, so the folder is listed again."""
         known = dict(self._packs)
         while True:
-            with os.scandir(self.node.folder / "data") as entries:
+            with os.scandir(folder / "data") as entries:
                 listed = [(entry.path, entry.inode()) for entry in entries if entry.name.endswith(".pack")]
             try:
                 for pack in listed:
@@ -65,7 +83,7 @@ class Stock:
                 continue
             return {pack: known[pack] for pack in listed}
 
-    def _record(self, held: set[Shard], is_destroyed: bool):
+    def _record(self, held: set[Shard], is_destroyed=False, is_hidden=False):
         if held != self._held:
             self.node.record.write(
                 "stock",
@@ -74,6 +92,7 @@ class Stock:
                 came=_by_object(held - self._held),
                 went=_by_object(self._held - held),
                 is_destroyed=is_destroyed,
+                is_hidden=is_hidden,
             )
             self._held = held
 
