@@ -37,7 +37,11 @@ impl Args {
 /// Loads a snapshot behind a progress bar.
 pub async fn load(client: &Client, request: &LoadRequest, console: &Console) -> Result<Graph> {
     let bar = console.progress("Loading", 1000);
-    Ok(client.load(request, |fraction| bar.set_position((fraction * 1000.0) as u64)).await?)
+    let watch = |progress: f64, waiting: Option<String>| {
+        bar.set_position((progress * 1000.0) as u64);
+        bar.set_message(waiting.unwrap_or_default());
+    };
+    Ok(client.load(request, watch).await?)
 }
 
 pub fn describe(graph: &Graph) -> String {

@@ -65,6 +65,13 @@ pub struct Files {
     pub roots: Option<Vec<String>>,
 }
 
+impl Files {
+    /// The paths of both tables.
+    pub fn paths(&self) -> Vec<String> {
+        [&self.edges[..], &self.vertices].concat()
+    }
+}
+
 /// Reads a list of paths, a single path, or `null` for none.
 fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
     #[derive(Deserialize)]
@@ -108,6 +115,9 @@ pub enum Load {
     Loading {
         /// From 0 to 1.
         progress: f64,
+        /// Why its input is not being read, if a mount or a bucket keeps it waiting.
+        #[serde(default)]
+        waiting: Option<String>,
     },
     /// The snapshot is stored on two machines.
     Done {
@@ -125,7 +135,7 @@ pub struct LoadStatus {
     pub user: Option<String>,
     /// From 0 to 1.
     pub progress: f64,
-    /// Why it is not running, if it is not.
+    /// Why it is not running, if it is not, or which mount it waits for.
     pub waiting: Option<String>,
     /// When it was accepted, in milliseconds since 1970.
     pub submitted_at: u64,

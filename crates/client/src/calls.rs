@@ -29,12 +29,16 @@ impl Client {
         self.coordinators.get_patiently("/v1/catalogue/backup").await
     }
 
-    /// Loads a snapshot and waits until it is stored on two machines, reporting progress from 0 to 1.
-    pub async fn load(&self, request: &LoadRequest, mut progress: impl FnMut(f64)) -> Result<Graph> {
+    /// Loads a snapshot and waits until it is stored on two machines, reporting progress from 0 to 1, and why it waits.
+    pub async fn load(
+        &self,
+        request: &LoadRequest,
+        mut watch: impl FnMut(f64, Option<String>),
+    ) -> Result<Graph> {
         self.learn_standbys().await?;
         loop {
             match self.post("/v1/graphs?wait=1", request).await? {
-                Load::Loading { progress: fraction } => progress(fraction),
+                Load::Loading { progress, waiting } => watch(progress, waiting),
                 Load::Done { graph } => return Ok(graph),
             }
         }

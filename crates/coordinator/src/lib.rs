@@ -58,6 +58,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
 use phantom_runtime::Workers;
+use phantom_runtime::mounts::Mounts;
 use phantom_transport::{Address, Client, Listener, Network, Server};
 use tokio::time::Instant;
 
@@ -99,6 +100,8 @@ pub struct Coordinator {
     leader_url: Arc<Mutex<Option<String>>>,
     /// The loads whose input is being surveyed.
     plans: Arc<SingleFlight<Result<source::Planned, String>>>,
+    /// The turns that those surveys take.
+    survey_turns: Mounts,
     /// Held while a large job is checked and written again.
     large_rerun: Arc<tokio::sync::Mutex<()>>,
     /// For asking nodes for a few rows.
@@ -130,6 +133,7 @@ pub fn start(
         leadership: Arc::default(),
         leader_url: Arc::default(),
         plans: SingleFlight::new().into(),
+        survey_turns: Mounts::new(service::SURVEYS),
         large_rerun: Arc::default(),
         nodes: Client::new(network.clone()),
         algorithms: config.algorithms,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use phantom_api::{
     Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph, JobId,
     JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result, Rows,
-    RowsRequest, Service, Status, Submission, Token, async_trait,
+    RowsRequest, Service, Source, Status, Submission, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 
@@ -21,7 +21,34 @@ use crate::{Coordinator, admission, exporter, rows, sizing, source};
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
+/// How many loads' files may be surveyed at once. Each holds one of the 512 threads that all requests block on.
+pub const SURVEYS: usize = 64;
+
 impl Coordinator {
+    /// Plans a load, or follows the plan that an earlier request with this `key` began. Says why, if it is not ready yet.
+    async fn plan(
+        &self,
+        key: &str,
+        user: Option<&str>,
+        input: Source,
+    ) -> Result<Result<source::Planned, String>, String> {
+        let (turn, mounts) = match (self.plans.place_of(key), &input) {
+            (None, Source::Files(files)) => {
+                let (turn, mounts) = self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?;
+                (Some(turn), mounts)
+            }
+            (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
+        };
+        let workers = self.workers.clone();
+        let survey = move || {
+            let _turn = turn;
+            source::plan(input)
+        };
+        let work = async move { workers.blocking(survey).await };
+        let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
+        planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
+    }
+
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
     async fn columns_of(&self, id: JobId) -> Result<&'static [&'static str]> {
         let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
@@ -76,11 +103,10 @@ impl Service for Coordinator {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
             let LoadRequest { source, mirroring, user, .. } = request.load.clone();
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let workers = self.workers.clone();
-            let plan = async move { workers.blocking(|| source::plan(source)).await };
-            let planning = self.plans.join(request.fingerprint.as_str(), user.as_deref(), PLANNING, plan);
-            let Some(planned) = planning.await else { return Ok(Load::Loading { progress: 0.0 }) };
-            let planned = planned.map_err(invalid)?;
+            let planned = match self.plan(request.fingerprint.as_str(), user.as_deref(), source).await {
+                Ok(planned) => planned.map_err(invalid)?,
+                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
+            };
             leadership.act(|cluster| cluster.begin_load(&request, planned, mirroring.unwrap_or_default()))?;
         }
         let is_loading =

@@ -14,7 +14,8 @@ use tokio::time::{Instant, timeout};
 /// How long a flight is kept after anyone last asked for it.
 const ABANDONED: Duration = Duration::from_secs(600);
 
-/// How many flights one user may have. Each may hold a thread, and its outcome holds memory.
+/// How many flights one user may have. Each may hold a thread, and its outcome holds memory. Only half may
+/// wait for one place, which may hang.
 const PER_USER: usize = 8;
 
 /// The flights that are under way, by the keys of their requests.
@@ -24,11 +25,17 @@ struct Flight<T> {
     work: Shared<BoxFuture<'static, T>>,
     asked_at: Instant,
     user: Option<String>,
+    place: String,
 }
 
 impl<T: Clone + Send + Sync> SingleFlight<T> {
     pub fn new() -> Self {
         Self(Mutex::default())
+    }
+
+    /// The place that the flight with this key reads, if there is one.
+    pub fn place_of(&self, key: &str) -> Option<String> {
+        self.0.lock().get(key).filter(|it| it.asked_at.elapsed() < ABANDONED).map(|it| it.place.clone())
     }
 
     /// Starts `work`, unless that of an earlier call with this key is under way. Gives the outcome if it comes
@@ -37,6 +44,7 @@ impl<T: Clone + Send + Sync> SingleFlight<T> {
         &self,
         key: &str,
         user: Option<&str>,
+        place: &str,
         patience: Duration,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
@@ -44,7 +52,9 @@ impl<T: Clone + Send + Sync> SingleFlight<T> {
             let mut flights = self.0.lock();
             flights.retain(|_, flight| flight.asked_at.elapsed() < ABANDONED);
             let is_full = |flights: &BTreeMap<_, Flight<T>>| {
-                flights.values().filter(|flight| flight.user.as_deref() == user).count() >= PER_USER
+                let own = flights.values().filter(|flight| flight.user.as_deref() == user);
+                own.clone().count() >= PER_USER
+                    || own.filter(|flight| flight.place == place).count() >= PER_USER / 2
             };
             if user.is_some() && !flights.contains_key(key) && is_full(&flights) {
                 // Nobody is waiting for one that has ended and is still here.
@@ -55,7 +65,10 @@ impl<T: Clone + Send + Sync> SingleFlight<T> {
             has_room.then(|| {
                 let user = user.map(str::to_owned);
                 let work = flights.remove(key).map_or_else(|| work.boxed().shared(), |earlier| earlier.work);
-                flights.insert(key.into(), Flight { work: work.clone(), asked_at: Instant::now(), user });
+                flights.insert(
+                    key.into(),
+                    Flight { work: work.clone(), asked_at: Instant::now(), user, place: place.into() },
+                );
                 work
             })
         };
@@ -79,9 +92,18 @@ mod tests {
         let mut outcomes = Vec::new();
         for request in 0..3 {
             let work = async move { tokio::time::sleep(Duration::from_secs(25)).map(|()| request).await };
-            outcomes.push(flights.join("key", None, Duration::from_secs(10), work).await);
+            outcomes.push(flights.join("key", None, "/", Duration::from_secs(10), work).await);
         }
         assert_eq!(outcomes, [None, None, Some(0)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_whose_flights_hang_in_one_place_can_begin_one_in_another() {
+        let flights = SingleFlight::new();
+        for key in 0..PER_USER {
+            flights.join(&key.to_string(), Some("eve"), "/a", Duration::ZERO, std::future::pending()).await;
+        }
+        assert_eq!(flights.join("more", Some("eve"), "/b", Duration::ZERO, async {}).await, Some(()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -89,11 +111,11 @@ mod tests {
         let flights = SingleFlight::new();
         for key in 0..PER_USER {
             let slow = tokio::time::sleep(Duration::from_secs(60));
-            flights.join(&key.to_string(), Some("eve"), Duration::ZERO, slow).await;
+            flights.join(&key.to_string(), Some("eve"), ["/a", "/b"][key % 2], Duration::ZERO, slow).await;
         }
-        assert_eq!(flights.join("more", Some("eve"), Duration::ZERO, async {}).await, None);
-        assert_eq!(flights.join("other", Some("bob"), Duration::ZERO, async {}).await, Some(()));
+        assert_eq!(flights.join("more", Some("eve"), "/", Duration::ZERO, async {}).await, None);
+        assert_eq!(flights.join("other", Some("bob"), "/", Duration::ZERO, async {}).await, Some(()));
         tokio::time::sleep(Duration::from_secs(61)).await;
-        assert_eq!(flights.join("more", Some("eve"), Duration::ZERO, async {}).await, Some(()));
+        assert_eq!(flights.join("more", Some("eve"), "/", Duration::ZERO, async {}).await, Some(()));
     }
 }

@@ -55,6 +55,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             saved: Saved::default(),
             exchange: exchange.clone(),
             workers,
+            input: Default::default(),
             memory: None,
             scratch,
         };

@@ -19,14 +19,14 @@ const FILES_AT_ONCE: usize = 128;
 pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
     let Some(own) = loader.source.originals(&loader.splits) else { return Ok(()) };
     let unproven = Mutex::new(BTreeSet::new());
-    let listed = Vec::from_iter(&own);
-    let look = |&file: &&Original| {
+    let listed = Vec::from_iter(own.iter().map(|file| (file, ())));
+    let look = |file: &Original, ()| {
         if !file.is_here(&loader.notes)? {
             unproven.lock().insert(file.clone());
         }
         Ok(())
     };
-    for_each(rounds, &listed, look).await?;
+    for_each(loader, rounds, &listed, look).await?;
 
     let mut unproven = unproven.into_inner();
     let mut chosen_witness = None;
@@ -59,7 +59,9 @@ pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
 
 /// The first rank that has the planned `file` itself, or failing that a copy of it.
 async fn choose_witness(loader: &Loader, rounds: &mut Rounds, file: &Original) -> Result<usize> {
-    let offer = file.is_here(&loader.notes).ok().map(|is_here| (!is_here, loader.rank));
+    let look = async { loader.input.call(file.path(), || file.is_here(&loader.notes)) };
+    let found = loader.input.in_turns(vec![file.path().into()], look).await;
+    let offer = found.ok().map(|is_here| (!is_here, loader.rank));
     let Gathered(offers) = rounds.reduce(Gathered(Vec::from_iter(offer))).await?;
     offers.into_iter().min().map(|(_, rank)| rank).ok_or_else(Error::malformed)
 }
@@ -75,7 +77,7 @@ async fn digests(
     let blocks =
         Vec::from_iter(new.flat_map(|&(_, file)| (0..file.blocks()).map(move |block| (file, block))));
     let joined = Mutex::new(BTreeMap::<&Original, Digest>::new());
-    for_each(rounds, &blocks, |&(file, block)| {
+    for_each(loader, rounds, &blocks, |file, block| {
         let digest = file.digest(block, notes)?;
         *joined.lock().entry(file).or_default() ^= digest;
         Ok(())
@@ -85,12 +87,18 @@ async fn digests(
     Ok(files.iter().map(|&(number, file)| (number, notes.digest_of(file).unwrap_or_default())).collect())
 }
 
-/// Works on all threads, in a round so that it can be stopped.
-async fn for_each<'a, T: Sync>(
+/// Works on files on all threads, in a round so that it can be stopped.
+async fn for_each<'a, T: Copy + Sync>(
+    loader: &Loader,
     rounds: &mut Rounds,
-    items: &'a [T],
-    work: impl Fn(&'a T) -> Result<(), tables::Error> + Sync,
+    items: &[(&'a Original, T)],
+    work: impl Fn(&'a Original, T) -> Result<(), tables::Error> + Sync,
 ) -> Result<()> {
-    let task = |item: usize, _: &Outbox| work(&items[item]).map_err(|error| Error::Input(error.to_string()));
-    rounds.exchange(items.len(), (), task, |_, _| Err(Error::malformed())).await
+    let task = |item: usize, _: &Outbox| {
+        let (file, part) = items[item];
+        loader.input.call(file.path(), || work(file, part)).map_err(|error| Error::Input(error.to_string()))
+    };
+    let mut paths = Vec::from_iter(items.iter().map(|(file, _)| file.path().to_owned()));
+    paths.dedup();
+    loader.input.in_turns(paths, rounds.exchange(items.len(), (), task, |_, _| Err(Error::malformed()))).await
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use phantom_bsp::ShardMap;
 use phantom_format::graph::MAX_SHARD_VERTICES;
 use phantom_runtime::Workers;
+use phantom_runtime::mounts::Reader;
 use phantom_storage::Scratch;
 use phantom_transport::Exchange;
 
@@ -30,6 +31,8 @@ pub struct Load {
     pub exchange: Exchange,
     /// The node's threads.
     pub workers: Workers,
+    /// Takes turns at the mounts of the input.
+    pub input: Reader,
     /// The bytes that the load may use, besides the exchange's buffers and the sink's.
     pub memory: Option<u64>,
     /// Where edges wait when they do not fit in `memory`.
@@ -53,7 +56,7 @@ impl Load {
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load { source, splits, ranks, backups, saved, exchange, workers, memory, scratch } = load;
+        let Load { source, splits, ranks, backups, saved, exchange, workers, input, memory, scratch } = load;
         let nodes = exchange.size();
         assert!(
             ranks.iter().all(|&rank| (rank as usize) < nodes),
@@ -71,6 +74,7 @@ impl Loader {
             splits,
             notes: saved.notes,
             workers,
+            input,
             rank: exchange.rank(),
             nodes,
             shards,

@@ -6,6 +6,7 @@ use phantom_bsp::{Error, Result, ShardMap};
 use phantom_format::graph::shard_of;
 use phantom_io::tables::Notes;
 use phantom_runtime::Workers;
+use phantom_runtime::mounts::Reader;
 
 use crate::budget::Budget;
 use crate::output::Output;
@@ -20,6 +21,7 @@ pub struct Loader {
     pub splits: Vec<usize>,
     pub notes: Notes,
     pub workers: Workers,
+    pub input: Reader,
     pub rank: usize,
     pub nodes: usize,
     pub shards: ShardMap,
@@ -39,6 +41,7 @@ impl Loader {
             splits: Vec::new(),
             notes: self.notes.clone(),
             workers: self.workers.clone(),
+            input: self.input.clone(),
             rank: 0,
             nodes: 1,
             shards: ShardMap::new(vec![0; shards], 0),
@@ -60,6 +63,13 @@ impl Loader {
     pub fn splits(&self, table: Table) -> impl Iterator<Item = usize> {
         let of_table = self.source.splits(table);
         self.splits.iter().copied().filter(move |split| of_table.contains(split))
+    }
+
+    /// Runs `work`, which reads this node's splits of a `table`. Nothing else may, because their mounts may hang.
+    pub async fn reading<T>(&self, table: Table, work: impl Future<Output = T>) -> T {
+        let mut paths = Vec::from_iter(self.splits(table).filter_map(|split| self.source.path(split)));
+        paths.dedup();
+        self.input.in_turns(paths.into_iter().map(String::from).collect(), work).await
     }
 
     /// The shard that counts a key's edges, and knows where its vertex was placed.

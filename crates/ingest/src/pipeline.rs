@@ -16,6 +16,7 @@ use crate::placement::HashedGraph;
 use crate::placement::migrate::{self, Migrated};
 use crate::properties::NumberedRows;
 use crate::saved::{Saved, SavedWork};
+use crate::source::Table;
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
 use crate::vertex_ids;
@@ -45,7 +46,8 @@ async fn run(
     numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
-    let mut saved = saved.resume(&loader).await;
+    // The last attempt may hang in a read.
+    let mut saved = loader.reading(Table::Both, saved.resume(&loader)).await;
     let saved = saved.as_mut().expect("it has been resumed");
     let outcome = store_topology(&loader, &mut rounds, saved, numbered).await;
     agree(&mut rounds, outcome).await
@@ -67,9 +69,11 @@ async fn store_topology(
 ) -> Result<Summary> {
     let SavedWork { edges, placement: backup, .. } = saved;
     copies::compare(loader, rounds).await?;
-    let mut string_ids =
-        if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
-    edges.read(loader, rounds, string_ids.as_ref()).await?;
+    let mut string_ids = match loader.source.has_text_ids() {
+        true => Some(loader.reading(Table::Both, StringIds::assign_keys(loader, rounds)).await?),
+        false => None,
+    };
+    loader.reading(Table::Edges, edges.read(loader, rounds, string_ids.as_ref())).await?;
     debug!("the edges are read");
     let counts = [edges.rows(), edges.self_loops()];
 
@@ -79,7 +83,8 @@ async fn store_topology(
     if !edges.are_worth_keeping(loader) {
         edges.forget_ghosts();
     }
-    let requests = vertex_ids::read(loader, rounds, &tables, string_ids.as_ref()).await?;
+    let read_ids = vertex_ids::read(loader, rounds, &tables, string_ids.as_ref());
+    let requests = loader.reading(Table::Vertices, read_ids).await?;
     let graph = HashedGraph { vertices: tables.rank(rounds).await?, edges, ghosts };
     debug!("the vertices are ranked");
 

@@ -5,6 +5,7 @@
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Result};
 use phantom_io::tables::{self, Chunk};
+use phantom_runtime::mounts::Reader;
 
 use crate::loader::Loader;
 use crate::source::Columns;
@@ -41,9 +42,39 @@ pub fn open(loader: &Loader, split: usize, columns: Columns) -> Chunks {
         tables::Error::Memory(reason) => Error::Memory(reason),
         other => Error::Input(other.to_string()),
     };
-    Box::new(
-        loader.source.read(split, columns, allowance, &loader.notes).map(move |chunk| chunk.map_err(convert)),
-    )
+    let path = loader.source.path(split).unwrap_or_default().to_owned();
+    let chunks = loader.input.call(&path, || loader.source.read(split, columns, allowance, &loader.notes));
+    let open = OpenSplit { chunks: Some(chunks), path, input: loader.input.clone() };
+    Box::new(open.map(move |chunk| chunk.map_err(convert)))
+}
+
+/// A split whose file may be open. It can outlast its attempt, and be dropped by any thread.
+struct OpenSplit {
+    /// Absent once they have ended.
+    chunks: Option<tables::Chunks>,
+    path: String,
+    input: Reader,
+}
+
+impl Iterator for OpenSplit {
+    type Item = std::result::Result<Chunk, tables::Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.input.call(&self.path, || {
+            let mut chunks = self.chunks.take()?;
+            let chunk = chunks.next()?;
+            self.chunks = Some(chunks);
+            Some(chunk)
+        })
+    }
+}
+
+impl Drop for OpenSplit {
+    fn drop(&mut self) {
+        if let Some(chunks) = self.chunks.take() {
+            self.input.close(&self.path, chunks);
+        }
+    }
 }
 
 /// Any thread continues any split, so no more splits are open than there are threads. An open split is an `S`.

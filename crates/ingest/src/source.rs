@@ -163,6 +163,12 @@ impl Source {
         Some(splits.iter().filter_map(|&split| nth(plan, self.index_in_plan(split))?.original()).collect())
     }
 
+    /// The path of the file that one of this node's splits is in, unless the graph is generated.
+    pub(crate) fn path(&self, split: usize) -> Option<&str> {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };
+        Some(nth(plan, self.index_in_plan(split))?.path())
+    }
+
     /// Where one of this node's splits is among those of the plan that it has.
     fn index_in_plan(&self, split: usize) -> usize {
         if let Self::Share(share) = self { share.splits.partition_point(|&own| own < split) } else { split }

@@ -9,6 +9,7 @@ use phantom_algorithms::Registry;
 use phantom_api::Process;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::Workers;
+use phantom_runtime::mounts::Mounts;
 use phantom_runtime::version::BuildId;
 use phantom_storage::{Disk, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
@@ -66,6 +67,7 @@ pub struct Context {
     pub workers: Workers,
     pub cache: Cache,
     pub open_loads: OpenLoads,
+    pub input_turns: Mounts,
     pub destinations: Destinations,
     pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
@@ -109,6 +111,7 @@ impl Context {
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
             open_loads: OpenLoads::default(),
+            input_turns: workers.input_turns(),
             destinations: Destinations::new(workers.clone()),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),

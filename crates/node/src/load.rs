@@ -8,16 +8,18 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, NumberedRows, PropertyLoad, Sink, StoredProperties, Summary};
+use phantom_ingest::{Error, NumberedRows, PropertyLoad, Sink, Source, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, Snapshot};
+use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, SilentMount, Snapshot};
+use phantom_runtime::mounts::{MountTable, Reader, SILENCE};
 use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc;
@@ -31,6 +33,9 @@ use crate::run::{Channel, Run};
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
 
+/// A mount that leaves one read unanswered for so long is taken to hang.
+const HANG: Duration = Duration::from_secs(60);
+
 /// Returns the layout, unless it is left to the jobs that await the load, and on rank 0 the summary.
 pub async fn load(
     run: &Run,
@@ -40,6 +45,9 @@ pub async fn load(
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
+    let reads_files = !matches!(*order.source, Source::Generated(_));
+    let reader = || Reader::new(run.node.input_turns.clone(), run.node.workers.clone(), MountTable::read());
+    let input = reads_files.then(reader).unwrap_or_default();
     let scratch_failure = run.node.store.scratch().next_failure();
     let mut scratch_fault = pin!(
         scratch_failure.map(|error| Fault::from(Failure { node: run.node.config.address.clone(), error }))
@@ -48,11 +56,26 @@ pub async fn load(
         biased;
         Some(fault) = fault.recv() => Err(fault),
         fault = &mut scratch_fault => Err(fault),
-        loaded = Attempt { run, order: &order, open: &open, writer }.store_and_lay_out() => {
+        never = report_hung_mounts(run, &input), if reads_files => never,
+        loaded = Attempt { run, order: &order, open: &open, input: &input, writer }.store_and_lay_out() => {
             loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))
         }
     }?;
     Ok((graph, is_first.then_some(summary)))
+}
+
+/// Tells the leader whenever a mount begins or ceases to hold the attempt up.
+async fn report_hung_mounts(run: &Run, input: &Reader) -> ! {
+    let mut reported = None;
+    loop {
+        tokio::time::sleep(SILENCE / 10).await;
+        let silent = |time| Some(SilentMount { name: input.obstacle(time)?, hangs: time == HANG });
+        let mount = silent(HANG).or_else(|| silent(SILENCE));
+        if mount != reported {
+            run.report(Event::HeldUp(mount.clone()));
+            reported = mount;
+        }
+    }
 }
 
 /// One attempt at a load.
@@ -60,6 +83,7 @@ struct Attempt<'a> {
     run: &'a Run,
     order: &'a Load,
     open: &'a OpenLoad,
+    input: &'a Reader,
     writer: Arc<ShardWriter>,
 }
 
@@ -92,6 +116,7 @@ impl Attempt<'_> {
             saved: open.saved.clone(),
             exchange: run.exchange(peers, Channel::Work),
             workers: run.node.workers.clone(),
+            input: self.input.clone(),
             memory: order.memory,
             scratch: run.node.store.scratch(),
         };
@@ -149,7 +174,7 @@ impl Attempt<'_> {
         numbered: oneshot::Sender<NumberedRows>,
         room_made: oneshot::Sender<()>,
     ) -> Result<(LayoutStep, Summary), Fault> {
-        let Self { run, order, open, writer } = self;
+        let Self { run, order, open, writer, .. } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
         let summary = phantom_ingest::load_topology(load, sink, numbered).await.map_err(fault_of)?;

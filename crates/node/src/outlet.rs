@@ -6,15 +6,14 @@
 //! or bucket hang together, so they count as one destination.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::io::{self, Write};
-use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_io::tables::staging::{Folder, StagedFile};
 use phantom_runtime::Workers;
+use phantom_runtime::mounts::MountTable;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -23,9 +22,6 @@ const PIECE_BYTES: usize = 1 << 20;
 
 /// A call that takes longer fails its attempt, which gives its memory back to other work.
 const PATIENCE: Duration = Duration::from_secs(300);
-
-/// The kernel's list of mounts, which it gives without asking any of them.
-const MOUNTS: &str = "/proc/self/mounts";
 
 /// The calls that all of a node's exports may have under way.
 pub struct Destinations {
@@ -46,7 +42,7 @@ impl Destinations {
 
     /// Begins the file of one shard, as [`Folder::stage`] does.
     pub async fn stage(&self, folder: &Folder, shard: u32, writer: u64) -> io::Result<Outlet> {
-        let caller = self.caller_of(folder.destination(), &fs::read_to_string(MOUNTS).unwrap_or_default());
+        let caller = self.caller_of(folder.destination(), &MountTable::read());
         let folder = folder.clone();
         let own_caller = caller.clone();
         let stage =
@@ -55,9 +51,8 @@ impl Destinations {
         Ok(Outlet { file: Some(file), pending: Pending::default() })
     }
 
-    fn caller_of(&self, folder: &str, mounts: &str) -> Caller {
-        let destination =
-            bucket_of(folder).or_else(|| mount_of(folder, mounts)).unwrap_or_else(|| folder.to_owned());
+    fn caller_of(&self, folder: &str, mounts: &MountTable) -> Caller {
+        let destination = mounts.mount_of(folder);
         let mut firsts = self.firsts.lock();
         firsts.retain(|_, first| first.strong_count() > 0);
         let first =
@@ -71,16 +66,6 @@ impl Destinations {
             first,
         }
     }
-}
-
-fn bucket_of(folder: &str) -> Option<String> {
-    Some(format!("s3://{}", folder.strip_prefix("s3://")?.split('/').next()?))
-}
-
-/// The innermost of `mounts` that holds a folder on a disk.
-fn mount_of(folder: &str, mounts: &str) -> Option<String> {
-    let points = mounts.lines().filter_map(|line| Some(line.split(' ').nth(1)?.replace("\\040", " ")));
-    points.filter(|point| Path::new(folder).starts_with(point)).max_by_key(String::len)
 }
 
 /// Makes the calls on one destination.
@@ -201,7 +186,8 @@ mod tests {
         let mounts =
             "disk / ext4 rw 0 0\na:/ /mnt/a\\040b nfs rw 0 0\nc:/ /mnt/c nfs rw 0 0\nd:/ /mnt/d nfs rw 0 0";
         let destinations = Destinations::new(Workers::new(threads));
-        let turn_at = |folder| destinations.caller_of(folder, mounts).take_turn().now_or_never();
+        let turn_at =
+            |folder| destinations.caller_of(folder, &MountTable::parse(mounts)).take_turn().now_or_never();
         let _held = Vec::from_iter(hung.iter().flat_map(|folder| std::iter::from_fn(|| turn_at(*folder))));
         turn_at("/mnt/cold").is_some()
     }

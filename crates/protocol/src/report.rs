@@ -129,6 +129,17 @@ pub enum Event {
     Exported,
     /// The node has given up its part.
     Failed(Fault),
+    /// The node's part in a load waits for a mount that does not answer, or no longer does.
+    HeldUp(Option<SilentMount>),
+}
+
+/// A mount or a bucket that has left a read unanswered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SilentMount {
+    /// Its mount point or its URL.
+    pub name: String,
+    /// Whether that has lasted too long for it to be only slow.
+    pub hangs: bool,
 }
 
 /// Lanes, each with its answer or the reason that it has none. The reason is empty if only another node knows it.

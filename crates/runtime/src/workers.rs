@@ -22,6 +22,7 @@ use crate::drivers::Drivers;
 use crate::fork::{Pool, Turn};
 use crate::memory::stop::{self, StopSignal};
 use crate::memory::{self, OutOfMemory, Precedence};
+use crate::mounts::Mounts;
 
 /// A node polls so many more drivers at once than it has compute threads, and makes so many more blocking calls. A
 /// few long ones then do not keep a short one waiting.
@@ -101,6 +102,11 @@ impl Workers {
 
     pub(crate) fn is_simulated(&self) -> bool {
         self.drivers.is_none()
+    }
+
+    /// The turns in which loads read their input on drivers. One driver is left to other work, whatever hangs.
+    pub fn input_turns(&self) -> Mounts {
+        Mounts::new(self.threads + SPARE_THREADS - 1)
     }
 
     /// How many tasks can run at once.

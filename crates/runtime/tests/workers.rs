@@ -129,22 +129,3 @@ fn a_disk_that_hangs_does_not_keep_a_node_from_looking_up_names() {
         assert!(found.is_ok());
     });
 }
-
-/// An open bug: see `journal/bugs/hung-loads-take-every-driver.md`.
-#[tokio::test]
-#[should_panic = "they hold every driver"]
-async fn many_loads_that_hang_in_a_read_hold_up_no_other_work() {
-    let workers = Workers::new(1);
-    let mut mounts = Vec::new();
-    for _ in 0..3 {
-        let (mount, read) = std::sync::mpsc::channel::<()>();
-        let (begun, has_begun) = oneshot::channel();
-        let load = async move { begun.send(()).map(|()| read.recv()) };
-        tokio::select! {
-            _ = workers.drive_within_budget(load) => unreachable!("its read has not ended"),
-            _ = has_begun => mounts.push(mount),
-        }
-    }
-    let job = tokio::time::timeout(Duration::from_secs(1), workers.drive(async {}));
-    assert!(job.await.is_ok(), "they hold every driver");
-}

@@ -6,12 +6,14 @@
 //! | bodies that are being received            | [`Limits::uploads`]                                 |
 //! | bodies that are being parsed and checked  | [`Limits::parsing`], by the estimate in `crate::body` |
 //! | lists that are being put together         | [`Limits::listing`]                                 |
+//! | paths that are being resolved             | [`Limits::resolve`]                                 |
 //! | answers that are being sent               | [`Limits::answers`]                                 |
 //!
 //! Each budget holds several users' shares, so that one user can only make their own requests wait.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
@@ -20,6 +22,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, MAX_BATCH_BYTES, Resource, Result};
+use phantom_runtime::mounts::Mounts;
 
 use crate::Server;
 use crate::access::Caller;
@@ -48,6 +51,10 @@ pub struct Limits {
     picks: Budget,
     /// In bytes.
     answers: Budget,
+    /// Turns for resolving the paths that requests name. Each holds a thread.
+    resolving: Mounts,
+    /// Each caller's own, since each also holds a part of their share of `small_parsing`.
+    own_resolving: Mutex<HashMap<Option<String>, Mounts>>,
 }
 
 impl Default for Limits {
@@ -60,6 +67,8 @@ impl Default for Limits {
             listings: Budget::new(4, 2),
             picks: Budget::new(4, 2),
             answers: Budget::new(4, 32 << 20),
+            resolving: Mounts::new(128),
+            own_resolving: Mutex::default(),
         }
     }
 }
@@ -73,6 +82,22 @@ impl Limits {
     /// Waits for the caller's turn to have the nodes pick rows. That may take seconds, so it is no listing's turn.
     pub(crate) async fn pick(&self, caller: &Caller) -> Lease {
         self.picks.take(caller.name(), 1).await
+    }
+
+    /// Makes a `call` that blocks on some `paths`, or says why it cannot yet. A client repeats a request that gets no answer,
+    /// so a mount that hangs would otherwise come to hold every thread that requests block on.
+    pub(crate) async fn resolve<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        paths: Vec<String>,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, String> {
+        const PATIENCE: Duration = Duration::from_secs(2);
+        let user = caller.user().map(str::to_owned);
+        let own = self.own_resolving.lock().entry(user).or_insert_with(|| Mounts::new(16)).clone();
+        let (_own_turn, place) = own.turn_for(paths, PATIENCE).await?;
+        let _turn = self.resolving.turn_at(&place, PATIENCE).await?;
+        Ok(tokio::task::spawn_blocking(call).await.expect("resolving a path does not panic"))
     }
 
     /// Counts an answer against the budget until it has been sent.

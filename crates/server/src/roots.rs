@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use phantom_api::{ErrorKind, Result};
+use phantom_runtime::mounts::{LazyRoots, MountTable};
 
 /// How the name of the file begins that gives a folder in an export root to a user.
 const MARK_PREFIX: &str = ".owner-";
@@ -20,15 +21,15 @@ impl Roots {
     /// A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
     pub(crate) fn admit_all(&self, paths: &[String]) -> Result<Vec<String>> {
         let mut folders = BTreeSet::new();
-        paths.iter().map(|path| self.admit_beside(path, &mut folders)).collect()
+        let roots = LazyRoots::existing(&self.0);
+        paths.iter().map(|path| self.admit_beside(path, &roots, &mut folders)).collect()
     }
 
-    fn admit_beside(&self, path: &str, folders: &mut BTreeSet<PathBuf>) -> Result<String> {
+    fn admit_beside(&self, path: &str, roots: &LazyRoots, folders: &mut BTreeSet<PathBuf>) -> Result<String> {
         let admitted = match path.starts_with("s3://") {
             true => self.holds_object(path).then(|| path.to_owned()),
-            false => {
-                self.resolve(Path::new(path), 0, folders).and_then(|path| path.to_str().map(str::to_owned))
-            }
+            false => Self::resolve(Path::new(path), roots, 0, folders)
+                .and_then(|path| path.to_str().map(str::to_owned)),
         };
         admitted.ok_or_else(|| {
             let allowed = self.describe();
@@ -49,14 +50,19 @@ impl Roots {
     }
 
     /// Links can lead to one folder in exponentially many ways, so those that have been `admitted` are not read again.
-    fn resolve(&self, path: &Path, depth: usize, admitted: &mut BTreeSet<PathBuf>) -> Option<PathBuf> {
+    fn resolve(
+        path: &Path,
+        roots: &LazyRoots,
+        depth: usize,
+        admitted: &mut BTreeSet<PathBuf>,
+    ) -> Option<PathBuf> {
         // Links can form a loop.
         const DEEPEST: usize = 16;
         let path = path.canonicalize().ok().filter(|_| depth < DEEPEST)?;
-        self.0.iter().flat_map(fs::canonicalize).find(|root| path.starts_with(root))?;
+        roots.holding(&path)?;
         if path.is_dir() && !admitted.contains(&path) {
             for entry in fs::read_dir(&path).ok()? {
-                self.resolve(&entry.ok()?.path(), depth + 1, admitted)?;
+                Self::resolve(&entry.ok()?.path(), roots, depth + 1, admitted)?;
             }
             admitted.insert(path.clone());
         }
@@ -81,9 +87,9 @@ pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<(String, 
         None => Some((spelled, None)),
         Some(roots) if path.starts_with("s3://") && !roots.holds_object(path) => None,
         Some(roots) => {
-            let all = roots.0.iter().filter_map(|root| spelling(root));
-            let innermost =
-                all.filter(|root| Path::new(&spelled).starts_with(root)).max_by_key(String::len)?;
+            let roots =
+                LazyRoots::new(&roots.0, &MountTable::read(), |root| spelling(root).map(PathBuf::from));
+            let innermost = roots.holding(Path::new(&spelled))?.to_str()?.to_owned();
             Some((spelled, Some(innermost)))
         }
     });

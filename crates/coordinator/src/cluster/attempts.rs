@@ -66,12 +66,14 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it is running");
         let work = attempt.work.clone();
         let group = attempt.group.clone();
+        let hung_on = attempt.hung_mount().map(|mount| (mount.to_owned(), self.cx.now()));
         self.runs.stop(run, self.members.roster(), &mut self.cx);
         match work {
             Work::Load(key) => {
                 info!(%run, "a load is suspended to make room");
                 let load = self.loads.get_mut(&key);
                 load.was_suspended = true;
+                load.hung_on = hung_on;
                 for &node in group.nodes() {
                     self.members.roster().send(node, Order::SpillLoad(load.id), &mut self.cx);
                 }

@@ -57,7 +57,10 @@ pub fn loads(view: View, scheduler: &Scheduler) -> Vec<LoadStatus> {
         name: load.name.clone(),
         user: load.user.clone(),
         progress: progress(view, load),
-        waiting: view.attempt_at_load(load).is_none().then(|| scheduler.why_load_waits(view, load)),
+        waiting: match view.attempt_at_load(load) {
+            Some(_) => hindrance(view, load),
+            None => Some(scheduler.why_load_waits(view, load)),
+        },
         submitted_at: view.cx.timestamp_of(load.asked_at),
     };
     let mut statuses: Vec<_> = view.loads.iter().map(status).collect();
@@ -83,7 +86,10 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
     let key = LoadKey::from(key.as_str());
     if let Some(load) = view.loads.get(&key) {
         check_is_repeat(Some(&load.request), &load.name)?;
-        return Ok(Some(api::Load::Loading { progress: progress(view, load) }));
+        return Ok(Some(api::Load::Loading {
+            progress: progress(view, load),
+            waiting: hindrance(view, load),
+        }));
     }
     if let Some(failure) = view.loads.failure(&key) {
         check_is_repeat(Some(&failure.request), &failure.name)?;
@@ -159,6 +165,13 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
 
 fn graph(view: View, snapshot: &SnapshotRecord) -> Graph {
     Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() }
+}
+
+/// Why a load that is running does not get on.
+fn hindrance(view: View, load: &Load) -> Option<String> {
+    let (node, mount) = view.attempt_at_load(load)?.silent_mount()?;
+    let node = &view.members.roster().process(node).id;
+    Some(format!("it waits for {}, from which {node} gets no answer", mount.name))
 }
 
 fn progress(view: View, load: &Load) -> f64 {

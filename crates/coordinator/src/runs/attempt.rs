@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use phantom_api::JobId;
 use phantom_ingest::Summary;
-use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
+use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId, SilentMount};
 use phantom_storage::Object;
 
 use super::group::Group;
@@ -72,6 +72,8 @@ pub enum Progress {
 pub struct LoadProgress {
     /// From 0 to 1.
     pub fraction: f64,
+    /// The members that wait for a mount which does not answer.
+    held_up: BTreeMap<NodeId, SilentMount>,
     /// Of the layout that a load builds as it ends, and how many members have built their part.
     pub censuses: Censuses,
     with_layout: usize,
@@ -169,6 +171,17 @@ impl Attempt {
         (load.with_columns == self.group.nodes().len()).then_some(&load.first_columns)
     }
 
+    /// A member that waits for a mount, if this is an attempt at a load. One whose mount hangs comes first.
+    pub fn silent_mount(&self) -> Option<(NodeId, &SilentMount)> {
+        let Progress::Load(load) = &self.progress else { return None };
+        load.held_up.iter().map(|(&node, mount)| (node, mount)).min_by_key(|(_, mount)| !mount.hangs)
+    }
+
+    /// The mount that hangs, if this is an attempt at a load that waits for one. Such an attempt may never end.
+    pub fn hung_mount(&self) -> Option<&str> {
+        self.silent_mount().filter(|(_, mount)| mount.hangs).map(|(_, mount)| mount.name.as_str())
+    }
+
     /// Whether it is an attempt at a load, of which any member has stored some columns ahead of the rest.
     pub fn has_divided_columns(&self) -> bool {
         matches!(&self.progress, Progress::Load(load) if load.with_columns > 0)
@@ -226,6 +239,11 @@ impl Attempt {
             (Progress::Pass(_), Event::Hindered(fault, _)) => return Some(Milestone::Hindered(fault)),
             (Progress::Load(load), Event::Loading(fraction)) => {
                 load.fraction = fraction;
+                return None;
+            }
+            (Progress::Load(load), Event::HeldUp(mount)) => {
+                load.held_up.remove(&node);
+                load.held_up.extend(mount.map(|mount| (node, mount)));
                 return None;
             }
             (Progress::Load(load), Event::ColumnsStored(columns)) => {

@@ -218,7 +218,7 @@ fn waiting(view: View, queue: &Queue) -> Vec<(Waiter, Candidate, Duration)> {
     let work = |candidate: Candidate, patience| (Waiter::Work(candidate.clone()), candidate, patience);
 
     // One owner's loads wait for each other, and work on a preview for its load. Neither is kept waiting by others.
-    let is_running = |load: &&Load| view.attempt_at_load(load).is_some();
+    let is_running = |load: &&Load| loads::is_under_way(view, load);
     let mut owners = BTreeSet::from_iter(view.loads.iter().filter(is_running).map(|load| &load.user));
     let is_loaded = |snapshot| view.loads.previewed_as(snapshot).is_none();
 

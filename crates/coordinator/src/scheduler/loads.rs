@@ -3,8 +3,13 @@
 //! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
 //! that, and neither does one that has been suspended. Users' loads run side by side only by a claim, so that they seldom
 //! shut jobs out. Only one that has not fitted in its part waits for all of it.
+//!
+//! A load whose mount hangs may never end, so nothing waits for it. It is suspended as soon as its memory is wanted.
+
+use std::time::Duration;
 
 use phantom_api::{ErrorKind, JobId};
+use phantom_protocol::RunId;
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::layouts;
@@ -13,11 +18,31 @@ use crate::view::View;
 use crate::work::Load;
 use crate::{placement, sizing};
 
-/// The loads that are not running: the operator's first, and then the oldest.
+/// Once a load has been suspended because its mount hangs, none of those that have hung there starts for so long.
+const RETRY: Duration = Duration::from_secs(30);
+
+/// The loads that are not running: the operator's first, and then the oldest. Those that have hung come last, and take turns.
 pub fn waiting(view: View<'_>) -> Vec<&Load> {
     let mut loads: Vec<_> = view.loads.iter().filter(|load| view.attempt_at_load(load).is_none()).collect();
-    loads.sort_by_key(|load| (load.user.is_some(), load.asked_at));
+    loads.sort_by_key(|load| (load.hung_on.as_ref().map(|&(_, at)| at), load.user.is_some(), load.asked_at));
     loads
+}
+
+/// Whether a load is running, and can be expected to end.
+pub fn is_under_way(view: View, load: &Load) -> bool {
+    view.attempt_at_load(load).is_some_and(|attempt| attempt.hung_mount().is_none())
+}
+
+/// An attempt at a load whose mount hangs, if an `obstacle` is a lack of memory. Work on a `snapshot` that is the preview
+/// of such a load cannot end anyway, so nothing is suspended for that.
+pub fn hung_in_the_way(view: View, obstacle: &Obstacle, snapshot: Option<RunId>) -> Option<RunId> {
+    let (Obstacle::Own(wait) | Obstacle::Snapshot(wait)) = obstacle else { return None };
+    let lacks_memory = matches!(wait.need, Some(Need { lack: Lack::Memory(_), .. }));
+    let own_load = snapshot.and_then(|snapshot| view.loads.previewed_as(snapshot));
+    if !lacks_memory || own_load.is_some_and(|load| !is_under_way(view, load)) {
+        return None;
+    }
+    view.runs.attempts().find(|attempt| attempt.hung_mount().is_some()).map(|attempt| attempt.run)
 }
 
 pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdict> {
@@ -29,10 +54,15 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
     }
+    let mut hangs = view.loads.iter().filter_map(|other| other.hung_on.as_ref());
+    if let Some((mount, _)) = &load.hung_on
+        && hangs.any(|(other, at)| other == mount && view.cx.now() < *at + RETRY)
+    {
+        let reason = format!("it waits for {mount}, which hangs, and will be tried again");
+        return Err(Obstacle::Own(Wait::for_time(reason)).into());
+    }
     let is_ahead = |other: &Load| {
-        other.user.is_some()
-            && (!has_claim || other.user == load.user)
-            && view.attempt_at_load(other).is_some()
+        other.user.is_some() && (!has_claim || other.user == load.user) && is_under_way(view, other)
     };
     if load.user.is_some() && view.loads.iter().any(is_ahead) {
         return Err(Obstacle::Own(Wait::for_time("it waits for its turn, while another load runs")).into());

@@ -53,6 +53,11 @@ impl Round {
                 Err(Obstacle::Own(Wait::for_time("it waits for memory that other work is about to use")))
             }
             Ok(decision) | Err(Verdict::Do(decision)) => Ok(decision),
+            Err(Verdict::Wait(obstacle)) if let Some(run) = loads::hung_in_the_way(view, &obstacle, own) => {
+                // A load takes its preview with it, on which the round may have planned.
+                *self = Self::default();
+                Ok(Decision::Suspend(run))
+            }
             Err(Verdict::Wait(obstacle)) => {
                 let is_for_running_work =
                     !matches!(obstacle, Obstacle::Own(Wait { need: None, .. }) | Obstacle::Snapshot(_));

@@ -49,6 +49,8 @@ pub struct Load {
     pub preview: Option<Preview>,
     /// Whether an attempt at it has been stopped to make room for other work.
     pub was_suspended: bool,
+    /// The mount that hung when it was last stopped for that, and when that was.
+    pub hung_on: Option<(String, Duration)>,
     /// Whether one has not fitted in a part of the memory.
     pub needs_all_memory: bool,
 }
@@ -115,6 +117,7 @@ impl Load {
             named_columns: BTreeMap::new(),
             preview: None,
             was_suspended: false,
+            hung_on: None,
             needs_all_memory: false,
         }
     }

@@ -52,6 +52,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
             ranks: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
             exchange: exchange.clone(),
             workers: Workers::inline(),
+            input: Default::default(),
             memory: None,
             scratch: Scratch::new(Arc::new(MemoryDisk::default())),
         };

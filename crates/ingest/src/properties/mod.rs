@@ -53,7 +53,7 @@ impl NumberedRows {
         if unwilling != [0] {
             return Ok(None);
         }
-        let (rows, widths) = self.sample()?;
+        let (rows, widths) = self.loader.reading(Table::Vertices, async { self.sample() }).await?;
         let (Sums(rows), Sums(widths)) = rounds.reduce((Sums(vec![rows]), Sums(widths))).await?;
         let bytes: u64 = widths.iter().sum();
         // One job that names the widest column must not make the others wait for it.

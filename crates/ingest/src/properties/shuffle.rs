@@ -33,7 +33,8 @@ impl NumberedRows {
         receive: impl Fn(usize, &[i64], &[Column]) -> Result<()> + Sync,
     ) -> Result<()> {
         let reader = SplitReader::new(self.loader.splits(Table::Vertices));
-        rounds.run(&ShuffleRows { properties: self, columns, reader, receive }).await
+        let round = ShuffleRows { properties: self, columns, reader, receive };
+        self.loader.reading(Table::Vertices, rounds.run(&round)).await
     }
 }
 

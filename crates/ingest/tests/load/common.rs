@@ -141,6 +141,7 @@ impl Cluster {
                     ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
                     exchange,
                     workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
+                    input: Default::default(),
                     memory: self.memory,
                     scratch: scratch.clone(),
                 };

@@ -11,6 +11,7 @@ use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use phantom_runtime::memory::is_overdue;
+use phantom_runtime::mounts::note_answer;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::stamp::{self, Stamp};
@@ -172,9 +173,10 @@ impl Handle {
                 let outcome = open.read_exact_at(&mut bytes, range.start);
                 // A write changes the stamp before it changes any byte, so this look comes after the read.
                 file.check(&open.metadata()?)?;
+                note_answer();
                 outcome.map(|()| bytes.into())
             }
-            Self::S3(object, file) => object.read(range, file),
+            Self::S3(object, file) => object.read(range, file).inspect(|_| note_answer()),
             Self::Fetched(start, bytes) => {
                 Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
             }

@@ -12,6 +12,8 @@ use std::{fs, io};
 
 use rustix::fs::{Mode, OFlags};
 
+use phantom_runtime::mounts::LazyRoots;
+
 use crate::tables::file::{File, OUTSIDE};
 use crate::tables::{Error, lake, s3, unfinished};
 
@@ -25,7 +27,7 @@ const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
 #[derive(Default)]
 struct Walked {
     /// If these are given, no folder outside them is listed, since an error might show the names in it.
-    roots: Option<Vec<PathBuf>>,
+    roots: Option<LazyRoots>,
     /// For the current path.
     now: BTreeSet<(u64, u64)>,
     /// For how many paths in all.
@@ -37,7 +39,7 @@ struct Walked {
 pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
-    let roots = roots.map(|roots| Vec::from_iter(roots.iter().flat_map(fs::canonicalize)));
+    let roots = roots.map(LazyRoots::existing);
     let mut walked = Walked { roots, ..Walked::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
@@ -52,10 +54,10 @@ pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Err
     Ok(files)
 }
 
-fn confine(files: &mut [File], roots: &[PathBuf]) -> Option<()> {
+fn confine(files: &mut [File], roots: &LazyRoots) -> Option<()> {
     for file in files {
         let resolved = fs::canonicalize(&file.path).ok()?;
-        file.root = Some(roots.iter().find(|root| resolved.starts_with(root))?.to_str()?.to_owned());
+        file.root = Some(roots.holding(&resolved)?.to_str()?.to_owned());
     }
     Some(())
 }
@@ -122,7 +124,7 @@ fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) ->
         return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
     }
     // In order, so that a folder with two names is always listed under the same one.
-    for name in names_in(path, walked.roots.as_deref()).map_err(failed)? {
+    for name in names_in(path, walked.roots.as_ref()).map_err(failed)? {
         let child = Path::new(path).join(&name).to_string_lossy().into_owned();
         if is_hidden(&name.to_string_lossy()) {
             files.push(File::unpinned(child, 0));
@@ -144,15 +146,11 @@ fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) ->
 
 /// The names in a folder, which must lie in one of `roots` if they are given. The kernel says where the open folder lies,
 /// so no link that comes or goes meanwhile can mislead the check.
-fn names_in(path: &str, roots: Option<&[PathBuf]>) -> io::Result<BTreeSet<OsString>> {
+fn names_in(path: &str, roots: Option<&LazyRoots>) -> io::Result<BTreeSet<OsString>> {
     let names = |path: &str| fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect();
     let Some(roots) = roots else { return names(path) };
     let folder = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
     let handle = format!("/proc/self/fd/{}", folder.as_raw_fd());
     let place = fs::read_link(&handle)?;
-    if roots.iter().any(|root| place.starts_with(root)) {
-        names(&handle)
-    } else {
-        Err(io::Error::other(OUTSIDE))
-    }
+    if roots.holding(&place).is_some() { names(&handle) } else { Err(io::Error::other(OUTSIDE)) }
 }

@@ -36,6 +36,11 @@ impl Original {
         Ok(here.zip(self.0.stamp).is_some_and(|(here, planned)| here.is_of_same_file(&planned)))
     }
 
+    /// Where it is.
+    pub fn path(&self) -> &str {
+        &self.0.path
+    }
+
     /// How many blocks it has.
     pub fn blocks(&self) -> u64 {
         self.0.len.div_ceil(BLOCK_BYTES)

@@ -102,6 +102,11 @@ impl Split {
         &self.file
     }
 
+    /// Where its file is.
+    pub fn path(&self) -> &str {
+        &self.file.path
+    }
+
     fn open(&self, allowance: usize, notes: &Notes) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
         let pinned = Self { file: notes.pin(&self.file)?, ..self.clone() };
         let batches: Box<dyn Batches> = match &self.format {

@@ -28,8 +28,15 @@ pub async fn export(
     let export = async move {
         let roots = request.user.is_some().then(|| server.export_roots.clone());
         let to = request.to;
-        let admit = tokio::task::spawn_blocking(move || crate::roots::destination(&to, roots.as_ref()));
-        (request.to, request.root) = admit.await.expect("resolving a path does not panic")?;
+        let paths = vec![to.clone()];
+        match server
+            .limits
+            .resolve(&caller, paths, move || crate::roots::destination(&to, roots.as_ref()))
+            .await
+        {
+            Ok(admitted) => (request.to, request.root) = admitted?,
+            Err(reason) => return Ok(Export::Running { progress: 0.0, waiting: Some(reason) }),
+        }
         server.service.export(request, wait.duration()).await
     };
     Ok(Json(body.memory.spend_on(export).await?))

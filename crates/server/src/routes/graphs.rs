@@ -40,8 +40,13 @@ pub async fn load(
         files.vertices.iter().chain(&files.edges).try_for_each(|path| check_absolute(path))?;
     }
     let load = async move {
-        if let (Source::Files(files), Caller::User(_)) = (&mut request.source, caller) {
-            *files = confine(files.clone(), server.roots.clone()).await?;
+        if let (Source::Files(files), Caller::User(_)) = (&mut request.source, &caller) {
+            let named = files.clone();
+            let roots = server.roots.clone();
+            match server.limits.resolve(&caller, files.paths(), move || confine(named, roots)).await {
+                Ok(confined) => *files = confined?,
+                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
+            }
         }
         server.service.load(request, wait.duration()).await
     };
@@ -57,16 +62,13 @@ pub(super) fn check_absolute(path: &str) -> Result<()> {
 
 /// Refuses paths outside the roots that users may load from, and resolves the links in the others. A link may be planted
 /// later, so the roots go with the load, and each file is checked again whenever it is opened.
-async fn confine(files: Files, roots: Roots) -> Result<Files> {
-    let admit = move || {
-        Ok(Files {
-            edges: roots.admit_all(&files.edges)?,
-            vertices: roots.admit_all(&files.vertices)?,
-            roots: Some(roots.0.clone()),
-            ..files
-        })
-    };
-    tokio::task::spawn_blocking(admit).await.expect("resolving a path does not panic")
+fn confine(files: Files, roots: Roots) -> Result<Files> {
+    Ok(Files {
+        edges: roots.admit_all(&files.edges)?,
+        vertices: roots.admit_all(&files.vertices)?,
+        roots: Some(roots.0.clone()),
+        ..files
+    })
 }
 
 /// Removes a snapshot; results computed on it stay readable. A user may remove only those that they loaded.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use phantom_ingest::EDGES_READ;
-use phantom_protocol::ExportFile;
+use phantom_protocol::{ExportFile, SilentMount};
 
 use super::working::Working;
 use super::*;
@@ -26,6 +26,8 @@ pub struct Errand {
     attempt: Option<(RunId, u64)>,
     pub attempts: u32,
     pub has_ended: bool,
+    /// Whether the mount of a load's input hangs.
+    pub hangs: bool,
 }
 
 impl Working {
@@ -70,6 +72,7 @@ impl Working {
             attempt: None,
             attempts: 0,
             has_ended: false,
+            hangs: false,
         };
         errand.ask(&mut self.rig);
         self.errands.push(errand);
@@ -114,6 +117,10 @@ impl Errand {
             );
         }
         let Some(run) = rig.cluster.runs.attempt_at(&self.work).map(|attempt| attempt.run) else { return };
+        if self.hangs {
+            let mount = SilentMount { name: "/mnt".into(), hangs: true };
+            return rig.tell(0, Report::Run(run, Event::HeldUp(Some(mount))));
+        }
         let earlier = self.attempt.filter(|&(other, _)| other == run);
         let step = earlier.map_or(self.kept, |(_, step)| step) + 1;
         self.attempts += u32::from(earlier.is_none());

@@ -85,6 +85,42 @@ fn a_load_yields_to_another_user_but_never_to_the_jobs_that_await_it() {
 }
 
 #[test]
+fn loads_whose_mount_hangs_say_so_and_keep_no_memory_from_jobs_or_from_their_owners_other_loads() {
+    for user in [None, Some("loader")] {
+        let mut working = with_a_result();
+        let hung = Vec::from_iter((0..10).map(|_| working.begin_load_of(user, 5, 5)));
+        hung.iter().for_each(|&load| working.errands[load].hangs = true);
+        working.work(60);
+        let reasons = working.rig.cluster.load_statuses().into_iter().map(|load| load.waiting);
+        assert_eq!(reasons.flatten().filter(|reason| reason.contains("/mnt")).count(), hung.len());
+        for night in 0..3 {
+            let sound = working.begin_load_of(user, 5, 5);
+            assert!(ends_within(&mut working, sound, 15));
+            let job = working.submit("g", vec![(large(night, "analyst"), 1)], 0);
+            assert!(working.seconds_until_done(job, 10).is_some());
+            working.work(100);
+        }
+        hung.iter().for_each(|&load| working.errands[load].hangs = false);
+        assert!(hung.iter().all(|&load| ends_within(&mut working, load, 200)));
+    }
+}
+
+#[test]
+fn the_operators_load_is_not_protected_while_its_mount_hangs_although_jobs_may_run_on_its_preview() {
+    let mut working = with_a_result();
+    let load = working.begin_load_of(None, 0, 1000);
+    let first = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+    working.seconds_until_done(first, 100).unwrap();
+    working.submit("load0", vec![(small(0, "early"), 1)], 0);
+    working.work(100);
+    assert!(working.rig.cluster.loads.iter().all(|load| load.preview.is_some()));
+    working.errands[load].hangs = true;
+    working.work(100);
+    let job = working.submit("g", vec![(large(1, "early"), 1)], 0);
+    assert!(working.seconds_until_done(job, 100).is_some());
+}
+
+#[test]
 fn two_loads_that_run_out_of_memory_whenever_they_meet_both_end() {
     let mut working = with_a_result();
     let loads = ["ann", "bob"].map(|user| working.begin_load(user, 0, 400));

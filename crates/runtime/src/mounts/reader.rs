@@ -1,0 +1,151 @@
+//! A load's use of the mounts that its input lies in.
+//!
+//! A load reads on its driver's thread, so it is polled only with a turn, and there are fewer turns than drivers. No turn is
+//! kept across an await. So none is held while another node is waited for, and nodes need not agree on which load is next.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+use super::{MountTable, Mounts, Names};
+use crate::Workers;
+
+/// One attempt's reads. The default takes no turns, and is for input that cannot hang.
+#[derive(Clone, Default)]
+pub struct Reader(Option<Arc<Reading>>);
+
+struct Reading {
+    mounts: Mounts,
+    workers: Workers,
+    runtime: Handle,
+    table: MountTable,
+    /// The mount of each path that has been named.
+    located: Mutex<BTreeMap<String, String>>,
+    /// The mounts that it needs at present.
+    needed: Mutex<Arc<Names>>,
+}
+
+impl Reader {
+    /// A reader that takes its turns from a node's [`input_turns`](Workers::input_turns).
+    pub fn new(mounts: Mounts, workers: Workers, table: MountTable) -> Self {
+        let runtime = Handle::current();
+        let reading =
+            Reading { mounts, workers, runtime, table, located: Mutex::default(), needed: Mutex::default() };
+        Self(Some(reading.into()))
+    }
+
+    /// Runs `work`, which may call on the mounts of these `paths` whenever it is polled. It must not be nested.
+    pub async fn in_turns<T>(&self, paths: Vec<String>, work: impl Future<Output = T>) -> T {
+        let Some(reading) = self.0.as_ref().filter(|_| !paths.is_empty()) else { return work.await };
+        let as_known = paths.iter().map(|path| reading.mount_of(path)).collect();
+        let locate = async { paths.iter().map(|path| reading.locate(path)).collect() };
+        let located = reading.poll_in_turns(as_known, locate).await;
+        reading.poll_in_turns(located, work).await
+    }
+
+    /// Makes a call on the file at `path`, from within [`in_turns`](Self::in_turns), and has it noticed if it hangs.
+    pub fn call<T>(&self, path: &str, call: impl FnOnce() -> T) -> T {
+        let _call = self.0.as_ref().map(|reading| Call::begin(&reading.mounts, reading.mount_of(path)));
+        call()
+    }
+
+    /// Drops something that has the file at `path` open. Closing it is a call on its mount too, so that waits for a turn
+    /// elsewhere, and any thread may ask for it.
+    pub fn close(&self, path: &str, open: impl Send + 'static) {
+        let Some(reading) = &self.0 else { return };
+        let mount = reading.mount_of(path);
+        let mounts = reading.mounts.clone();
+        let close = async move {
+            let _turn = mounts.turn(Names::from([mount.clone()]).into()).await;
+            let _call = Call::begin(&mounts, mount);
+            drop(open);
+        };
+        let workers = reading.workers.clone();
+        reading.runtime.spawn(async move { workers.drive(close).await });
+    }
+
+    /// A mount that holds up this attempt, and has been silent for at least some `time`.
+    pub fn obstacle(&self, time: Duration) -> Option<String> {
+        let reading = self.0.as_ref()?;
+        let needed = reading.needed.lock().clone();
+        let state = reading.mounts.state.lock();
+        let silent = state.silent_for(time);
+        let is_in_line = state.waiting.values().any(|names| Arc::ptr_eq(names, &needed));
+        let has_every_turn = is_in_line && state.holding.len() == reading.mounts.turns;
+        let own = silent.iter().find(|&&mount| needed.contains(mount));
+        own.or(silent.first().filter(|_| has_every_turn)).map(|&mount| mount.clone())
+    }
+}
+
+impl Reading {
+    fn mount_of(&self, path: &str) -> String {
+        self.located.lock().get(path).cloned().unwrap_or_else(|| self.table.mount_of(path))
+    }
+
+    fn locate(&self, path: &str) -> String {
+        if !self.located.lock().contains_key(path) {
+            let _call = Call::begin(&self.mounts, self.table.mount_of(path));
+            let mount = self.table.mount_behind_links(path);
+            self.located.lock().insert(path.into(), mount);
+        }
+        self.mount_of(path)
+    }
+
+    async fn poll_in_turns<T>(&self, names: Names, work: impl Future<Output = T>) -> T {
+        let names = Arc::new(names);
+        *self.needed.lock() = names.clone();
+        let mut work = pin!(work);
+        loop {
+            let turn = self.mounts.turn(names.clone()).await;
+            if let Poll::Ready(outcome) = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+                *self.needed.lock() = Arc::default();
+                return outcome;
+            }
+            drop(turn);
+            // The work has this task's waker.
+            let mut is_woken = false;
+            poll_fn(|_| if std::mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending })
+                .await;
+        }
+    }
+}
+
+thread_local! {
+    /// The call that this thread is in.
+    static CALL: RefCell<Option<(Mounts, u64)>> = const { RefCell::new(None) };
+}
+
+/// Notes that this thread has had an answer from a mount, so that a call of many reads is not taken for one that hangs.
+pub fn note_answer() {
+    if let Some((mounts, number)) = CALL.with_borrow(Clone::clone) {
+        mounts.state.lock().calls.entry(number).and_modify(|(_, since)| *since = Instant::now());
+    }
+}
+
+/// A call that is under way.
+struct Call<'a>(&'a Mounts, u64);
+
+impl<'a> Call<'a> {
+    fn begin(mounts: &'a Mounts, mount: String) -> Self {
+        let mut state = mounts.state.lock();
+        let number = state.fresh_number();
+        state.calls.insert(number, (mount, Instant::now()));
+        CALL.set(Some((mounts.clone(), number)));
+        Self(mounts, number)
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        CALL.set(None);
+        self.0.state.lock().calls.remove(&self.1);
+    }
+}
