@@ -66,10 +66,10 @@ impl Loader {
     }
 
     /// Runs `work`, which reads this node's splits of a `table`. Nothing else may, because their mounts may hang.
-    pub async fn reading<T>(&self, table: Table, work: impl Future<Output = T>) -> T {
+    pub fn reading<T>(&self, table: Table, work: impl Future<Output = T>) -> impl Future<Output = T> {
         let mut paths = Vec::from_iter(self.splits(table).filter_map(|split| self.source.path(split)));
         paths.dedup();
-        self.input.in_turns(paths.into_iter().map(String::from).collect(), work).await
+        self.input.in_turns(paths.into_iter().map(String::from).collect(), Box::pin(work))
     }
 
     /// The shard that counts a key's edges, and knows where its vertex was placed.

@@ -307,7 +307,8 @@ impl Session {
         let reports = self.reports.clone();
         reports.report_processor_time();
         let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
-        let work = work(run);
+        // Each layer below would hold another copy of it, and all of those would be on the stack at once.
+        let work = Box::pin(work(run));
         let task = self.tasks.spawn(async move {
             let fault = match memory::run_within_budget(&node, precedence, work).await {
                 Ok(event) => return reports.send(Report::Run(id, event)),
