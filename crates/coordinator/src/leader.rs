@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use phantom_api::{ErrorKind, Result};
+use phantom_api::{ErrorKind, Result, Status};
 use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
 use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
@@ -185,15 +185,32 @@ impl Leadership {
 
     /// As [`Self::act`], for a client: what it is told is durable.
     pub async fn ask<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        let checked = |cluster: &mut Cluster| {
+            cluster.check_readable()?;
+            self.has_answered.fetch_or(cluster.check_history().is_ok(), Relaxed);
+            request(cluster)
+        };
+        self.answer(checked).await
+    }
+
+    /// This is answered with no node up too, since it says which are down.
+    pub async fn status(&self) -> Result<Status> {
+        let status = |cluster: &mut Cluster| {
+            let is_trusted = cluster.check_readable().is_ok() && cluster.check_history().is_ok();
+            self.has_answered.fetch_or(is_trusted, Relaxed);
+            Ok(cluster.status())
+        };
+        self.answer(status).await
+    }
+
+    async fn answer<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
         // Before the nodes are back, every output would look lost.
         while !self.act(|cluster| cluster.is_assembled()) {
             self.confirm().await?;
             sleep(TICK / 10).await;
         }
-        let (outcome, stamp) = self.act(|cluster| {
-            self.has_answered.fetch_or(cluster.check_history().is_ok(), Relaxed);
-            (request(cluster), cluster.view().tables.root.latest_stamp())
-        });
+        let (outcome, stamp) =
+            self.act(|cluster| (request(cluster), cluster.view().tables.root.latest_stamp()));
         self.confirm().await?;
         // The embedded store forgets nothing that it has acknowledged.
         if self.leader.has_shared_store() {
@@ -203,9 +220,17 @@ impl Leadership {
         outcome
     }
 
-    /// As [`Self::ask`], for a request whose write draws no stamp by itself.
+    /// As [`Self::ask`], for a request that writes.
+    pub async fn write<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        let outcome = self.ask(|cluster| cluster.check_writable().and_then(|()| request(cluster))).await?;
+        // The last node may have been lost before it had the write.
+        self.state.lock().cluster.check_writable()?;
+        Ok(outcome)
+    }
+
+    /// As [`Self::write`], for a request that draws no stamp by itself.
     pub async fn change<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
-        self.ask(|cluster| request(cluster).inspect(|_| cluster.stamp())).await
+        self.write(|cluster| request(cluster).inspect(|_| cluster.stamp())).await
     }
 
     /// Waits until the nodes have written down a stamp that has been committed.

@@ -25,7 +25,7 @@ impl Coordinator {
         let leadership = self.leadership()?;
         let mut next = Some(JobId::default());
         while let Some(after) = next {
-            next = leadership.ask(|cluster| Ok(cluster.expire_results(keep, after))).await?;
+            next = leadership.write(|cluster| Ok(cluster.expire_results(keep, after))).await?;
         }
         Ok(())
     }

@@ -61,7 +61,7 @@ impl Coordinator {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
         if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
-            leadership.ask(|_| Ok(())).await?;
+            leadership.status().await?;
         }
         if leadership.peek(|view| view.tables.root.may_lack_revocation()) {
             let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
@@ -84,7 +84,7 @@ impl Coordinator {
 #[async_trait]
 impl Service for Coordinator {
     async fn status(&self) -> Result<Status> {
-        self.leadership()?.ask(|cluster| Ok(cluster.status())).await
+        self.leadership()?.status().await
     }
 
     async fn drain(&self, node: &str) -> Result<()> {
@@ -122,7 +122,7 @@ impl Service for Coordinator {
     }
 
     async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()> {
-        self.leadership()?.ask(|cluster| cluster.cancel_load(name, user)).await
+        self.leadership()?.write(|cluster| cluster.cancel_load(name, user)).await
     }
 
     async fn graphs(&self) -> Result<Vec<Graph>> {
@@ -152,7 +152,7 @@ impl Service for Coordinator {
             let id = cluster.accept(checked)?;
             jobs::batch_status(cluster.view(), cluster.scheduler(), id)
         };
-        leadership.ask(accept).await
+        leadership.write(accept).await
     }
 
     async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch> {

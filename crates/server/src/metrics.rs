@@ -60,7 +60,14 @@ fn finish(mut gauges: Gauges, leads: bool) -> String {
 
 async fn add_cluster(gauges: &mut Gauges, service: &dyn Service) -> Result<()> {
     let status = service.status().await?;
-    let graphs = service.graphs().await?;
+    let graphs = match service.graphs().await {
+        // A new leader lists nothing until a node is up, and the alert for that must fire.
+        Err(error) if error.kind == ErrorKind::Unavailable => {
+            add_nodes(gauges, &status.nodes);
+            return Ok(());
+        }
+        graphs => graphs?,
+    };
     let jobs = JobTotals::count(service).await?;
     gauges.one("epoch", "Rises with every change of membership or leader", status.epoch);
     gauges.one(

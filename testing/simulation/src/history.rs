@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use phantom_api::{Service, Submission};
+use phantom_api::{ErrorKind, Service, Submission};
 use phantom_catalogue::{Backup, Catalogue, Memory, Store};
 use phantom_io::generate::{Model, Spec};
 use phantom_runtime::Workers;
@@ -334,6 +334,62 @@ pub fn only_witness_is_away(seed: u64) -> Result<Vec<String>> {
     client.world.start(2);
     client.wait(FAILURE_TIMEOUT)?;
     names_of_jobs(&mut client)
+}
+
+/// Has the store forget a batch in a power cut. The nodes boot long after the coordinators, except perhaps for one with an empty
+/// disk, and clients do not wait for them. Returns the jobs that are there in the end.
+pub fn nodes_boot_late(seed: u64, has_empty_node: bool) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 4, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "forgotten")?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    if has_empty_node {
+        world.disks[0] = MemoryDisk::default();
+        world.start(0);
+    }
+    for _ in 0..2 {
+        let world = &mut client.world;
+        world.coordinators().for_each(|host| world.kill(host));
+        world.coordinators().for_each(|host| world.start(host));
+        client.wait(10 * FAILURE_TIMEOUT)?;
+        client.call(|service| async move { service.status().await })??;
+        let page = client.call(|service| async move {
+            match service.job_page(None, Default::default()).await {
+                Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
+                page => page.map(Some),
+            }
+        })??;
+        ensure!(page.is_none(), "the jobs were listed without the one that was forgotten");
+        begin_to_submit(&client.world, "later")?;
+        client.wait(FAILURE_TIMEOUT)?;
+    }
+    client.world.hosts().for_each(|host| client.world.start(host));
+    submit(&mut client, "later")?;
+    names_of_jobs(&mut client)
+}
+
+/// Submits a batch as all nodes lose power, or long after. Returns whether its client is told that it was accepted before they are back.
+pub fn accepts_a_batch_that_no_node_has(seed: u64, delay: Duration) -> Result<bool> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    (0..3).for_each(|host| client.world.cut_power(host));
+    client.wait(delay)?;
+    let mut answers = Vec::new();
+    for process in client.world.processes.iter().flatten() {
+        if let Role::Coordinator(service) = &process.role {
+            let service = service.clone();
+            let submission = submission("last")?;
+            answers.push(process.host.runtime.spawn(async move { service.submit(submission).await }));
+        }
+    }
+    client.wait(10 * FAILURE_TIMEOUT)?;
+    let is_accepted = answers.into_iter().any(|answer| matches!(answer.now_or_never(), Some(Ok(Ok(_)))));
+    (0..3).for_each(|host| client.world.start(host));
+    submit(&mut client, "last")?;
+    ensure!(names_of_jobs(&mut client)? == ["job", "last"], "the batch was not accepted once");
+    Ok(is_accepted)
 }
 
 /// Submits a batch of so many jobs of 2 MB. They fail, but their text is kept all the same, and cannot be compressed.

@@ -4,14 +4,15 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, bases_are_cut_short, cramped_storm, crash_during_commits,
-    crash_during_dependent_search, crash_during_load, crash_during_split_jobs, dependent_storm,
-    failover_beside_a_hung_keeper, grouped_storm, keepers_have_other_tails, keepers_lack_the_stamp,
-    loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_forgets_a_restore,
-    store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
-    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    storm, structure_storm, tails_are_slow_to_fetch, wrong_clocks,
+    Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short, cramped_storm,
+    crash_during_commits, crash_during_dependent_search, crash_during_load, crash_during_split_jobs,
+    dependent_storm, failover_beside_a_hung_keeper, grouped_storm, keepers_have_other_tails,
+    keepers_lack_the_stamp, loss_when_cramped, nodes_boot_late, only_witness_is_away, restless_storm,
+    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
+    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
+    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
+    tails_are_slow_to_fetch, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -155,6 +156,25 @@ fn more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leade
 #[should_panic = "the catalogue has gone back"]
 fn a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away() {
     apart(|| assert_eq!(only_witness_is_away(0).unwrap(), ["job", "forgotten", "later"]));
+}
+
+#[test]
+fn a_forgotten_batch_survives_clients_that_come_before_the_nodes() {
+    let run = |seed: u64| {
+        assert_eq!(
+            nodes_boot_late(seed, seed % 2 == 1).unwrap(),
+            ["job", "forgotten", "later"],
+            "seed {seed}"
+        );
+    };
+    (0..8).into_par_iter().for_each(run);
+}
+
+#[test]
+fn no_batch_is_acknowledged_that_only_the_store_has() {
+    for delay in [Duration::ZERO, Duration::from_secs(60)] {
+        assert!(!accepts_a_batch_that_no_node_has(0, delay).unwrap(), "after {delay:?}");
+    }
 }
 
 #[test]

@@ -19,6 +19,7 @@
 
 mod answers;
 mod attempts;
+mod attestation;
 mod commits;
 mod early_jobs;
 mod exports;
@@ -93,6 +94,8 @@ pub struct Cluster {
     awaits_loads_since: Option<Duration>,
     /// Whether the store is one that may forget writes, which nodes then give back.
     has_shared_store: bool,
+    /// Whether a node that knew the catalogue before this term has been let in.
+    has_met_witness: bool,
     /// Whether the nodes have been sent this catalogue's latest stamp. That waits until they are back, since one of them may show
     /// that the cluster has gone on without its write, which must then not seem to have been acknowledged.
     has_spread_stamp: bool,
@@ -139,6 +142,7 @@ impl Cluster {
             reviewed_at: now,
             awaits_loads_since: Some(now),
             has_shared_store: false,
+            has_met_witness: false,
             has_spread_stamp: false,
             unstamped: (None, 0),
             is_epoch_overdue: false,
@@ -253,7 +257,8 @@ impl Cluster {
         self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.members.is_assembled() {
-            if !self.has_spread_stamp {
+            // With a stamp, a node whose disk was empty would attest this catalogue to the next leader.
+            if !self.has_spread_stamp && self.is_attested() {
                 self.spread_stamp();
             }
             self.enforce_storage_quotas();

@@ -105,6 +105,7 @@ impl Cluster {
             );
             self.tables.tokens.revoke_all(&mut self.cx);
         }
+        self.note_attestation(hello);
         self.witnesses.forget(node);
         if self.has_spread_stamp {
             self.send_stamp(session);

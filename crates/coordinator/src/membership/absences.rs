@@ -61,6 +61,12 @@ impl Membership {
         unheard >= heard.max(1)
     }
 
+    /// Whether every node has been heard, or else enough machines to work with, and the rest have had their time.
+    pub fn has_heard_all_that_it_can(&self) -> bool {
+        self.roster.iter().all(|(_, node)| !node.is_unheard())
+            || (!self.is_taking_over() && self.machines_where(|node| !node.is_unheard()) >= self.copies)
+    }
+
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.
     pub fn is_forming(&self) -> bool {
         self.now < self.ring_changed_at + self.failure_timeout

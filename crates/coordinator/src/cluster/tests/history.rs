@@ -214,3 +214,29 @@ fn a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_
     assert_eq!([put(), put(), put()].map(&mut draws_stamp), [false, true, false]);
     assert!(draws_stamp(Change::Delete("record".into())));
 }
+
+#[test]
+fn a_new_leader_takes_no_write_until_a_node_that_knew_the_catalogue_is_back() {
+    let (mut rig, _) = job_done_since_backup();
+    rig.change_leader();
+    rig.stamps[0] = None;
+    rig.start(0);
+    rig.wait(100);
+    assert!(rig.cluster.check_writable().is_err());
+    rig.rejoin(0..1);
+    assert!(rig.cluster.check_writable().is_err());
+    rig.rejoin(1..2);
+    assert!(rig.cluster.check_writable().is_ok());
+}
+
+#[test]
+fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_the_other_nodes_have_had_their_time() {
+    let (mut rig, _) = job_done_since_backup();
+    rig.change_leader();
+    rig.stamps.fill(None);
+    (0..2).for_each(|node| rig.start(node));
+    rig.wait(20);
+    assert!(rig.cluster.check_writable().is_err());
+    rig.wait(60);
+    assert!(rig.cluster.check_writable().is_ok());
+}
