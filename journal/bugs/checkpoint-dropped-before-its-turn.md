@@ -13,4 +13,6 @@ not run meanwhile, since another had the memory. When its turn came the holders 
 
 **Cost.** A checkpoint that is gone for good is listed until its pass has a turn, and what is left of it keeps its room on the disks.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The change was read for a wait without an end, and none was found: the pass has a claim like any other. But a pass that had saved at half
+of its lanes still lost its checkpoint, as soon as there was room for that half, and then waited for room for all. It now waits first:
+`a_narrow_checkpoint_that_is_out_of_reach_is_kept_until_its_pass_has_the_room_to_start_wider` in `widths.rs`, which failed before. By reading, a pass that must also be split still gives its checkpoint up at once.

@@ -1,6 +1,6 @@
 //! Policy for passes on one layout: whether an interrupted one resumes as it is, and which jobs form a new one.
 
-use std::cmp::{Reverse, min_by_key};
+use std::cmp::Reverse;
 
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
@@ -104,7 +104,8 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     if is_stranded {
         // Progress can be made again, so it is not worth waiting for a checkpoint's holders. But they may return
         // before the pass could start afresh.
-        wait_for_memory(view, layout, min_by_key(room.grant(&lanes), grant, |grant| grant.bytes))?;
+        let afresh = room.grant(&lanes);
+        wait_for_memory(view, layout, if afresh.bytes <= room.bytes { afresh } else { grant })?;
         return Ok(Decision::DropCheckpoint(record.id));
     }
     wait_for_memory(view, layout, grant)?;

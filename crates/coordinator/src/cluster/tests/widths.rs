@@ -123,3 +123,27 @@ fn a_job_that_overruns_the_memory_twice_after_it_was_narrowed_starts_again_inste
     rig.finish();
     assert_eq!(rig.job(1).state, JobState::Done);
 }
+
+#[test]
+fn a_narrow_checkpoint_that_is_out_of_reach_is_kept_until_its_pass_has_the_room_to_start_wider() {
+    let mut rig = Rig::new(2, Some(limit_at(16)));
+    rig.submit_to("g", vec![lone(0, "ann")], 1);
+    rig.checkpoint(1, 0..2);
+    // Its cores are idle, so the next pass starts beside it with half of its lanes.
+    (0..20).for_each(|_| rig.tell(0, Report::Run(rig.pass().0, Event::Busy(0.0))));
+    rig.submit_to("g", vec![betweenness()], 1);
+    rig.wait(5);
+    let first = rig.passes.pop_first().unwrap();
+    assert_eq!(width(&rig), 8);
+    let checkpoint = rig.pass().0.checkpoint(5);
+    rig.checkpoint(5, 0..2);
+    rig.passes.extend([first]);
+
+    let disks = rig.disks.clone();
+    rig.disks.iter_mut().for_each(|disk| disk.retain(|&copy, _| copy != (checkpoint, 0)));
+    rig.hand_over();
+    assert_eq!(rig.running(), [1]);
+    rig.disks = disks;
+    rig.hand_over();
+    assert_eq!((rig.running(), rig.job(2).resumed_from), (vec![1, 2], vec![5]));
+}
