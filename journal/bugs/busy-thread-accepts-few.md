@@ -14,4 +14,6 @@ tried first, and made a job about twice as slow under a flood.
 
 **Cost.** None known: a flood slows a job as much as before. A member that waits behind strangers on a busy thread gains nothing.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On the simulated clock, 1,000 members called while the thread's other tasks took 1, 10 and 30 ms at a time. As many were answered as with no turn for
+accepting at all, or nearly: 876 against 914 at 30 ms, where the handshakes' own turns run out. On real processes, 4 and 12 nodes ran 64 PageRanks on six cores, and a caller behind 4,000 idle
+strangers was greeted within 0.7 s. No epoch ended. No fault was found.

@@ -14,4 +14,6 @@ In 40 more runs by hand five had such a measurement, and the node was found with
 
 **Cost.** A processor that has had a hiccup is measured a few more times.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In the state machine, one processor of eight was measured low at random for ten minutes, 200 times under each rule. If up to a fifth of its
+measurements were low, it was called slow about as often as before: never on one host, and 49 times against 46 between hosts. At three in ten on one host it was 19 times against 6. It was measured at most 3% more often.
+No fault was found.

@@ -12,4 +12,5 @@
 
 **Cost.** If one of two machines is gone for good and the coordinator has restarted since, `load` waits, with the reason, until it is cancelled or a machine is added.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In the state machine, during the wait, the first machine restarted, the leader changed again, the second machine was being drained, and the load was a user's with a
+job beside it. Each load waited and then ended. It was refused only once a machine that had been heard had failed for good. No fault was found.
