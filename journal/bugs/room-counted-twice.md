@@ -16,4 +16,5 @@ first waits for all reservations to end, and then looks again (`crates/runtime/s
 **Cost.** Work that does not fit may be stopped up to 2 s later, and requests for rows are refused meanwhile. It looks again only once, so in 72 and 80 MiB the search
 mostly needed its second attempt.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Three searches at once ran beside requests for rows, on one and on three nodes of a busy host, in limits from 48 to 146 MiB. In the estimated limit none was
+stopped. In 80 MiB a node once reached 81. The cause was older than this mend: [downloads kept no room for their blobs](downloads-pass-memory-limit.md).

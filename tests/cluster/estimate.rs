@@ -113,6 +113,27 @@ fn a_search_among_long_ids_is_stopped_within_a_limit_that_is_too_low_for_it() ->
 }
 
 #[test]
+fn several_users_download_long_ids_at_once_within_a_low_limit() -> Result<()> {
+    const LIMIT: u64 = 44 << 20;
+    let (fixture, _) = load_with_long_ids("--nodes 1 --threads 8")?;
+    let mut downloads = Vec::new();
+    for (job, user) in (1..).zip(["ann", "bob", "eve"]) {
+        let issued: Json = fixture.command("token issue").arg(user).json()?;
+        let token = issued["token"].as_str().context("no token was issued")?;
+        let degrees = json!({"name": user, "algorithm": "degree"});
+        fixture.submit("g", &[degrees])?.arg("--wait").env("PHANTOM_TOKEN", token).succeed()?;
+        let download = fixture.command(&format!("result {job}")).path("--out", fixture.path(user));
+        downloads.push(download.env("PHANTOM_TOKEN", token));
+    }
+
+    restart_in(&fixture, LIMIT)?;
+    for download in Vec::from_iter(downloads.into_iter().map(|it| std::thread::spawn(|| it.succeed()))) {
+        download.join().expect("a download does not panic")?;
+    }
+    assert_peaks_within(&fixture, LIMIT)
+}
+
+#[test]
 fn the_limit_for_a_snapshot_lays_out_many_vertices_that_have_no_message_slot() -> Result<()> {
     let fixture = Fixture::start("--nodes 1 --threads 8 --failure-timeout 60s")?;
     let id = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) as i64;

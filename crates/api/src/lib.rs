@@ -158,4 +158,7 @@ pub trait Service: Send + Sync {
 pub trait Blobs: Send + Sync {
     /// The bytes of the blob with this [`Blob::name`], checked against their checksum.
     async fn read(&self, name: &str) -> Result<Bytes>;
+
+    /// How many bytes that is.
+    async fn size(&self, name: &str) -> Result<u64>;
 }

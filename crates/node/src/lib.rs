@@ -182,7 +182,14 @@ impl Blobs for Node {
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
     async fn read(&self, name: &str) -> phantom_api::Result<Bytes> {
-        let id = parse_blob_name(name).ok_or_else(|| ErrorKind::NotFound.because("there is no such blob"))?;
-        self.0.store.get(id).await.map_err(|error| ErrorKind::NotFound.because(error))
+        self.0.store.get(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
     }
+
+    async fn size(&self, name: &str) -> phantom_api::Result<u64> {
+        self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
+    }
+}
+
+fn blob_named(name: &str) -> phantom_api::Result<BlobId> {
+    parse_blob_name(name).ok_or_else(|| ErrorKind::NotFound.because("there is no such blob"))
 }

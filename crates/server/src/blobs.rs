@@ -13,10 +13,13 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
 use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result};
+use phantom_runtime::memory::{Loan, Reservation};
 use tokio::runtime::Handle;
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::{Instant, sleep};
 
 use crate::access::Caller;
-use crate::budget::Budget;
+use crate::budget::{Budget, keeping};
 use crate::failure::{self, Failure};
 use crate::listen::Connection;
 use crate::since_1970;
@@ -30,6 +33,13 @@ const SHARES: usize = 3;
 
 /// How many blobs one user may be reading from the disk at once.
 const READS_PER_USER: u32 = 2;
+
+/// How long a large blob waits for spare memory. A client waits a little longer for its answer.
+const WAIT_FOR_MEMORY: Duration = Duration::from_secs(15);
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+/// How long it may still take to leave once work needs that memory. The work waits for 2 s.
+const TIME_TO_REPAY: Duration = Duration::from_secs(1);
 
 /// Signs blobs' names, and checks them.
 #[derive(Clone)]
@@ -90,24 +100,34 @@ struct BlobServer {
     /// Where `blobs` are read.
     node_runtime: Handle,
     signer: Signer,
-    /// In blobs that have been asked of the disk and are not yet counted in `sending`. A blob's size is not
-    /// known until it has been read.
+    /// In blobs that the disk is being asked for.
     reading: Budget,
     /// In bytes.
     sending: Budget,
+    /// One user's part of that. A blob that is larger needs spare memory.
+    share: usize,
+    /// The line of those who wait for spare memory.
+    borrowers: Mutex<()>,
 }
 
-/// The routes of a node. The blobs that it is sending take at most `buffer_bytes`, or one blob for each user if
-/// that is more, beside the few that are being read. They are read on the caller's runtime, wherever the routes are served.
+/// The routes of a node. The blobs that it is reading or sending take at most `buffer_bytes`. One that is too large for
+/// that goes in spare memory, one for each user at most. They are read on the caller's runtime, wherever the routes are served.
 pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> Router {
     let share = (buffer_bytes / SHARES as u64).clamp(1, 1 << 30) as u32;
-    let reading = Budget::new(SHARES, READS_PER_USER);
-    let sending = Budget::new(SHARES, share);
+    let server = BlobServer {
+        blobs,
+        node_runtime: Handle::current(),
+        signer,
+        reading: Budget::new(SHARES, READS_PER_USER),
+        sending: Budget::new(SHARES, share),
+        share: share as usize,
+        borrowers: Mutex::default(),
+    };
     Router::new()
         .route("/v1/blobs/{name}", get(blob))
         .route("/healthz", get(async || "ok\n"))
         .layer(map_response(failure::as_json))
-        .with_state(Arc::new(BlobServer { blobs, node_runtime: Handle::current(), signer, reading, sending }))
+        .with_state(Arc::new(server))
 }
 
 async fn blob(
@@ -118,18 +138,71 @@ async fn blob(
     let Permission { blob, reader } = server.signer.check(&name)?;
     connection.belongs_to(reader).await;
 
-    // A read cannot be stopped, so it keeps its turn to the end even if the client hangs up.
     let turn = server.reading.take(reader, 1).await;
-    let blobs = server.blobs.clone();
-    let blob = blob.to_owned();
-    let read = server.node_runtime.spawn(async move { (blobs.read(&blob).await, turn) });
-    let (bytes, turn) = read.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?;
-    let bytes = bytes?;
-    let bytes = server.sending.take(reader, bytes.len()).await.attach(bytes);
-    drop(turn);
+    let (size, turn) = server.ask(blob, turn, |blobs, blob| async move { blobs.size(&blob).await }).await?;
+    let lease = server.sending.take(reader, size as usize).await;
+    let (loan, room) = server.borrow(size as usize).await?.unzip();
+    let read = |blobs: Arc<dyn Blobs>, blob: String| async move {
+        let _room = room;
+        blobs.read(&blob).await
+    };
+    let (bytes, (_, lease, loan)) = server.ask(blob, (turn, lease, loan), read).await?;
+    let bytes = keeping(bytes, (lease, loan.map(|loan| repay_in_time(loan, connection))));
 
     let checksum = phantom_runtime::checksum(&bytes);
     Ok(([(CHECKSUM_HEADER, checksum.to_string())], bytes))
+}
+
+impl BlobServer {
+    /// Makes a call to the disk. That cannot be stopped, so it keeps what is `held` to its end even if the client hangs up.
+    async fn ask<T: Send + 'static, H: Send + 'static, F>(
+        &self,
+        blob: &str,
+        held: H,
+        call: impl FnOnce(Arc<dyn Blobs>, String) -> F,
+    ) -> Result<(T, H)>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let call = call(self.blobs.clone(), blob.to_owned());
+        let task = self.node_runtime.spawn(async move { Ok((call.await?, held)) });
+        task.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
+    }
+
+    /// Waits for spare memory, if a blob of this size needs it.
+    async fn borrow(&self, size: usize) -> Result<Option<(Loan, Reservation)>> {
+        if size <= self.share {
+            return Ok(None);
+        }
+        let deadline = Instant::now() + WAIT_FOR_MEMORY;
+        let _first = self.borrowers.lock().await;
+        loop {
+            match Loan::of(size) {
+                Ok(loan) => return Ok(Some(loan)),
+                Err(_) if Instant::now() < deadline => sleep(LOOK_AGAIN).await,
+                Err(error) => {
+                    let reason =
+                        format!("the node has no room to send it: {error}; try later, or raise --memory");
+                    return Err(ErrorKind::Unavailable.because(reason));
+                }
+            }
+        }
+    }
+}
+
+/// Keeps a loan until the returned handle is dropped. If work needs the memory and the client is slow, its connection is closed.
+fn repay_in_time(loan: Loan, connection: Connection) -> oneshot::Sender<()> {
+    let (handle, dropped) = oneshot::channel();
+    tokio::spawn(async move {
+        let recall = async {
+            loan.wanted_back().await;
+            sleep(TIME_TO_REPAY).await;
+            connection.close();
+            std::future::pending().await
+        };
+        tokio::select! { biased; _ = dropped => {}, () = recall => {} }
+    });
+    handle
 }
 
 #[cfg(test)]

@@ -63,19 +63,24 @@ impl Budget {
 impl Lease {
     /// The same bytes, which keep this lease until they have been sent and dropped.
     pub fn attach(self, bytes: Bytes) -> Bytes {
-        struct Leased {
-            bytes: Bytes,
-            _lease: Lease,
-        }
-
-        impl AsRef<[u8]> for Leased {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
-
-        Bytes::from_owner(Leased { bytes, _lease: self })
+        keeping(bytes, self)
     }
+}
+
+/// The same bytes, which keep what is `held` until they have been sent and dropped.
+pub(crate) fn keeping(bytes: Bytes, held: impl Send + 'static) -> Bytes {
+    struct Keeping<T> {
+        bytes: Bytes,
+        _held: T,
+    }
+
+    impl<T> AsRef<[u8]> for Keeping<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+
+    Bytes::from_owner(Keeping { bytes, _held: held })
 }
 
 #[cfg(test)]

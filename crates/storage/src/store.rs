@@ -129,7 +129,7 @@ impl Store {
     }
 
     /// The size of a blob that is here.
-    async fn size(&self, id: BlobId) -> Result<u64> {
+    pub async fn size(&self, id: BlobId) -> Result<u64> {
         self.reading(move |inner| inner.pack_store.size(id)).await
     }
 

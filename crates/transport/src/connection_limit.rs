@@ -60,6 +60,11 @@ impl Eviction {
     pub async fn happened(&self) {
         self.0.notified().await;
     }
+
+    /// Evicts the connection for a reason other than the limit.
+    pub fn order(&self) {
+        self.0.notify_one();
+    }
 }
 
 /// One connection's place under a limit, which is given up when this is dropped.
