@@ -50,7 +50,7 @@ impl Cluster {
                 warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
-            _ if self.runs.count_fault(run, fault) => self.give_up(work, fault),
+            _ if self.runs.count_fault(run, fault, self.cx.now()) => self.give_up(work, fault),
             (_, Fault::OutOfMemory(reason)) => {
                 warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
@@ -101,7 +101,7 @@ impl Cluster {
     /// A node outside a pass's group has failed to store for it, or to answer it.
     pub(super) fn on_hindrance(&mut self, run: RunId, work: Work, fault: &Fault) {
         warn!(%run, %fault, "a pass needs other replicas");
-        if !self.is_excused(&work, fault) && self.runs.count_fault(run, fault) {
+        if !self.is_excused(&work, fault) && self.runs.count_fault(run, fault, self.cx.now()) {
             return self.give_up(work, fault);
         }
         self.runs.invalidate_routes_where(|attempt| attempt.run == run, &mut self.cx);

@@ -122,7 +122,7 @@ impl Cluster {
     /// A fault stops this attempt and no other work.
     pub(super) fn on_sum_fault(&mut self, run: RunId, id: JobId, fault: &Fault) {
         warn!(%run, %fault, "a sum has met a fault");
-        if !self.is_excused(&Work::Sum(id), fault) && self.runs.count_fault(run, fault) {
+        if !self.is_excused(&Work::Sum(id), fault) && self.runs.count_fault(run, fault, self.cx.now()) {
             return self.withdraw(id, End::Failed(fault.to_string()));
         }
         self.runs.stop(run, self.members.roster(), &mut self.cx);

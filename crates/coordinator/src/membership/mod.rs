@@ -34,6 +34,7 @@ use self::cuts::Cuts;
 use self::detector::FailureDetector;
 use self::health::Health;
 use self::node::INTERRUPTIONS;
+pub use self::outages::DISK_REST;
 pub use self::ring::RingChange;
 pub use self::roster::Roster;
 use crate::context::Context;

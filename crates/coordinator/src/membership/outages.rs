@@ -12,8 +12,8 @@ use super::Membership;
 use super::node::Node;
 use crate::ids::NodeId;
 
-/// For how long jobs leave a failing disk alone that they cannot do without. It doubles with each of its quarantines.
-const REST: Duration = Duration::from_secs(2);
+/// For how long work leaves a failing disk alone that it cannot do without. It doubles with each of its quarantines.
+pub const DISK_REST: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 4;
 
 impl Membership {
@@ -50,12 +50,19 @@ impl Membership {
         if !is_load && !fault.is_full_disk() {
             return true;
         }
-        let is_sound = |node: &Node| {
-            node.address().is_some_and(|other| other != address) && !node.is_quarantined(self.now)
-        };
+        let is_sound = |node: &Node| self.is_sound_beside(node, address);
         let hopeful = self.roster.iter().filter(|&(id, node)| is_sound(node) || self.may_return(id, node));
-        self.machines_where(is_sound) < self.copies
+        self.needs_disk(address)
             && self.roster.count_machines(&Vec::from_iter(hopeful.map(|(id, _)| id))) >= self.copies
+    }
+
+    fn is_sound_beside(&self, node: &Node, failing: &Address) -> bool {
+        node.address().is_some_and(|other| other != failing) && !node.is_quarantined(self.now)
+    }
+
+    /// Whether too few machines are sound without a disk.
+    fn needs_disk(&self, failing: &Address) -> bool {
+        self.machines_where(|node| self.is_sound_beside(node, failing)) < self.copies
     }
 
     /// Why a load, or else a job, must not start now, if there is nowhere to store what it makes.
@@ -63,8 +70,11 @@ impl Membership {
         self.too_few_machines().or_else(|| {
             let in_ring = self.roster.iter().filter(|&(id, _)| self.ring.contains(id));
             let mut faults = in_ring.filter_map(|(_, node)| node.session.as_ref()?.disk_fault.as_ref());
-            let (fault, _) =
-                faults.find(|(fault, until)| self.now < *until && self.excuses(fault, is_load))?;
+            // A fault that counts against work is waited out too, or the work would use up its attempts within seconds.
+            let is_in_the_way = |fault: &Fault| {
+                self.excuses(fault, is_load) || fault.culprit().is_some_and(|disk| self.needs_disk(disk))
+            };
+            let (fault, _) = faults.find(|(fault, until)| self.now < *until && is_in_the_way(fault))?;
             Some(format!("too few machines can store: {fault}"))
         })
     }
@@ -78,7 +88,7 @@ impl Membership {
     pub fn rest_disk(&mut self, address: &Address, reason: &str) {
         let Some(node) = self.roster.at(address) else { return };
         let session = self.roster.node_mut(node).session.as_mut().expect("it has an address");
-        let rest = REST * (1 << session.quarantines.min(MOST_DOUBLINGS));
+        let rest = DISK_REST * (1 << session.quarantines.min(MOST_DOUBLINGS));
         session.disk_fault = Some((Fault::Disk(address.clone(), reason.into()), self.now + rest));
     }
 }

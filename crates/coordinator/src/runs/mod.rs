@@ -33,7 +33,7 @@ use self::memory::Ledger;
 use self::setbacks::Setbacks;
 use crate::context::Context;
 use crate::ids::{LayoutId, NodeId};
-use crate::membership::{Membership, Roster};
+use crate::membership::{DISK_REST, Membership, Roster};
 use crate::placement::ByShard;
 
 /// After so many faults that may pass, with no progress between them, work is given up.
@@ -59,8 +59,8 @@ pub struct Runs {
     attempts: BTreeMap<RunId, Attempt>,
     layouts: BTreeMap<LayoutId, Layout>,
     ledger: Ledger,
-    /// The faults that each piece of work has met since it last made progress.
-    faults: BTreeMap<Work, u32>,
+    /// The faults that each piece of work has met since it last made progress, and when the last was counted.
+    faults: BTreeMap<Work, (u32, Duration)>,
     setbacks: BTreeMap<Work, Setbacks>,
     /// By snapshot, what forming groups has sent and no report has counted yet.
     forming_bytes: BTreeMap<RunId, u64>,
@@ -262,15 +262,20 @@ impl Runs {
 
     /// Counts an attempt's fault against its work, and says whether to give the work up. The network is never a
     /// reason to: it heals, or the ring closes around the break.
-    pub fn count_fault(&mut self, run: RunId, fault: &Fault) -> bool {
+    pub fn count_fault(&mut self, run: RunId, fault: &Fault, now: Duration) -> bool {
         let attempt = &self.attempts[&run];
         match fault {
             Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
             Fault::OutOfMemory(_) if attempt.has_run_alone => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
-                let count = self.faults.entry(attempt.work.clone()).or_default();
+                let (count, counted_at) = self.faults.entry(attempt.work.clone()).or_default();
+                // Of many disks that fill at one moment, each attempt may meet another, with no rest in between.
+                if matches!(fault, Fault::Disk(..)) && *count > 0 && now < *counted_at + DISK_REST {
+                    return false;
+                }
                 *count += 1;
+                *counted_at = now;
                 *count >= FAULT_LIMIT
             }
         }

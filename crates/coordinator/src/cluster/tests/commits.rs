@@ -151,11 +151,18 @@ fn a_full_disk_is_avoided_and_only_full_disks_everywhere_fail_a_job() {
         rig.pass().1.into_values().flat_map(|order| order.routes).flat_map(|route| route.replicas)
     };
     assert!(replicas(&rig).all(|replica| replica != address(1)));
+    rig.wait(1);
     for _ in 0..7 {
+        assert_eq!(rig.job(1).error, None);
         let node = *rig.pass().1.keys().next().unwrap();
         let replica = replicas(&rig).next().unwrap();
         rig.fail(node, Fault::Disk(replica, "the disk is full".into()));
-        rig.wait(1);
+        rig.wait(2);
+        for _ in 0..30 {
+            if rig.job(1).state == JobState::Queued {
+                rig.wait(1);
+            }
+        }
     }
     assert!(rig.job(1).error.unwrap().contains("the disk is full"));
 }

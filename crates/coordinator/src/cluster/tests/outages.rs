@@ -197,6 +197,33 @@ fn a_job_waits_for_the_last_copy_of_some_ids_while_its_holder_sits_out() {
 }
 
 #[test]
+fn jobs_and_loads_outlast_disks_that_are_all_full_for_twenty_seconds() {
+    for nodes in [2, 3, 6] {
+        let mut rig = Rig::new(nodes, None);
+        rig.loads_hang = true;
+        rig.submit(vec![lone(0, "a")]);
+        rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+        rig.fill_every_disk(20);
+        assert!(rig.job(1).waiting.unwrap().contains(FULL));
+        rig.wait(10);
+        assert_eq!(rig.cluster.loads.iter().count(), 1);
+        rig.finish();
+        assert_eq!(rig.job(1).state, JobState::Done);
+    }
+}
+
+#[test]
+fn a_job_outlasts_many_disks_that_are_found_full_one_after_another() {
+    let mut rig = Rig::new(12, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    for node in 0..10 {
+        assert_eq!(rig.refuse_writes(node, FULL, 1), 1);
+    }
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
+
+#[test]
 fn a_load_that_fills_every_disk_fails_although_another_machine_sits_out() {
     let mut rig = Rig::new(6, None);
     rig.loads_hang = true;
