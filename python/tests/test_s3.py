@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 import urllib.request
 
 import boto3
@@ -198,6 +199,70 @@ def test_a_removal_that_is_served_late_spares_a_later_file_with_the_same_bytes(
     with pytest.raises(phantom.PhantomError):
         graph.bfs(-404).save(f"s3://graphs/{folder}")
     assert outcomes == [True]
+
+
+def be_busy(monkeypatch, is_chosen, times=9):
+    """Answers some requests with 503, by default as often as one is sent. Returns those requests' keys."""
+    serve = S3Response._key_response
+    refused = []
+
+    def serve_or_refuse(response, *arguments):
+        key = response.parse_key_name()
+        if len(refused) >= times or not is_chosen(response.method, key):
+            return serve(response, *arguments)
+        refused.append(key)
+        return 503, {}, "<Error><Code>SlowDown</Code></Error>"
+
+    monkeypatch.setattr(S3Response, "_key_response", serve_or_refuse)
+    return refused
+
+
+@pytest.mark.parametrize(
+    ("step", "method", "pattern", "times"),
+    [
+        ("survey", "GET", r"/part-.*-00000-", 9),
+        ("stage", "PUT", r"/\.staged-", 90),
+        ("turn", "PUT", r"/part-last", 9),
+        ("copy", "PUT", r"/part-0$", 9),
+        ("bury", "PUT", r"/_SUCCESS", 9),
+    ],
+)
+def test_an_export_outlasts_a_busy_server(s3, cluster, monkeypatch, step, method, pattern, times):
+    graph = cluster.load(f"busy-{step}", "s3://graphs/small.csv")
+    graph.submit([{"name": "a", "algorithm": "cc"}]).export(f"s3://graphs/busy/{step}")
+    refused = be_busy(monkeypatch, lambda *it: it[0] == method and re.search(pattern, it[1]), times)
+    graph.submit([{"name": "a", "algorithm": "pagerank"}]).export(f"s3://graphs/busy/{step}")
+    assert len(refused) == times
+    # An attempt that was stopped may still stage a file, which readers skip.
+    marker, *parts = (key for key in keys(s3, f"busy/{step}/") if "/.staged-" not in key)
+    assert marker == f"busy/{step}/a/_SUCCESS"
+    bodies = [s3.get_object(Bucket="graphs", Key=key)["Body"].read() for key in parts]
+    assert len(pa.concat_tables(pq.read_table(io.BytesIO(body)) for body in bodies)["rank"]) == 3
+
+
+def test_a_file_that_may_yet_appear_is_published_under_the_same_name(s3, cluster, monkeypatch):
+    batch = cluster.load("unsure", "s3://graphs/small.csv").submit([{"name": "a", "algorithm": "cc"}])
+    refused = be_busy(monkeypatch, lambda method, key: method == "PUT" and "-00000-" in key)
+    batch.export("s3://graphs/unsure")
+    assert refused
+    assert {*refused, "unsure/a/_SUCCESS"} <= set(keys(s3, "unsure/"))
+
+
+def test_a_busy_server_does_not_hide_the_table_around_an_export(s3, cluster, monkeypatch):
+    for name in ["_SUCCESS", "rows.parquet"]:
+        s3.put_object(Bucket="graphs", Key=f"theirs/{name}", Body=b"")
+    batch = cluster.load("around", "s3://graphs/small.csv").submit([{"name": "a", "algorithm": "cc"}])
+    be_busy(monkeypatch, lambda _, key: key == "theirs/_SUCCESS")
+    with pytest.raises(phantom.InvalidInput, match="this folder is a table"):
+        batch.export("s3://graphs/theirs")
+
+
+def test_an_export_to_an_endpoint_that_has_never_answered_fails(s3, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    with phantom.local(nodes=2, threads=1) as cluster:
+        batch = cluster.load("g", {"src": [1], "dst": [2]}).submit([{"name": "a", "algorithm": "cc"}])
+        with pytest.raises(phantom.PhantomError, match="check AWS_ENDPOINT_URL"):
+            batch.export("s3://graphs/nowhere")
 
 
 def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use phantom_api::{ErrorKind, Export, ExportRequest, Result};
-use phantom_io::tables::owners;
 use phantom_io::tables::staging::{self, Folder, Outcome, Publishing};
+use phantom_io::tables::{self, Outage, owners};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_runtime::Workers;
-use tracing::info;
+use tokio::time::Instant;
+use tracing::{info, warn};
 
 use crate::cluster::Cluster;
 use crate::export_plan;
@@ -54,6 +55,16 @@ pub async fn export(
     let forgotten =
         || Err(ErrorKind::Unavailable.because("the export has been forgotten; repeat the request"));
     leadership.ask(|cluster| cluster.follow_export(&key).unwrap_or_else(forgotten)).await
+}
+
+/// The outcome of a call on the destination.
+type Called<T> = Result<T, tables::Error>;
+
+/// How often one step has met an outage.
+#[derive(Default)]
+struct Tries {
+    count: u32,
+    first_failed_at: Option<Instant>,
 }
 
 struct Exporter {
@@ -102,23 +113,34 @@ impl Exporter {
             Vec::from_iter(self.plan.tables.iter().map(|table| &table.folder).filter(|it| chosen(it)));
         let mut outcomes = Vec::new();
         for folders in folders.chunks(FOLDERS_AT_ONCE) {
-            let begin = |&folder: &&Folder| {
-                let folder = folder.clone();
-                self.workers.blocking(move || folder.begin_publishing())
-            };
-            let begun = join_all(folders.iter().map(begin)).await;
-            // A leader that is frozen after this proof has its turns ended by whoever publishes there next.
-            if let Err(error) = self.leadership.confirm().await {
-                self.workers.blocking(move || drop(begun)).await;
-                return Err(error);
-            }
-            let finish = |begun: Result<Option<Publishing>, _>| {
-                self.workers.blocking(move || begun?.map_or(Ok(Outcome::Done), |it| it.finish(attempt > 0)))
-            };
-            outcomes.extend(join_all(begun.into_iter().map(finish)).await);
+            let mut tries = Tries::default();
+            outcomes.extend(loop {
+                // Each try takes new turns and ends those of the last, whose late requests are then like a frozen leader's.
+                let tried = self.take_turns(folders, attempt).await?;
+                if !self.waits_out(&tried, &mut tries).await? {
+                    break tried;
+                }
+            });
         }
         let outcomes = outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(invalid)?;
         Ok(if outcomes.contains(&Outcome::Overtaken) { Outcome::Overtaken } else { Outcome::Done })
+    }
+
+    async fn take_turns(&self, folders: &[&Folder], attempt: u32) -> Result<Vec<Called<Outcome>>> {
+        let begin = |&folder: &&Folder| {
+            let folder = folder.clone();
+            self.workers.blocking(move || folder.begin_publishing())
+        };
+        let begun = join_all(folders.iter().map(begin)).await;
+        // A leader that is frozen after this proof has its turns ended by whoever publishes there next.
+        if let Err(error) = self.leadership.confirm().await {
+            self.workers.blocking(move || drop(begun)).await;
+            return Err(error);
+        }
+        let finish = |begun: Called<Option<Publishing>>| {
+            self.workers.blocking(move || begun?.map_or(Ok(Outcome::Done), |it| it.finish(attempt > 0)))
+        };
+        Ok(join_all(begun.into_iter().map(finish)).await)
     }
 
     /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.
@@ -131,9 +153,8 @@ impl Exporter {
                 "{folder} is not yours; choose another folder, or have the operator create {}",
                 owners::mark(&folder, user)
             );
-            self.leadership.confirm().await?;
             let user = user.to_owned();
-            if !self.workers.blocking(move || owners::claim(&folder, &user)).await.map_err(invalid)? {
+            if self.call_all(&[move || owners::claim(&folder, &user)]).await? != [true] {
                 return Err(ErrorKind::Forbidden.because(refusal));
             }
         }
@@ -142,7 +163,7 @@ impl Exporter {
 
     async fn stage(&self) -> Result<()> {
         let first = self.plan.tables[0].folder.clone();
-        self.workers.blocking(move || first.create_destination()).await.map_err(invalid)?;
+        self.call_all(&[move || first.create_destination()]).await?;
         let missing = self.for_each_folder(Folder::prepare).await?;
         let of_table = |(table, shards): (u32, Vec<u32>)| {
             shards.into_iter().map(move |shard| ExportFile { table, shard })
@@ -160,23 +181,54 @@ impl Exporter {
     }
 
     /// Stops at the first failure, once no call is under way. A coordinator that has been deposed touches no more.
-    async fn for_each_folder<T: Send + 'static>(
-        &self,
-        call: fn(&Folder) -> Result<T, phantom_io::tables::Error>,
-    ) -> Result<Vec<T>> {
+    async fn for_each_folder<T: Send + 'static>(&self, call: fn(&Folder) -> Called<T>) -> Result<Vec<T>> {
         let mut outcomes = Vec::new();
         for tables in self.plan.tables.chunks(FOLDERS_AT_ONCE) {
-            self.leadership.confirm().await?;
             let folders = tables.iter().map(|table| table.folder.clone());
-            let calls: Vec<_> = folders.map(|folder| self.workers.blocking(move || call(&folder))).collect();
-            for outcome in join_all(calls).await {
-                outcomes.push(outcome.map_err(invalid)?);
-            }
+            let calls = Vec::from_iter(folders.map(|folder| move || call(&folder)));
+            outcomes.extend(self.call_all(&calls).await?);
         }
         Ok(outcomes)
     }
+
+    /// Makes calls at once, while this coordinator leads. All are repeated after an outage.
+    async fn call_all<T: Send + 'static>(
+        &self,
+        calls: &[impl FnOnce() -> Called<T> + Clone + Send + Sync + 'static],
+    ) -> Result<Vec<T>> {
+        let mut tries = Tries::default();
+        loop {
+            self.leadership.confirm().await?;
+            let calls = Vec::from_iter(calls.iter().map(|call| self.workers.blocking(call.clone())));
+            let tried = join_all(calls).await;
+            if !self.waits_out(&tried, &mut tries).await? {
+                return tried.into_iter().collect::<Called<_>>().map_err(invalid);
+            }
+        }
+    }
+
+    /// Whether a step has met an outage, and must be tried again now. It fails if that has lasted too long.
+    fn waits_out<T>(&self, tried: &[Called<T>], tries: &mut Tries) -> impl Future<Output = Result<bool>> {
+        let met = tried.iter().find_map(|outcome| match outcome {
+            Err(error @ tables::Error::Outage(_, outage)) => Some((error.to_string(), outage.clone())),
+            _ => None,
+        });
+        async move {
+            let reason = met.as_ref().map(|(error, _)| format!("it will be tried again: {error}"));
+            self.leadership.act(|cluster| cluster.note_export_waiting(&self.key, reason));
+            let Some((error, outage)) = met else { return Ok(false) };
+            tries.count += 1;
+            if !outage.may_pass(tries.count, tries.first_failed_at.get_or_insert_with(Instant::now).elapsed())
+            {
+                return Err(ErrorKind::Refused.because(error));
+            }
+            warn!(error, "an export waits for its destination");
+            tokio::time::sleep(Outage::PAUSE).await;
+            self.leadership.confirm().await.map(|()| true)
+        }
+    }
 }
 
-fn invalid(error: phantom_io::tables::Error) -> phantom_api::Error {
+fn invalid(error: tables::Error) -> phantom_api::Error {
     ErrorKind::Invalid.because(error)
 }

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use phantom_format::columns::{Bitmap, Column, Field, Kind};
 use phantom_format::graph::ResultColumn;
 use phantom_io::tables::output::LABEL_KEY;
-use phantom_io::tables::{ColumnwiseWriter, ParquetWriter, RowGroup};
+use phantom_io::tables::{ColumnwiseWriter, Outage, ParquetWriter, RowGroup};
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
 use phantom_storage::Object;
 
@@ -83,7 +83,11 @@ async fn stage(
 
 fn cannot_write(shard: &ShardColumns, table: &ExportTable, error: io::Error) -> Fault {
     let node = &shard.node.config.process.id;
-    Fault::Input(format!("{node} cannot write to {}: {error}", table.folder.path))
+    let reason = format!("{node} cannot write to {}: {error}", table.folder.path);
+    match Outage::behind(&error).is_some_and(|outage| outage.has_answered) {
+        true => Fault::Network(None, reason),
+        false => Fault::Input(reason),
+    }
 }
 
 /// One shard's rows of one table.

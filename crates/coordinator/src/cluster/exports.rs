@@ -57,6 +57,11 @@ impl Cluster {
         Ok(true)
     }
 
+    /// Tells an export's client why its exporter waits, or that it no longer does.
+    pub fn note_export_waiting(&mut self, key: &ExportKey, reason: Option<String>) {
+        self.exports.get_mut(key).expect("only its exporter ends an export").waiting = reason;
+    }
+
     /// Lets the nodes begin on the files that the destination lacks.
     pub fn note_export_prepared(&mut self, key: &ExportKey, unstaged: Vec<ExportFile>) {
         let export = self.exports.get_mut(key).expect("only its exporter ends an export");
@@ -151,6 +156,7 @@ impl Cluster {
             Milestone::Staged(file) => {
                 export.unstaged.remove(&file);
                 export.fruitless_attempts = 0;
+                export.faulty_since = None;
                 if export.unstaged.is_empty() {
                     self.end_staging(key);
                 }

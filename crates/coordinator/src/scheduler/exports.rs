@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::{Error, ErrorKind};
+use phantom_io::tables::Outage;
 use phantom_protocol::{ExportPlan, Fault, ShardSize};
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
@@ -80,7 +81,10 @@ fn try_to_start(view: View, export: &Export) -> Step {
     if matches!(export.last_fault, Some(Fault::Input(_))) && export.fruitless_attempts >= REFUSED_ATTEMPTS {
         return Step::Fail(ErrorKind::Invalid.because(fault));
     }
-    if export.fruitless_attempts >= FRUITLESS_ATTEMPTS && !may_heal {
+    // A fault of the network that names no node is the destination's.
+    let may_pass = matches!(export.last_fault, Some(Fault::Network(None, _)))
+        && export.faulty_since.is_some_and(|since| view.cx.now() < since + Outage::PATIENCE);
+    if export.fruitless_attempts >= FRUITLESS_ATTEMPTS && !may_heal && !may_pass {
         return Step::Fail(ErrorKind::Refused.because(format!("the export makes no progress: {fault}")));
     }
     if view.cx.now() < export.not_before {

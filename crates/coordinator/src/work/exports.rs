@@ -30,6 +30,8 @@ pub struct Export {
     pub is_prepared: bool,
     /// How many attempts have started since a file was last staged.
     pub fruitless_attempts: u32,
+    /// When the first of them met a fault.
+    pub faulty_since: Option<Duration>,
     pub last_fault: Option<Fault>,
     /// When its next attempt may start.
     pub not_before: Duration,
@@ -50,6 +52,7 @@ impl Export {
             unstaged: BTreeSet::new(),
             is_prepared: false,
             fruitless_attempts: 0,
+            faulty_since: None,
             last_fault: None,
             not_before: now,
             asked_at: now,
@@ -84,6 +87,7 @@ impl Export {
     }
 
     pub fn note_fault(&mut self, fault: &Fault, now: Duration) {
+        self.faulty_since.get_or_insert(now);
         self.last_fault = Some(fault.clone());
         self.not_before = now + (FIRST_BACKOFF * (1 << self.fruitless_attempts.min(8))).min(LONGEST_BACKOFF);
     }

@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use crate::tables::Outage;
+
 /// Why a table could not be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -13,6 +15,9 @@ pub enum Error {
         /// What is wrong there.
         reason: String,
     },
+    /// S3 could not be written to, for a reason that may pass.
+    #[error("{0}: cannot write there: {1}")]
+    Outage(String, Outage),
     /// The options do not suit the files.
     #[error("{0}")]
     Options(String),

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,20 +14,25 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{
     BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, HeaderMap, ObjectMeta, ObjectStore,
-    ObjectStoreExt, RetryConfig,
+    ObjectStoreExt, RetryConfig, RetryError,
 };
 use phantom_runtime::memory::is_overdue;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinHandle;
 
+use crate::tables::Outage;
 use crate::tables::file::{CHANGED, File, STOPPED};
 
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
 const SCHEME: &str = "s3://";
+
+/// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
+static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
 
 /// Whether `path` names something in S3.
 pub fn is_s3(path: &str) -> bool {
@@ -40,6 +46,7 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
     wait(async move {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
         let below: Vec<_> = store.list(Some(&key)).try_collect().await.map_err(explain)?;
+        HAS_ANSWERED.store(true, Relaxed);
         if below.is_empty() && !key.is_root() {
             let object = store.head(&key).await.map_err(explain)?;
             return Ok(vec![(url, object.size, version(&object))]);
@@ -68,6 +75,7 @@ pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
     let Object { store, key, .. } = Object::at(url)?;
     let prefix = key.clone();
     let listing = wait(async move { store.list_with_delimiter(Some(&prefix)).await.map_err(explain) })?;
+    HAS_ANSWERED.store(true, Relaxed);
     let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
     // Some programs stand an empty object in for the folder itself.
     let objects = listing.objects.iter().filter(|object| object.location != key);
@@ -201,7 +209,9 @@ impl Writer {
     pub fn finish(mut self) -> io::Result<()> {
         let mut writer = self.0.take().expect("only finishing takes it for good");
         let outcome = wait(async move { writer.shutdown().await });
-        outcome.map_err(|error| error.downcast().map_or_else(|other| other, explain))
+        outcome.map_err(|error| error.downcast().map_or_else(|other| other, explain))?;
+        HAS_ANSWERED.store(true, Relaxed);
+        Ok(())
     }
 }
 
@@ -315,7 +325,7 @@ fn start<T: Send + 'static>(
 fn explain(error: object_store::Error) -> io::Error {
     let text = error.to_string();
     let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map(|(code, _)| code);
-    io::Error::other(match (code, &error) {
+    let reason = match (code, &error) {
         (Some("NoSuchBucket"), _) => "there is no such bucket".to_owned(),
         (_, object_store::Error::NotFound { .. }) => "there is no such object or folder".to_owned(),
         _ if text.contains("403 Forbidden") || text.contains("401 Unauthorized") => format!(
@@ -324,7 +334,20 @@ fn explain(error: object_store::Error) -> io::Error {
         ),
         (Some(code), _) => format!("S3 answered {code}"),
         (None, _) => format!("{text}; check AWS_ENDPOINT_URL, AWS_REGION and the credentials"),
-    })
+    };
+    let causes = || std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    let status = causes().find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
+    // A copy can fail after its status has been sent, and 501 is for a call that the server will never know.
+    let is_busy =
+        matches!(code, Some("InternalError" | "SlowDown" | "ServiceUnavailable" | "RequestTimeout"))
+            || status.is_some_and(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..));
+    let is_silent = causes()
+        .filter_map(|cause| cause.downcast_ref::<HttpError>())
+        .any(|error| error.kind() != HttpErrorKind::InvalidRequest);
+    match is_busy || is_silent {
+        true => io::Error::other(Outage { reason, has_answered: is_busy || HAS_ANSWERED.load(Relaxed) }),
+        false => io::Error::other(reason),
+    }
 }
 
 #[cfg(test)]

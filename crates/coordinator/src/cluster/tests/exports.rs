@@ -1,4 +1,4 @@
-//! An export that ends while its nodes are still writing.
+//! Exports whose nodes are still writing.
 
 use std::sync::Arc;
 
@@ -9,19 +9,40 @@ use super::*;
 use crate::ids::ExportKey;
 use crate::runs::Work;
 
+const FILE: ExportFile = ExportFile { table: 0, shard: 0 };
+
+fn one_file_unstaged() -> (Rig, ExportKey) {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    let key = ExportKey("key".into());
+    let request = ExportRequest { jobs: vec![JobId(1)], to: "/out".into(), ..Default::default() };
+    let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
+    let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
+    rig.act(|cluster| cluster.begin_export(&key, &request, plan)).unwrap();
+    rig.act(|cluster| cluster.note_export_prepared(&key, vec![FILE]));
+    (rig, key)
+}
+
+#[test]
+fn an_export_waits_five_minutes_for_a_destination_that_its_nodes_cannot_reach() {
+    let (mut rig, key) = one_file_unstaged();
+    for second in 0..320 {
+        assert!(second > 290 || rig.cluster.exports.staging_outcome(&key).is_none(), "after {second} s");
+        if let Some(attempt) = rig.cluster.runs.attempt_at(&Work::Export(key.clone())) {
+            let fault = Fault::Network(None, "S3 answered SlowDown".into());
+            rig.tell(0, Report::Run(attempt.run, Event::Failed(fault)));
+        }
+        rig.act(|cluster| cluster.follow_export(&key));
+        rig.wait(1);
+    }
+    assert_eq!(rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err().kind, ErrorKind::Refused);
+}
+
 #[test]
 fn reports_that_come_after_a_deposed_leader_has_ended_an_export_are_ignored() {
-    let file = ExportFile { table: 0, shard: 0 };
-    for event in [Event::Staged(file), Event::Failed(Fault::Unreadable("gone".into()))] {
-        let mut rig = Rig::new(2, None);
-        rig.submit(vec![lone(0, "a")]);
-        rig.finish();
-        let key = ExportKey("key".into());
-        let request = ExportRequest { jobs: vec![JobId(1)], to: "/out".into(), ..Default::default() };
-        let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
-        let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
-        rig.act(|cluster| cluster.begin_export(&key, &request, plan)).unwrap();
-        rig.act(|cluster| cluster.note_export_prepared(&key, vec![file]));
+    for event in [Event::Staged(FILE), Event::Failed(Fault::Unreadable("gone".into()))] {
+        let (mut rig, key) = one_file_unstaged();
         let work = Work::Export(key.clone());
         let run = rig.cluster.runs.attempt_at(&work).expect("the nodes are writing").run;
 

@@ -22,7 +22,7 @@ pub(super) use surroundings::{refuse_enclosing_table, refuse_partitions};
 pub use turn::{ATTEMPTS, Outcome, pause_before};
 pub(super) use turn::{Change, Source, Turn};
 
-use crate::tables::Error;
+use crate::tables::{Error, Outage};
 
 /// The empty file that is written last. Schedulers and Spark take it to mean that a folder is complete.
 pub const SUCCESS_FILE: &str = "_SUCCESS";
@@ -36,7 +36,10 @@ pub const DRAFT_SUFFIX_LENGTH: usize = 6;
 pub(super) const STAGED_PREFIX: &str = ".staged-";
 
 pub(super) fn cannot_write(path: &str, error: io::Error) -> Error {
-    Error::at(path, format!("cannot write there: {error}"))
+    match Outage::behind(&error) {
+        Some(outage) => Error::Outage(path.to_owned(), outage.clone()),
+        None => Error::at(path, format!("cannot write there: {error}")),
+    }
 }
 
 /// The error of a publisher that has used up its [`ATTEMPTS`].

@@ -10,7 +10,7 @@ use super::contents::is_table_name;
 use super::origin::{Origin, is_parquet};
 use super::place::{Entry, Kind, Place, for_each, if_there};
 use super::{SUCCESS_FILE, cannot_write};
-use crate::tables::Error;
+use crate::tables::{Error, Outage};
 
 /// A folder with more entries than this below it, or with deeper ones, is refused unread.
 const MOST_ENTRIES: usize = 10_000;
@@ -85,10 +85,10 @@ fn is_partition(entry: &Entry) -> bool {
 /// Fails if `place` is itself a table, so that no folder in it may hold another. Parquet files alone do not make it one,
 /// since results are often saved beside their input. A folder that this process may not list is taken to be none.
 pub fn refuse_enclosing_table(place: &Place) -> Result<(), Error> {
-    if !place.has(SUCCESS_FILE).unwrap_or(false) {
+    if !as_far_as_known(place, place.has(SUCCESS_FILE))? {
         return Ok(());
     }
-    let entries = place.entries().unwrap_or_default();
+    let entries = as_far_as_known(place, place.entries())?;
     let is_rows = |entry: &&Entry| {
         entry.kind == Kind::File && entry.name != SUCCESS_FILE && is_named_like_a_table(entry)
     };
@@ -101,28 +101,44 @@ pub fn refuse_partitions(place: &Place) -> Result<(), Error> {
         Err(error) if !place.is_s3() && error.kind() != io::ErrorKind::PermissionDenied => {
             return Err(cannot_write(&place.path, error));
         }
-        entries => entries.unwrap_or_default(),
+        entries => as_far_as_known(place, entries)?,
     };
-    let log = entries.iter().find(|entry| WORK_FOLDERS.contains(&entry.name.as_str()));
-    let partitions = entries.iter().filter(|entry| is_partition(entry)).take(SAMPLED_PARTITIONS);
-    let found = log.into_iter().chain(partitions.filter(|entry| has_foreign_rows(place, entry, 0))).next();
-    found.map_or(Ok(()), |entry| Err(enclosed(place, entry)))
+    if let Some(log) = entries.iter().find(|entry| WORK_FOLDERS.contains(&entry.name.as_str())) {
+        return Err(enclosed(place, log));
+    }
+    for partition in entries.iter().filter(|entry| is_partition(entry)).take(SAMPLED_PARTITIONS) {
+        if has_foreign_rows(place, partition, 0)? {
+            return Err(enclosed(place, partition));
+        }
+    }
+    Ok(())
+}
+
+/// Takes what cannot be read for absent, unless an outage hides it. The write that follows would outlast that.
+fn as_far_as_known<T: Default>(place: &Place, outcome: io::Result<T>) -> Result<T, Error> {
+    match outcome {
+        Err(error) if Outage::behind(&error).is_some() => Err(cannot_write(&place.path, error)),
+        outcome => Ok(outcome.unwrap_or_default()),
+    }
 }
 
 /// A table shows in any of its partitions, so few are looked at.
 const SAMPLED_PARTITIONS: usize = 3;
 
 /// Whether a folder with a name like `day=1` holds rows that Phantom did not write, or has a partition that does.
-fn has_foreign_rows(place: &Place, partition: &Entry, depth: usize) -> bool {
-    let Ok(below) = place.child(&partition.name) else { return false };
-    let entries = below.entries().unwrap_or_default();
-    let is_ours =
-        |entry: &Entry| is_table_name(&entry.name) && !matches!(Origin::of(&below, entry), Ok(None));
-    let mut visible = entries.iter().filter(|entry| !entry.name.starts_with(['.', '_']));
-    match visible.find(|entry| is_partition(entry) || is_parquet(&below, entry).unwrap_or(false)) {
-        Some(entry) if is_partition(entry) => depth < DEEPEST && has_foreign_rows(&below, entry, depth + 1),
-        found => found.is_some_and(|entry| !is_ours(entry)),
+fn has_foreign_rows(place: &Place, partition: &Entry, depth: usize) -> Result<bool, Error> {
+    let Ok(below) = place.child(&partition.name) else { return Ok(false) };
+    let entries = as_far_as_known(&below, below.entries())?;
+    for entry in entries.iter().filter(|entry| !entry.name.starts_with(['.', '_'])) {
+        if is_partition(entry) {
+            return Ok(depth < DEEPEST && has_foreign_rows(&below, entry, depth + 1)?);
+        }
+        if as_far_as_known(&below, is_parquet(&below, entry))? {
+            let lacks_label = || Origin::of(&below, entry).map(|origin| origin.is_none());
+            return Ok(!is_table_name(&entry.name) || as_far_as_known(&below, lacks_label())?);
+        }
     }
+    Ok(false)
 }
 
 fn enclosed(place: &Place, entry: &Entry) -> Error {

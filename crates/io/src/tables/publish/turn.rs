@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use super::contents::{Contents, is_download, is_hash, is_table_name};
 use super::place::{Entry, Kind, Place, for_each, if_there};
 use super::{SUCCESS_FILE, cannot_write};
-use crate::tables::{Error, s3};
+use crate::tables::{Error, Outage, s3};
 
 const TURN_PREFIX: &str = ".publishing-";
 const ID_DIGITS: usize = 16;
@@ -264,7 +264,22 @@ impl Turn {
         Ok(Ready::InTurn(name))
     }
 
+    /// A copy that had no answer may yet be made. So it is repeated in this turn, where it would write the same bytes under the same
+    /// name, and not left to another turn, whose table it would join as one file too many.
     fn reveal(&self, file: &Ready, name: &str) -> io::Result<()> {
+        let mut failed_at = None;
+        loop {
+            let outcome = self.try_to_reveal(file, name);
+            let is_outage = outcome.as_ref().is_err_and(|error| Outage::behind(error).is_some());
+            let may_repeat = is_outage && matches!(file, Ready::InTurn(_));
+            if !may_repeat || failed_at.get_or_insert_with(Instant::now).elapsed() >= Outage::PATIENCE {
+                return outcome;
+            }
+            thread::sleep(Outage::PAUSE);
+        }
+    }
+
+    fn try_to_reveal(&self, file: &Ready, name: &str) -> io::Result<()> {
         self.renew()?;
         self.place.about_to("reveal", name);
         match file {
