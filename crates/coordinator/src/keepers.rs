@@ -8,7 +8,8 @@
 //! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap, and again whenever the writes since outweigh it.
 //! It drops only writes that are older than its base, so it does not matter how far etcd goes back. After a gap it counts for
 //! no write until it has its base. One whose disk has no room for a base is still sent the writes, but another is appointed
-//! beside it, and it counts only if no keeper has room.
+//! beside it, and it counts only if no keeper has room. A write goes without a keeper only if every node has failed since it was
+//! committed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,8 +23,10 @@ use crate::ids::SessionId;
 const KEEPERS: usize = 3;
 /// How long a keeper may take to answer before it is excused.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// When a keeper whose disk has failed it may be tried again.
+/// When a keeper whose disk has failed it may be tried again, while another is sound.
 const RETRY: Duration = Duration::from_secs(60);
+/// When a keeper that has given up a base is sent the next. Each takes the whole catalogue over its link.
+const BASE_RETRY: Duration = Duration::from_secs(600);
 /// About how much may be on its way to a keeper. It answers for each part, so a large write does not make it seem silent.
 const PART_BYTES: usize = 4 << 20;
 /// A keeper is sent at least this much before its base is renewed.
@@ -42,13 +45,24 @@ pub struct Keepers {
     stamp: Option<RunId>,
     /// The furthest that any keeper has come.
     kept: Progress,
+    /// The latest stamp when the failures of keepers were last forgiven.
+    forgiven_at: Option<RunId>,
+    /// The latest stamp when they were forgiven before that. Every node has failed since, so its write waits for no further try.
+    given_up: Option<RunId>,
 }
 
 /// How many steps of the tail, and the latest stamp whose write is among them.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default)]
 struct Progress {
     steps: u64,
     stamp: Option<RunId>,
+}
+
+impl Progress {
+    /// A keeper that is midway may have more steps than another, but an earlier stamp.
+    fn max(self, other: Self) -> Self {
+        Self { steps: self.steps.max(other.steps), stamp: self.stamp.max(other.stamp) }
+    }
 }
 
 struct Keeper {
@@ -59,8 +73,12 @@ struct Keeper {
     /// The parts for which it has yet to answer, with their sizes.
     unanswered: VecDeque<(Progress, usize)>,
     kept: Progress,
-    /// Whether its disk has given up a base, or writes since.
+    /// Whether its disk has given up its last base, or writes since.
     lacks_base: bool,
+    /// Whether it has said so of the part for which it is about to answer.
+    has_said_so: bool,
+    /// When its last base was begun.
+    based_at: Duration,
     /// Whether all that it has been sent is too little to make the catalogue from nothing.
     has_gap: bool,
     /// The base that it is being sent, and how many answers are to come before it has the last part that was.
@@ -90,6 +108,8 @@ impl Keeper {
             unanswered: VecDeque::new(),
             kept: Progress::default(),
             lacks_base: false,
+            has_said_so: false,
+            based_at: now,
             has_gap: false,
             base: None,
             answers_until_base_part: 0,
@@ -127,8 +147,10 @@ impl Keeper {
         if self.standing == Standing::Failed || self.answers_until_base_part > 0 {
             return None;
         }
-        if self.base.is_none() && self.allowance == 0 && self.standing == Standing::Active {
+        let is_due = self.allowance == 0 || (self.lacks_base && now >= self.based_at + BASE_RETRY);
+        if self.base.is_none() && is_due && self.standing == Standing::Active {
             self.base = Some(tail.base());
+            self.based_at = now;
             self.allowance = BETWEEN_BASES;
         }
         let part = self.base.as_mut()?.next_part();
@@ -148,6 +170,11 @@ impl Keeper {
         }
         let progress = if self.has_gap { Progress::default() } else { self.sent };
         self.unanswered.push_back((progress, stretch.bytes()));
+    }
+
+    /// Whether it has failed and may be appointed anew. A late answer would be taken for that to a new part.
+    fn may_be_forgiven(&self) -> bool {
+        self.standing == Standing::Failed && self.unanswered.is_empty()
     }
 
     fn wants_writes(&self, stamp: RunId) -> bool {
@@ -171,18 +198,25 @@ impl Keepers {
         &mut self,
         now: Duration,
         is_up: impl Fn(SessionId) -> bool,
-        mut candidates: impl Iterator<Item = (SessionId, &'a String)>,
+        candidates: impl Iterator<Item = (SessionId, &'a String)> + Clone,
     ) {
-        // A late answer would be taken for that to a new part.
-        let may_retry = |keeper: &Keeper| {
-            keeper.standing == Standing::Failed && keeper.unanswered.is_empty() && now > keeper.since + RETRY
-        };
-        self.keepers.retain(|&session, keeper| is_up(session) && !may_retry(keeper));
+        self.keepers.retain(|&session, keeper| {
+            is_up(session) && !(keeper.may_be_forgiven() && now > keeper.since + RETRY)
+        });
         for keeper in self.keepers.values_mut().filter(|keeper| keeper.standing == Standing::Active) {
             if !keeper.unanswered.is_empty() && now >= keeper.since + PATIENCE {
                 keeper.standing = Standing::Excused;
             }
         }
+        self.appoint(candidates.clone(), now);
+        if self.sound().next().is_none() && self.forgiven_at < self.stamp {
+            self.given_up = std::mem::replace(&mut self.forgiven_at, self.stamp);
+            self.keepers.retain(|_, keeper| !keeper.may_be_forgiven());
+            self.appoint(candidates, now);
+        }
+    }
+
+    fn appoint<'a>(&mut self, mut candidates: impl Iterator<Item = (SessionId, &'a String)>, now: Duration) {
         while self.has_place()
             && let Some((session, machine)) = candidates.next()
         {
@@ -212,7 +246,10 @@ impl Keepers {
 
     /// Takes a keeper's word that its disk has given up its base, or writes since.
     pub fn note_lack_of_base(&mut self, session: SessionId) {
-        self.keepers.entry(session).and_modify(|keeper| keeper.lacks_base = true);
+        if let Some(keeper) = self.keepers.get_mut(&session) {
+            keeper.lacks_base = true;
+            keeper.has_said_so = true;
+        }
     }
 
     /// Takes a keeper's word that one more part `is_kept`, or else that its disk has failed it.
@@ -222,8 +259,11 @@ impl Keepers {
             && keeper.standing != Standing::Failed
         {
             keeper.since = now;
+            let ends_base = keeper.answers_until_base_part == 1 && keeper.base.is_none();
+            let has_said_so = std::mem::take(&mut keeper.has_said_so);
             keeper.answers_until_base_part = keeper.answers_until_base_part.saturating_sub(1);
             if is_kept {
+                keeper.lacks_base &= has_said_so || !ends_base;
                 keeper.kept = progress;
                 if !keeper.lacks_base {
                     self.kept = self.kept.max(progress);
@@ -248,12 +288,15 @@ impl Keepers {
         let has_it = |keeper: &&Keeper| keeper.kept.stamp >= Some(stamp);
         let holders = self.keepers.values().filter(has_it).filter(|keeper| !keeper.lacks_base);
         let holders = BTreeSet::from_iter(holders.map(|keeper| &keeper.machine));
-        holders.len() >= machines || (self.have_a_copy(stamp) && self.active().all(|keeper| has_it(&keeper)))
+        holders.len() >= machines
+            || self.given_up >= Some(stamp)
+            || (self.have_a_copy(stamp) && self.active().all(|keeper| has_it(&keeper)))
     }
 
     /// Whether any has had this stamp's write, or else no node that is up can take it.
     pub fn have_a_copy(&self, stamp: RunId) -> bool {
-        self.kept.stamp >= Some(stamp) || self.sound().next().is_none()
+        let is_hopeless = self.sound().next().is_none() && self.forgiven_at >= Some(stamp);
+        self.kept.stamp.max(self.given_up) >= Some(stamp) || is_hopeless
     }
 
     fn sound(&self) -> impl Iterator<Item = &Keeper> {
@@ -325,5 +368,63 @@ mod tests {
         keepers.note_lack_of_base(SessionId(7));
         keepers.hear(SessionId(7), true, Duration::ZERO);
         assert!(supply(&mut keepers, Duration::ZERO).is_empty() && keepers.have(stamp, 2));
+    }
+
+    fn fail_all(keepers: &mut Keepers) -> usize {
+        let mut failures = 0;
+        while let sessions = supply(keepers, Duration::ZERO)
+            && !sessions.is_empty()
+        {
+            failures += sessions.len();
+            sessions.into_iter().for_each(|session| keepers.hear(SessionId(session), false, Duration::ZERO));
+        }
+        failures
+    }
+
+    #[test]
+    fn a_write_goes_without_a_keeper_only_once_every_node_has_failed_since_its_commit() {
+        let mut keepers = Keepers::default();
+        keepers.note_commit(RunId(1));
+        fail_all(&mut keepers);
+        assert!(keepers.have(RunId(1), 2));
+        keepers.note_commit(RunId(2));
+        assert!(!keepers.have_a_copy(RunId(2)));
+        assert_eq!(fail_all(&mut keepers), 8);
+        assert!(keepers.have(RunId(2), 2));
+    }
+
+    #[test]
+    fn a_stream_of_writes_that_no_disk_takes_holds_up_none_of_them_for_ever() {
+        let mut keepers = Keepers::default();
+        for stamp in 1..10 {
+            keepers.note_commit(RunId(stamp));
+            let sessions = supply(&mut keepers, Duration::ZERO);
+            sessions.into_iter().for_each(|session| keepers.hear(SessionId(session), false, Duration::ZERO));
+        }
+        supply(&mut keepers, Duration::ZERO);
+        assert!(keepers.have(RunId(1), 2) && !keepers.have_a_copy(RunId(9)));
+    }
+
+    #[test]
+    fn a_keeper_that_has_given_up_its_base_is_sent_another_and_counts_again_if_it_takes_that() {
+        let mut keepers = Keepers::default();
+        let machine = String::new();
+        keepers.note_commit(RunId(1));
+        keepers.review(Duration::ZERO, |_| true, [(SessionId(0), &machine)].into_iter());
+        let mut parts_sent = |now, has_room: bool| {
+            let parts = keepers.supply(&Tail::default(), true, now).len();
+            for _ in 0..parts {
+                if !has_room {
+                    keepers.note_lack_of_base(SessionId(0));
+                }
+                keepers.hear(SessionId(0), true, now);
+            }
+            (parts, keepers.keepers[&SessionId(0)].lacks_base)
+        };
+        assert_eq!(parts_sent(Duration::ZERO, false), (2, true));
+        assert_eq!(parts_sent(BASE_RETRY / 2, true), (0, true));
+        assert_eq!(parts_sent(BASE_RETRY, false), (1, true));
+        assert_eq!(parts_sent(2 * BASE_RETRY, true), (1, false));
+        assert_eq!(parts_sent(4 * BASE_RETRY, true), (0, false));
     }
 }

@@ -253,13 +253,15 @@ impl Leadership {
         if let Report::LacksBase = report {
             self.state.lock().keepers.note_lack_of_base(session);
         }
-        if let Report::Kept(is_kept) = report {
+        let is_kept = if let Report::Kept(is_kept) = report { Some(is_kept) } else { None };
+        let is_testimony = matches!(report, Report::Witnessed(_) | Report::Kept(_));
+        // A keeper must be expected as a witness before a client can find that it has the write.
+        self.act(|cluster| cluster.hear(session, report));
+        if let Some(is_kept) = is_kept {
             let mut state = self.state.lock();
             state.keepers.hear(session, is_kept, self.started.elapsed());
             self.supply_keepers(&mut state);
         }
-        let is_testimony = matches!(report, Report::Witnessed(_) | Report::Kept(_));
-        self.act(|cluster| cluster.hear(session, report));
         if is_testimony {
             self.testimony.notify_waiters();
         }

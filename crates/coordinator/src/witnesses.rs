@@ -13,7 +13,7 @@ use crate::membership::Membership;
 #[derive(Default)]
 pub struct Witnesses {
     latest: BTreeMap<NodeId, RunId>,
-    /// The nodes that have kept a client waiting. Nobody waits for them again until they have answered.
+    /// The nodes that have kept a client waiting. Nobody waits for them again until their disks have taken a write.
     excused: BTreeSet<NodeId>,
 }
 
@@ -21,6 +21,11 @@ impl Witnesses {
     pub fn hear(&mut self, node: NodeId, stamp: RunId) {
         let latest = self.latest.entry(node).or_insert(stamp);
         *latest = stamp.max(*latest);
+        self.excused.remove(&node);
+    }
+
+    /// Waits for a node again, since its disk has taken another write. Otherwise a write might have no witness though it has a keeper.
+    pub fn expect(&mut self, node: NodeId) {
         self.excused.remove(&node);
     }
 

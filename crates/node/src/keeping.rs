@@ -2,33 +2,47 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use phantom_protocol::Report;
 use phantom_storage::{Note, Result, Store};
+use tracing::warn;
+
+use crate::reports::ReportQueue;
 
 /// The stretches of the catalogue's tail that are on their way to the disk.
 #[derive(Default)]
 pub struct Keeping {
-    /// Bounded by the leader, which sends no more to a node that does not answer.
-    waiting: Mutex<Vec<Note>>,
+    /// Each with the session that is to hear of it. Bounded by the leader, which sends no more to a node that does not answer.
+    waiting: Mutex<Vec<(Note, ReportQueue)>>,
     writing: tokio::sync::Mutex<()>,
 }
 
 impl Keeping {
     /// Puts a stretch in line. They reach the disk in this order.
-    pub fn take(&self, stretch: Note) {
-        self.waiting.lock().push(stretch);
+    pub fn take(&self, stretch: Note, reports: ReportQueue) {
+        self.waiting.lock().push((stretch, reports));
     }
 
-    /// Writes down all that is in line, and gives the outcome to `report`. A stretch may be written by an earlier call,
-    /// whose failure is then reported before this call's success. A success says whether the disk has been found to lack its base.
-    pub async fn write(&self, store: &Store, report: impl FnOnce(Result<bool>)) {
+    /// Writes down all that is in line, and answers for each stretch.
+    pub async fn write(&self, store: &Store) {
         let _turn = self.writing.lock().await;
-        let stretches = std::mem::take(&mut *self.waiting.lock());
-        report(if stretches.is_empty() { Ok(false) } else { store.extend_tail(stretches).await });
+        let (stretches, sessions): (Vec<_>, Vec<_>) = self.waiting.lock().drain(..).unzip();
+        if stretches.is_empty() {
+            return;
+        }
+        let lacks_base = store.extend_tail(stretches).await;
+        let lacks_base = lacks_base.inspect_err(|error| warn!(%error, "cannot keep the catalogue's tail"));
+        for reports in sessions {
+            if let Ok(true) = lacks_base {
+                reports.send(Report::LacksBase);
+            }
+            reports.send(Report::Kept(lacks_base.is_ok()));
+        }
     }
 
     /// The next part of what is kept, going back from the latest, or nothing once all has been `given`.
     pub async fn recall(&self, store: &Store, given: &mut usize) -> Result<Vec<Bytes>> {
-        self.write(store, drop).await;
+        // The writes that are under way come first.
+        drop(self.writing.lock().await);
         while let Some(part) = store.tail(*given).await? {
             *given += 1;
             if !part.is_empty() {
@@ -36,5 +50,33 @@ impl Keeping {
             }
         }
         Ok(Vec::new())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use phantom_runtime::Workers;
+    use phantom_storage::MemoryDisk;
+    use phantom_storage::disk::Fault;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn each_session_hears_of_the_failure_of_a_write_that_it_shares_with_another() {
+        let disk = MemoryDisk::default();
+        let workers = Workers::inline();
+        let store = Store::open(Arc::new(disk.clone()), workers.clone()).await.unwrap();
+        disk.set_fault(Some(Fault::Full));
+        let keeping = Keeping::default();
+        let sessions = [ReportQueue::new(&workers), ReportQueue::new(&workers)];
+        sessions.iter().for_each(|(queue, _)| keeping.take(Note::Latest("write".into()), queue.clone()));
+        keeping.write(&store).await;
+        keeping.write(&store).await;
+        for (_, mut unsent) in sessions {
+            let mut reports = std::iter::from_fn(|| unsent.try_recv().ok());
+            assert!(reports.any(|report| matches!(report, Report::Kept(false))));
+        }
     }
 }

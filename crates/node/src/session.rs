@@ -241,19 +241,10 @@ impl Session {
                 });
             }
             Order::Keep(stretch) => {
-                self.node.keeping.take(stretch);
+                self.node.keeping.take(stretch, self.reports.clone());
                 let node = self.node.clone();
-                let reports = self.reports.clone();
-                let report = move |outcome: phantom_storage::Result<bool>| {
-                    if let Ok(true) = outcome {
-                        reports.send(Report::LacksBase);
-                    }
-                    let outcome =
-                        outcome.inspect_err(|error| warn!(%error, "cannot keep the catalogue's tail"));
-                    reports.send(Report::Kept(outcome.is_ok()));
-                };
                 // This too must outlast the session.
-                tokio::spawn(async move { node.keeping.write(&node.store, report).await });
+                tokio::spawn(async move { node.keeping.write(&node.store).await });
             }
             Order::Probe(peer) => {
                 self.tasks.spawn(probe(self.node.clone(), self.reports.clone(), peer));

@@ -337,6 +337,34 @@ mod tests {
     }
 
     #[test]
+    fn a_base_is_known_to_be_lacking_once_a_note_since_is_dropped_for_lack_of_room() {
+        let disk = MemoryDisk::default();
+        let mut tail = Tail::default();
+        (0..4).for_each(|number| tail.append(&disk, &[note(number)]).unwrap());
+        tail.keep(&disk, base("a")).unwrap();
+        disk.set_fault(Some(Fault::NearlyFull(BASE_SHARE * 3 * FILE_BYTES)));
+        for number in 4..14 {
+            tail.append(&disk, &[note(number)]).unwrap();
+            let notes = all_notes(&tail, &disk);
+            // The base stands for no part of the file that was open as it began.
+            assert_eq!(tail.lacks_base(), !notes.contains(&note(2)), "{number}");
+            assert!(notes.ends_with(&[note(number - 1), note(number)]), "{number}");
+        }
+        assert!(tail.lacks_base() && disk.used() < 5 * FILE_BYTES);
+    }
+
+    #[test]
+    fn a_base_that_would_take_over_its_share_of_the_room_leaves_the_last_one_in_place() {
+        let disk = MemoryDisk::default();
+        let mut tail = Tail::default();
+        tail.keep(&disk, base("a")).unwrap();
+        disk.set_fault(Some(Fault::NearlyFull(BASE_SHARE * 2 * HEADER_BYTES as u64)));
+        tail.keep(&disk, base("b")).unwrap();
+        assert!(tail.lacks_base() && all_notes(&tail, &disk) == ["a2", "a1", "a0"]);
+        assert_eq!(disk.list().unwrap(), [base_name(0)]);
+    }
+
+    #[test]
     fn a_power_loss_at_any_step_leaves_one_base_or_the_other() {
         for (steps, seed) in (0..20).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
             let disk = MemoryDisk::default();

@@ -39,7 +39,7 @@ impl Adversary for Calm {
 }
 
 /// A cluster of two coordinators, with one job done.
-fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mut World)) -> Result<Client> {
+pub(crate) fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mut World)) -> Result<Client> {
     let network_model = NetworkModel { latency: 20, delay_probability: 0.0, replay_probability: 0.0 };
     let shape = Shape {
         machines,
@@ -93,7 +93,7 @@ fn submission(key: &str) -> Result<Submission> {
     Ok(serde_json::from_value(json!({"key": key, "graph": "graph", "jobs": jobs}))?)
 }
 
-fn submit(client: &mut Client, key: &str) -> Result<()> {
+pub(crate) fn submit(client: &mut Client, key: &str) -> Result<()> {
     let submission = submission(key)?;
     client.call(|service| {
         let submission = submission.clone();
@@ -114,7 +114,7 @@ fn begin_to_submit(world: &World, key: &str) -> Result<()> {
     Ok(())
 }
 
-fn names_of_jobs(client: &mut Client) -> Result<Vec<String>> {
+pub(crate) fn names_of_jobs(client: &mut Client) -> Result<Vec<String>> {
     let mut names = Vec::new();
     let mut next = Some(Default::default());
     while let Some(after) = next {
@@ -393,7 +393,7 @@ pub fn accepts_a_batch_that_no_node_has(seed: u64, delay: Duration) -> Result<bo
 }
 
 /// Submits a batch of so many jobs of 2 MB. They fail, but their text is kept all the same, and cannot be compressed.
-fn submit_large(client: &mut Client, key: &str, jobs: usize) -> Result<()> {
+pub(crate) fn submit_large(client: &mut Client, key: &str, jobs: usize) -> Result<()> {
     let jobs = Vec::from_iter((0..jobs).map(|job| {
         let text = Alphanumeric.sample_string(&mut client.world.random, 2_000_000);
         json!({"name": format!("large-{job}"), "algorithm": "cc", "padding": text})
@@ -502,7 +502,7 @@ pub fn store_forgets_large_batches(seed: u64, batches: usize) -> Result<usize> {
 }
 
 /// Has the store go back to `past` as every process loses power.
-fn go_back(world: &mut World, past: Memory) {
+pub(crate) fn go_back(world: &mut World, past: Memory) {
     world.backend.lock().memory = past;
     world.hosts().for_each(|host| world.cut_power(host));
     world.hosts().for_each(|host| world.start(host));

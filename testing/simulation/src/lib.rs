@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -21,6 +21,7 @@ mod cramped;
 mod faults;
 mod history;
 mod host;
+mod keepers;
 mod links;
 mod loading;
 mod network;
@@ -44,6 +45,7 @@ pub use history::{
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
     tails_are_slow_to_fetch, wrong_clocks,
 };
+pub use keepers::keepers_on_bad_disks;
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use resets::{Resets, changes_of_leader};

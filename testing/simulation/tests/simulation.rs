@@ -7,8 +7,8 @@ use phantom_simulation::{
     Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short, cramped_storm,
     crash_during_commits, crash_during_dependent_search, crash_during_load, crash_during_split_jobs,
     dependent_storm, failover_beside_a_hung_keeper, grouped_storm, keepers_have_other_tails,
-    keepers_lack_the_stamp, loss_when_cramped, nodes_boot_late, only_witness_is_away, restless_storm,
-    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, nodes_boot_late, only_witness_is_away,
+    restless_storm, setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
     store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
     store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
@@ -133,6 +133,13 @@ fn a_restore_survives_a_store_that_forgets_it() {
 #[should_panic = "the catalogue has gone back"]
 fn a_restore_survives_a_store_and_a_node_that_forget_it() {
     apart(|| assert_eq!(store_forgets_a_restore(0, Some(Duration::ZERO)).unwrap(), ["job", "last"]));
+}
+
+#[test]
+fn requests_are_answered_whatever_ails_the_keepers_and_none_is_undone_if_one_node_was_well() {
+    (0..200).into_par_iter().for_each(|seed| {
+        keepers_on_bad_disks(seed, seed < 3).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+    });
 }
 
 #[test]

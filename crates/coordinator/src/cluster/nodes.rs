@@ -60,7 +60,8 @@ impl Cluster {
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Damage => self.replication.request_listing(node),
             Report::Witnessed(stamp) => self.witnesses.hear(node, stamp),
-            Report::Kept(_) | Report::LacksBase => {}
+            Report::Kept(true) => self.witnesses.expect(node),
+            Report::Kept(false) | Report::LacksBase => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if self.members.note_probe(node, &peer, reached) {

@@ -113,7 +113,7 @@ impl Roster {
     }
 
     /// The nodes that have a session.
-    pub fn up(&self) -> impl Iterator<Item = NodeId> {
+    pub fn up(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.iter().filter(|(_, node)| node.session.is_some()).map(|(id, _)| id)
     }
 

@@ -9,13 +9,15 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Disk, File};
+use super::{Disk, File, FreeSpace};
 
 /// A way for a [`MemoryDisk`] to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// Files can be neither made nor lengthened.
     Full,
+    /// It takes every write, but says that only this many bytes are free.
+    NearlyFull(u64),
     /// An fsync fails and, as on Linux, forgets the writes that it could not save.
     FailedSync,
     /// Reading a file fails.
@@ -183,6 +185,11 @@ impl Disk for MemoryDisk {
         state.check_sync()?;
         state.durable_names = state.names.clone();
         Ok(())
+    }
+
+    fn free_space(&self) -> Option<FreeSpace> {
+        let Some(Fault::NearlyFull(bytes)) = self.0.lock().fault else { return None };
+        Some(FreeSpace { device: 0, bytes })
     }
 }
 

@@ -153,6 +153,19 @@ fn a_write_is_witnessed_once_two_machines_have_its_stamp_or_the_rest_are_excused
     assert!(rig.cluster.is_witnessed(second));
 }
 
+#[test]
+fn a_witness_that_was_excused_is_waited_for_again_once_it_has_kept_a_write() {
+    let mut rig = Rig::new(3, None);
+    rig.silent = 0..3;
+    rig.act(Cluster::stamp);
+    let stamp = rig.cluster.tables.root.latest_stamp().unwrap();
+    rig.cluster.excuse_witnesses(stamp);
+    rig.tell(0, Report::Kept(false));
+    assert!(rig.cluster.is_witnessed(stamp));
+    rig.tell(0, Report::Kept(true));
+    assert!(!rig.cluster.is_witnessed(stamp));
+}
+
 fn with_unreadable_root(mut contents: Contents) -> Contents {
     let (_, root) = contents.iter_mut().find(|(name, _)| name.starts_with("cluster/")).unwrap();
     *root = "?".into();

@@ -1,0 +1,132 @@
+//! Ordinary faults of the nodes that keep the catalogue's tail, after which the store forgets what they were to keep.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use phantom_api::{ErrorKind, Service, Submission};
+use phantom_storage::disk::Fault;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde_json::json;
+use tracing::info;
+
+use crate::client::Client;
+use crate::history::{go_back, names_of_jobs, submit_large, with_a_result};
+use crate::network::HostId;
+use crate::world::{FAILURE_TIMEOUT, World};
+
+/// A disk that hangs is given up after half a minute, and its node's replacement may hang too.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trouble {
+    NearlyFull,
+    Full,
+    Hung,
+    Killed,
+}
+
+fn afflict(world: &mut World, node: HostId, trouble: Trouble) {
+    info!(at = ?world.now(), node, ?trouble, "TROUBLE");
+    match trouble {
+        Trouble::NearlyFull => _ = world.disks[node].set_fault(Some(Fault::NearlyFull(1000))),
+        Trouble::Full => _ = world.disks[node].set_fault(Some(Fault::Full)),
+        Trouble::Hung => _ = world.disk_gates[node].forget_permits(1),
+        Trouble::Killed => world.kill(node),
+    }
+}
+
+fn heal_disks(world: &World) {
+    world.disks.iter().for_each(|disk| _ = disk.set_fault(None));
+    world.disk_gates.iter().filter(|gate| gate.available_permits() == 0).for_each(|gate| gate.add_permits(1));
+}
+
+/// Submits a job that fails at once, and so can be removed whatever state the nodes are in.
+fn submit_failing(client: &mut Client, name: &str) -> Result<()> {
+    let jobs = [json!({"name": name, "algorithm": "none"})];
+    let submission: Submission =
+        serde_json::from_value(json!({"key": name, "graph": "graph", "jobs": jobs}))?;
+    client.call(|service| {
+        let submission = submission.clone();
+        async move { service.submit(submission).await }
+    })??;
+    Ok(())
+}
+
+fn remove(client: &mut Client, name: &str) -> Result<()> {
+    let page = client.call(|service| async move { service.job_page(None, Default::default()).await })??;
+    let id = page.jobs.iter().find(|job| job.name == name).context("the job is not listed")?.id;
+    match client.call(|service| async move { service.remove_job(id).await })? {
+        Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Submits and removes jobs while all but one of the nodes may be killed, all may have disks that hang or lack room, and leaders die. Each
+/// request must be answered. If one node was well, the store may then go back as every process loses power, and nothing may be
+/// undone. A catalogue that `is_large` is more than a leader remembers, so a new keeper needs a base.
+pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
+    let nodes = 3 + seed as usize % 3;
+    let mut client = with_a_result(seed, nodes, |_| {})?;
+    let mut pasts = vec![client.world.backend.lock().memory.copy()];
+    let mut removable = Vec::from_iter((0..3).map(|number| format!("early-{number}")));
+    removable.iter().try_for_each(|name| submit_failing(&mut client, name))?;
+    if is_large {
+        submit_large(&mut client, "large", 9)?;
+    }
+    let mut expected = names_of_jobs(&mut client)?;
+    // Such a node is not offered another base for minutes.
+    let mut may_lack_base = vec![false; nodes];
+    for round in 0..5 {
+        let world = &mut client.world;
+        let kinds = [Trouble::NearlyFull, Trouble::Full, Trouble::Hung, Trouble::Killed];
+        let common = *kinds.choose(&mut world.random).expect("there are some");
+        let mut is_one_well = false;
+        let mut can_one_join = false;
+        for (node, may_lack_base) in may_lack_base.iter_mut().enumerate() {
+            let choices = [None, Some(common), Some(common), kinds.choose(&mut world.random).copied()];
+            let mut trouble = *choices.choose(&mut world.random).expect("there are some");
+            // No write is taken while no node is up.
+            if trouble == Some(Trouble::Killed) && node + 1 == nodes && !can_one_join {
+                trouble = Some(Trouble::Full);
+            }
+            can_one_join |= !matches!(trouble, Some(Trouble::Killed | Trouble::Hung));
+            trouble.inspect(|&trouble| afflict(world, node, trouble));
+            *may_lack_base |= is_large && matches!(trouble, Some(Trouble::NearlyFull | Trouble::Full));
+            is_one_well |= trouble.is_none() && !*may_lack_base;
+        }
+        if world.random.random() && can_one_join {
+            world.kill(client.preferred);
+            world.start(client.preferred);
+        }
+
+        let start = world.now();
+        if let Some(name) = removable.pop_if(|_| world.random.random()) {
+            remove(&mut client, &name)?;
+            expected.retain(|other| *other != name);
+        } else {
+            expected.push(format!("batch-{round}"));
+            submit_failing(&mut client, &format!("batch-{round}"))?;
+        }
+        let world = &mut client.world;
+        let wait = world.now() - start;
+        ensure!(wait < LONGEST_WAIT, "round {round} waited for {wait:?}");
+
+        pasts.push(world.backend.lock().memory.copy());
+        if is_one_well && world.random.random() {
+            info!(at = ?world.now(), "THE STORE GOES BACK");
+            let past = pasts[world.random.random_range(0..pasts.len())].copy();
+            // A disk that hangs must not write what it holds as it is healed.
+            world.hosts().for_each(|host| world.cut_power(host));
+            heal_disks(world);
+            go_back(world, past);
+            let names = names_of_jobs(&mut client).with_context(|| format!("round {round}"))?;
+            ensure!(names == expected, "round {round} left {names:?} of {expected:?}");
+            may_lack_base.fill(false);
+        }
+        heal_disks(&client.world);
+        client.world.hosts().for_each(|host| client.world.start(host));
+        client.wait(FAILURE_TIMEOUT)?;
+    }
+    Ok(())
+}
