@@ -73,7 +73,7 @@ impl Restore {
                  the same, restore it into an empty store, as docs/backup.md says",
                     self.file.display()
                 );
-                phantom_coordinator::keep_revocations(&mut backup.contents, &stored);
+                phantom_coordinator::prepare_restore(&mut backup.contents, &stored);
             }
             // A damaged catalogue is what a restore is for.
             Err(error) if error.is_damage() => {}

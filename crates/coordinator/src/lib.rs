@@ -66,7 +66,7 @@ use crate::leader::{Leadership, Offers};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
-pub use crate::tables::{is_of_another_cluster, keep_revocations};
+pub use crate::tables::{is_of_another_cluster, prepare_restore};
 
 /// One coordinator's settings.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! Faults that mislead a leader about the past: clocks that step, and a store that forgets its last write.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
@@ -558,6 +558,59 @@ pub fn bases_are_cut_short(seed: u64) -> Result<usize> {
     Ok(names_of_jobs(&mut client)?.len())
 }
 
+/// Puts a backup in place of what the store holds, as the command does.
+fn restore(world: &World, backup: &[u8], now: SystemTime) -> Result<()> {
+    let catalogue = Catalogue::new(world.backend.lock().memory.clone());
+    let mut backup = Backup::decode(backup)?;
+    Host::new().runtime.block_on(async {
+        phantom_coordinator::prepare_restore(&mut backup.contents, &catalogue.peek().await?);
+        catalogue.restore(backup, now).await?;
+        Ok(())
+    })
+}
+
+/// Has the store go back by 40 leaders, as a node comes back with the disk that it had then. Returns how many jobs there are afterwards.
+pub fn store_and_a_node_forget_many_leaders(seed: u64) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let old = client.world.backend.lock().memory.copy();
+    let old_disk = client.world.disks[0].after_power_loss(0);
+    for leader in 0..40 {
+        client.world.kill(client.preferred);
+        client.world.start(client.preferred);
+        submit(&mut client, &format!("batch-{leader}"))?;
+    }
+    go_back(&mut client.world, old);
+    client.world.cut_power(0);
+    client.world.disks[0] = old_disk;
+    client.world.start(0);
+    Ok(names_of_jobs(&mut client)?.len())
+}
+
+/// Has the store forget a restore, and take a batch from nodes whose disks are as old. The nodes that know of the restore then
+/// return. Both histories have acknowledged writes, so the coordinators must stop, which is an error.
+pub fn cluster_goes_on_without_a_restore(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 4, |_| {})?;
+    let backup = client.call(|service| async move { service.backup().await })??;
+    submit(&mut client, "given-up")?;
+    let world = &mut client.world;
+    let old = world.backend.lock().memory.copy();
+    world.coordinators().chain(0..2).for_each(|host| world.kill(host));
+    restore(world, &backup, UNIX_EPOCH + DAY)?;
+    world.coordinators().for_each(|host| world.start(host));
+    submit(&mut client, "after-the-restore")?;
+
+    let world = &mut client.world;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.backend.lock().memory = old;
+    world.coordinators().chain(0..2).for_each(|host| world.start(host));
+    submit(&mut client, "without-the-restore")?;
+    let present = client.world.backend.lock().memory.copy();
+    go_back(&mut client.world, present);
+    client.wait(FAILURE_TIMEOUT)?;
+    names_of_jobs(&mut client)
+}
+
 /// Has the store of a large catalogue go back to before a backup was restored over it. A node may come back with the disk that it
 /// had then, after a delay. Returns the jobs that are there in the end.
 pub fn store_forgets_a_restore(seed: u64, old_disk_after: Option<Duration>) -> Result<Vec<String>> {
@@ -571,8 +624,7 @@ pub fn store_forgets_a_restore(seed: u64, old_disk_after: Option<Duration>) -> R
 
     let world = &mut client.world;
     world.coordinators().for_each(|host| world.kill(host));
-    let catalogue = Catalogue::new(world.backend.lock().memory.clone());
-    Host::new().runtime.block_on(catalogue.restore(Backup::decode(&backup)?, UNIX_EPOCH + DAY))?;
+    restore(world, &backup, UNIX_EPOCH + DAY)?;
     world.coordinators().for_each(|host| world.start(host));
     submit(&mut client, "last")?;
     go_back(&mut client.world, old);

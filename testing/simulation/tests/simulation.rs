@@ -4,11 +4,12 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short, cramped_storm,
-    crash_during_commits, crash_during_dependent_search, crash_during_load, crash_during_split_jobs,
-    dependent_storm, failover_beside_a_hung_keeper, grouped_storm, keepers_have_other_tails,
-    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, nodes_boot_late, only_witness_is_away,
-    restless_storm, setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short,
+    cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
+    crash_during_load, crash_during_split_jobs, dependent_storm, failover_beside_a_hung_keeper,
+    grouped_storm, keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped,
+    nodes_boot_late, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
+    sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
     store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
     store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
@@ -128,11 +129,22 @@ fn a_restore_survives_a_store_that_forgets_it() {
     }
 }
 
-/// An open bug: see `journal/bugs/old-node-stops-recovery.md`.
 #[test]
-#[should_panic = "the catalogue has gone back"]
 fn a_restore_survives_a_store_and_a_node_that_forget_it() {
-    apart(|| assert_eq!(store_forgets_a_restore(0, Some(Duration::ZERO)).unwrap(), ["job", "last"]));
+    assert_eq!(store_forgets_a_restore(0, Some(Duration::ZERO)).unwrap(), ["job", "last"]);
+}
+
+#[test]
+fn every_batch_survives_a_store_and_a_node_that_go_back_by_more_leaders_than_the_root_names() {
+    assert_eq!(store_and_a_node_forget_many_leaders(0).unwrap(), 41);
+}
+
+#[test]
+fn a_forgotten_restore_is_not_written_over_what_was_acknowledged_without_it() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let refusal = cluster_goes_on_without_a_restore(seed).expect_err("a batch was lost unnoticed");
+        assert!(format!("{refusal:#}").contains("the catalogue has gone back"), "seed {seed}: {refusal:#}");
+    });
 }
 
 #[test]

@@ -20,6 +20,7 @@ use tracing::warn;
 use super::{Leadership, Outgoing, State, TICK};
 use crate::ids::SessionId;
 use crate::keepers::PATIENCE;
+use crate::tables::Descent;
 
 /// For how many failure timeouts the keepers have to turn up.
 const RECALL_TIMEOUTS: u32 = 2;
@@ -202,10 +203,11 @@ impl Leadership {
         for changes in self.workers.blocking(move || own.changes_towards(&stretches)).await {
             let sequel = self.peek(|view| view.tables.root.sequel(&changes, Term::of(hello.epoch)));
             let Some(sequel) = sequel else { continue };
-            if sequel.is_whole {
-                self.recover(changes, sequel.term).await;
-            } else {
+            // The operator may have put this catalogue back in order to undo a restore, so it is saved before one is made again.
+            if sequel.descent == Descent::Partial {
                 recalled.last_resort = Some((changes, sequel.term));
+            } else if sequel.descent == Descent::Direct || self.leader.rescue().await.is_ok() {
+                self.recover(changes, sequel.term).await;
             }
             return true;
         }

@@ -25,7 +25,7 @@ pub use self::quotas::{Quotas, no_room};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
 };
-pub use self::root::{Root, is_of_another_cluster, keep_revocations};
+pub use self::root::{Descent, Root, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;

@@ -76,6 +76,7 @@ macro_rules! tables {
 
 tables! {
     RootRecord => "cluster", u64, |root| root.cluster.0;
+    PastStamps => "stamps", RunId, |past| *past.0.end();
     NodeRecord => "node", String, |node| node.process.id.clone();
     Process => "coordinator", String, |process| process.id.clone();
     Token => "token", String, |token| token.user.clone();
@@ -117,6 +118,10 @@ impl History {
         self.stamps.iter().any(|drawn| drawn.contains(&stamp))
     }
 }
+
+/// The first and the last stamp of a term that [`History`] has no room for, or whose writes a restore has replaced.
+#[derive(Serialize, Deserialize)]
+pub struct PastStamps(pub RangeInclusive<RunId>);
 
 /// The limits that the operator has set for one user, or for all.
 #[derive(Serialize, Deserialize)]

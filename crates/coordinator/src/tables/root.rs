@@ -5,6 +5,9 @@
 //! disks. A stamp that the catalogue never drew proves it older than the nodes. Unless they can give back what
 //! it lacks, the coordinator stops.
 //!
+//! The root names only the latest terms' stamps. Older ones, and those that a restore has replaced, get records of their own, by
+//! which a catalogue shows that it is a later state of one that has gone back however far.
+//!
 //! The nodes also keep the stamp of the last revocation of a token, so that no old catalogue brings one back.
 //!
 //! A catalogue that was restored from a backup is known to be old. The coordinator leads on it, but keeps the
@@ -20,7 +23,7 @@ use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
-use super::records::{BatchRecord, History, JobRecord, NodeRecord, Record, RootRecord};
+use super::records::{BatchRecord, History, JobRecord, NodeRecord, PastStamps, Record, RootRecord};
 use crate::context::Context;
 
 /// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
@@ -34,9 +37,19 @@ const TERMS_REMEMBERED: usize = 32;
 pub struct Sequel {
     /// The last term in which it is known to have been led.
     pub term: Term,
-    /// Whether it has every stamp of the catalogue. If not, it lacks only the last ones of leaders that were lost. Another
-    /// went on without those, in a later term or in the same one lived again, and no node has shown one.
-    pub is_whole: bool,
+    pub descent: Descent,
+}
+
+/// What a [`Sequel`] has of the stamps of the catalogue.
+#[derive(PartialEq)]
+pub enum Descent {
+    /// Its root has them all.
+    Direct,
+    /// It has them on record, as those of a term long past or of writes that a restore has replaced.
+    Recorded,
+    /// It lacks the last ones of leaders that were lost. Another went on without those, in a later term or in the same one
+    /// lived again, and no node has shown one.
+    Partial,
 }
 
 pub struct Root {
@@ -120,7 +133,7 @@ impl Root {
         stamps.push_back(this_term.map_or(stamp, |drawn| *drawn.start())..=stamp);
         if stamps.len() > TERMS_REMEMBERED {
             *closed = stamps[0].end().term().max(*closed);
-            stamps.pop_front();
+            stamps.pop_front().into_iter().for_each(|drawn| cx.write(PastStamps(drawn).put()));
         }
         self.note_uptime(cx);
         stamp
@@ -197,20 +210,22 @@ impl Root {
     /// Where these changes would take a catalogue that has gone back, unless that is no later state of it. The node that
     /// offers them has `followed` a leader of this term.
     pub fn sequel(&self, changes: &[Change], followed: Term) -> Option<Sequel> {
-        let name = self.record.name();
-        let value = changes.iter().find_map(|change| match change {
-            Change::Put(changed, value) if *changed == name => Some(value),
-            _ => None,
-        });
-        let RootRecord { history, .. } = serde_json::from_slice(value?).ok()?;
+        let RootRecord { history, .. } =
+            written::<RootRecord>(changes).find(|root| root.cluster == self.cluster())?;
+        let past = Vec::from_iter(written::<PastStamps>(changes));
+        let follows =
+            |stamp: RunId| history.has_drawn(stamp) || past.iter().any(|past| past.0.contains(&stamp));
         let latest = Some(*history.stamps.back()?.end()).filter(|&latest| !self.knows(latest))?;
         let term = latest.term().max(followed);
         let Some(own) = self.last_committed.as_ref().filter(|own| !history.has_drawn(*own.end())) else {
-            return Some(Sequel { term, is_whole: true });
+            return Some(Sequel { term, descent: Descent::Direct });
         };
+        if follows(*own.end()) {
+            return Some(Sequel { term, descent: Descent::Recorded });
+        }
         let was_passed_over = own.end().term() <= term && own.end().term() < self.term;
-        let is_unwitnessed = self.latest_shown.is_none_or(|stamp| history.has_drawn(stamp));
-        (was_passed_over && is_unwitnessed).then_some(Sequel { term, is_whole: false })
+        let is_unwitnessed = self.latest_shown.is_none_or(follows);
+        (was_passed_over && is_unwitnessed).then_some(Sequel { term, descent: Descent::Partial })
     }
 
     /// Fails for good once a node has shown that the catalogue has gone back.
@@ -239,6 +254,18 @@ impl Root {
     }
 }
 
+/// The records of a table that these changes write.
+fn written<R: Record>(changes: &[Change]) -> impl Iterator<Item = R> {
+    changes.iter().filter_map(|change| match change {
+        Change::Put(name, value) if table_of(name) == Some(R::TABLE) => serde_json::from_slice(value).ok(),
+        _ => None,
+    })
+}
+
+fn table_of(name: &str) -> Option<&str> {
+    name.split_once('/').map(|(table, _)| table)
+}
+
 /// A root in place of one that cannot be read, with counters beyond every id that was given out. Removed jobs leave no
 /// record, so as after a restore it is the clock that keeps their ids from being used again.
 fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
@@ -257,15 +284,27 @@ fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
     contents.keys().filter_map(|name| name.strip_prefix(R::TABLE)?.strip_prefix('/')?.parse().ok())
 }
 
-/// Gives a `backup` the tokens of the catalogue that it is about to replace, if that has revoked one since.
-pub fn keep_revocations(backup: &mut Contents, stored: &Contents) {
+/// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
+pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
     let root = |contents: &Contents| RootRecord::rows(contents).next()?.1.ok();
-    let (Some(mut old), Some(new)) = (root(backup), root(stored)) else { return };
-    if old.cluster != new.cluster || new.history.revocation <= old.history.revocation {
+    let (Some(old), Some(new)) = (root(backup), root(stored)) else { return };
+    if old.cluster != new.cluster {
         return;
     }
+    let past = PastStamps::rows(stored).filter_map(|(_, past)| past.ok());
+    let replaced = new.history.stamps.iter().cloned().map(PastStamps).chain(past);
+    backup.extend(
+        replaced.map(|past| (past.name(), serde_json::to_vec(&past).expect("a record is JSON").into())),
+    );
+    if new.history.revocation > old.history.revocation {
+        keep_revocations(backup, old, stored, &new);
+    }
+}
+
+/// Gives a `backup` with the root `old` the tokens of a catalogue that has revoked one since.
+fn keep_revocations(backup: &mut Contents, mut old: RootRecord, stored: &Contents, new: &RootRecord) {
     old.history.revocation = new.history.revocation;
-    let is_token = |name: &str| name.split_once('/').is_some_and(|(table, _)| table == Token::TABLE);
+    let is_token = |name: &str| table_of(name) == Some(Token::TABLE);
     backup.retain(|name, _| !is_token(name));
     let tokens = stored.iter().filter(|(name, _)| is_token(name));
     backup.extend(tokens.map(|(name, value)| (name.clone(), value.clone())));
