@@ -126,7 +126,7 @@ impl Leader {
         self.backup().await.map(&*self.rescue)
     }
 
-    /// Says that no client was or will be told of anything in this term. A leader whose writes the store had forgotten
+    /// Ends the term, and says that no client was told of anything in it. A leader whose writes the store had forgotten
     /// before this one took over may then still write them back.
     pub async fn disown(&self) -> Result<(), Deposed> {
         self.enqueue(Vec::new(), Sequel::Disown).await.map(drop)
@@ -208,7 +208,11 @@ async fn lead(
                 Sequel::Backup => {
                     backup = Some(Backup { term: log.term(), contents: log.copy_contents().await? })
                 }
-                Sequel::Disown => log.disown().await?,
+                Sequel::Disown => {
+                    log.disown().await?;
+                    let _ = committed.send(None);
+                    return Ok(());
+                }
                 Sequel::Recover(spent_term, changes) => {
                     log.skip_terms(spent_term).await?;
                     log.append(changes).await?;

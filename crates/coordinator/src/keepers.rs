@@ -33,7 +33,13 @@ const PART_BYTES: usize = 4 << 20;
 const BETWEEN_BASES: usize = 64 << 20;
 
 /// What a keeper is sent.
-pub enum Part {
+pub struct Part {
+    pub content: Content,
+    /// The latest stamp whose write it then has.
+    pub stamp: Option<RunId>,
+}
+
+pub enum Content {
     Writes(Stretch),
     Base(BasePart),
 }
@@ -138,8 +144,8 @@ impl Keeper {
         if !self.is_midway {
             self.sent.stamp = Some(stamp);
         }
-        self.note_sent(&stretch, now);
-        Some(Part::Writes(stretch))
+        let stamp = self.note_sent(&stretch, now).stamp;
+        Some(Part { content: Content::Writes(stretch), stamp })
     }
 
     /// One part is on its way at a time, so that a write waits behind no more than that.
@@ -159,17 +165,19 @@ impl Keeper {
             self.has_gap = false;
         }
         self.allowance += part.stretch.bytes();
-        self.note_sent(&part.stretch, now);
+        let stamp = self.note_sent(&part.stretch, now).stamp;
         self.answers_until_base_part = self.unanswered.len();
-        Some(Part::Base(part))
+        Some(Part { content: Content::Base(part), stamp })
     }
 
-    fn note_sent(&mut self, stretch: &Stretch, now: Duration) {
+    /// Returns how far it will have come with this.
+    fn note_sent(&mut self, stretch: &Stretch, now: Duration) -> Progress {
         if self.unanswered.is_empty() {
             self.since = now;
         }
         let progress = if self.has_gap { Progress::default() } else { self.sent };
         self.unanswered.push_back((progress, stretch.bytes()));
+        progress
     }
 
     /// Whether it has failed and may be appointed anew. A late answer would be taken for that to a new part.

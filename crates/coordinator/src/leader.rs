@@ -27,13 +27,13 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
-pub use self::offers::Offers;
+use self::offers::Offers;
 use self::recall::{LONG_RECALLS, Recalled};
 use crate::Config;
 use crate::cluster::Cluster;
 use crate::context::Effects;
 use crate::ids::SessionId;
-use crate::keepers::{Keepers, Part};
+use crate::keepers::{Content, Keepers, Part};
 use crate::scheduler::Scheduler;
 use crate::view::View;
 
@@ -52,12 +52,20 @@ const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 /// A write, the latest stamp as of that write, and the orders that are sent once it has succeeded.
 type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Option<RunId>, Vec<(SessionId, Order)>);
 
+/// What a coordinator remembers from one of its terms to the next.
+#[derive(Default)]
+pub struct Experience {
+    offers: Offers,
+    /// The latest stamp that a keeper has named, and whose write no tail has given back.
+    sought_in_vain: Option<RunId>,
+}
+
 pub struct Leadership {
     state: Mutex<State>,
     leader: Leader,
     started: Instant,
     failure_timeout: Duration,
-    offers: Arc<Mutex<Offers>>,
+    experience: Arc<Mutex<Experience>>,
     deferred: mpsc::UnboundedSender<Deferred>,
     /// Tells when a job or a load ends. A `watch` would wake its waiters in a random order, which no seed could replay.
     news: Notify,
@@ -79,6 +87,8 @@ struct State {
     keepers: Keepers,
     /// The orders that wait for the keepers to have the write of a stamp, the oldest first.
     withheld: VecDeque<(RunId, Vec<(SessionId, Order)>)>,
+    /// The stamp of a keeper's write, if that and not a witness has shown that the catalogue has gone back.
+    sought: Option<RunId>,
     sessions_opened: u64,
     /// The most allocations that one event of this term has made.
     heaviest_event: u64,
@@ -120,7 +130,7 @@ impl Leadership {
         leader: Leader,
         contents: Contents,
         started: Instant,
-        offers: Arc<Mutex<Offers>>,
+        experience: Arc<Mutex<Experience>>,
         workers: &Workers,
     ) -> Result<(Arc<Self>, impl Future<Output = Result<()>> + use<>)> {
         // Reading every job takes a while, and the catalogue's heartbeats must go on meanwhile.
@@ -134,6 +144,7 @@ impl Leadership {
             outboxes: BTreeMap::new(),
             keepers: Keepers::default(),
             withheld: VecDeque::new(),
+            sought: None,
             sessions_opened: 0,
             heaviest_event: 0,
         });
@@ -143,7 +154,7 @@ impl Leadership {
             leader,
             started,
             failure_timeout,
-            offers,
+            experience,
             deferred,
             news: Notify::new(),
             testimony: Notify::new(),
@@ -333,10 +344,7 @@ impl Leadership {
             {
                 let order = match next {
                     Outgoing::Order(order) => order,
-                    Outgoing::Tail(Part::Writes(stretch)) => Order::Keep(Note::Latest(stretch.encode())),
-                    Outgoing::Tail(Part::Base(BasePart { stretch, is_first, is_last })) => {
-                        Order::Keep(Note::Base { bytes: stretch.encode(), is_first, is_last })
-                    }
+                    Outgoing::Tail(Part { content, stamp }) => Order::Keep(note_of(content), stamp),
                 };
                 let Err(error) = wire.send(&order).await else { continue };
                 let Some(refusal) = refusal_of(&order, &error) else { return };
@@ -355,7 +363,7 @@ impl Leadership {
         let cluster = &self.state.lock().cluster;
         cluster.should_offer_lead()
             || (cluster.keeps_losing_sessions()
-                && self.offers.lock().try_make(self.failure_timeout * STRETCH))
+                && self.experience.lock().offers.try_make(self.failure_timeout * STRETCH))
     }
 
     async fn serve(self: Arc<Self>, mut pending: mpsc::UnboundedReceiver<Deferred>) -> Result<()> {
@@ -411,7 +419,21 @@ impl Leadership {
             self.leader.show_progress(Duration::MAX);
             let _ = self.leader.disown().await;
         }
+        if let Some(stamp) = self.state.lock().sought {
+            warn!("no tail leads to the write that a keeper has named; leading again without it");
+            self.experience.lock().sought_in_vain = Some(stamp);
+            return Ok(());
+        }
         history
+    }
+}
+
+fn note_of(content: Content) -> Note {
+    match content {
+        Content::Writes(stretch) => Note::Latest(stretch.encode()),
+        Content::Base(BasePart { stretch, is_first, is_last }) => {
+            Note::Base { bytes: stretch.encode(), is_first, is_last }
+        }
     }
 }
 

@@ -62,7 +62,7 @@ use phantom_runtime::mounts::Mounts;
 use phantom_transport::{Address, Client, Listener, Network, Server};
 use tokio::time::Instant;
 
-use crate::leader::{Leadership, Offers};
+use crate::leader::{Experience, Leadership};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
@@ -154,16 +154,22 @@ pub fn start(
     let catalogue = catalogue.with_witnesses(move || !witnesses.recent().is_empty());
     let campaign = async move {
         let candidate = format!("{} {}", config.address, config.process.url);
-        let offers = Arc::new(Mutex::new(Offers::default()));
+        let experience = Arc::new(Mutex::new(Experience::default()));
         loop {
             let (leader, contents) = tokio::select! {
                 biased;
                 won = catalogue.campaign(&candidate, failure_timeout / 2) => won,
                 never = sessions::stand_by(&config, &catalogue, &network, &callers, &leading.leader_url) => match never {},
             };
-            let (leadership, term) =
-                Leadership::take(config.clone(), leader, contents, started, offers.clone(), &leading.workers)
-                    .await?;
+            let (leadership, term) = Leadership::take(
+                config.clone(),
+                leader,
+                contents,
+                started,
+                experience.clone(),
+                &leading.workers,
+            )
+            .await?;
             *leading.leadership.lock() = Some(leadership);
             term.await?;
             *leading.leadership.lock() = None;

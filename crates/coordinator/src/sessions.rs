@@ -59,7 +59,7 @@ pub async fn serve(
         return;
     }
     if let Hello::Node(hello) = &*hello
-        && leadership.overtake(hello).await
+        && (leadership.overtake(hello).await || leadership.seek_kept_write(hello))
     {
         return;
     }

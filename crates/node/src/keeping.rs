@@ -2,35 +2,43 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_protocol::Report;
+use phantom_protocol::{Report, RunId};
 use phantom_storage::{Note, Result, Store};
 use tracing::warn;
 
 use crate::reports::ReportQueue;
 
+/// The name under which the disk remembers the latest stamp whose write is in its tail.
+pub const KEPT: &str = "kept";
+
 /// The stretches of the catalogue's tail that are on their way to the disk.
 #[derive(Default)]
 pub struct Keeping {
-    /// Each with the session that is to hear of it. Bounded by the leader, which sends no more to a node that does not answer.
-    waiting: Mutex<Vec<(Note, ReportQueue)>>,
+    /// Each with the stamp that it reaches, and the session that is to hear of it. Bounded by the leader, which sends no more to a node that does not answer.
+    waiting: Mutex<Vec<(Note, Option<RunId>, ReportQueue)>>,
     writing: tokio::sync::Mutex<()>,
 }
 
 impl Keeping {
     /// Puts a stretch in line. They reach the disk in this order.
-    pub fn take(&self, stretch: Note, reports: ReportQueue) {
-        self.waiting.lock().push((stretch, reports));
+    pub fn take(&self, stretch: Note, stamp: Option<RunId>, reports: ReportQueue) {
+        self.waiting.lock().push((stretch, stamp, reports));
     }
 
     /// Writes down all that is in line, and answers for each stretch.
     pub async fn write(&self, store: &Store) {
         let _turn = self.writing.lock().await;
-        let (stretches, sessions): (Vec<_>, Vec<_>) = self.waiting.lock().drain(..).unzip();
+        let (stretches, stamps, sessions): (Vec<_>, Vec<_>, Vec<_>) = self.waiting.lock().drain(..).collect();
         if stretches.is_empty() {
             return;
         }
         let lacks_base = store.extend_tail(stretches).await;
         let lacks_base = lacks_base.inspect_err(|error| warn!(%error, "cannot keep the catalogue's tail"));
+        if let Some(stamp) = stamps.into_iter().flatten().max().filter(|_| lacks_base.is_ok())
+            && let Err(error) = store.raise(KEPT, stamp.0).await
+        {
+            warn!(%error, "cannot write down how far the catalogue's tail reaches");
+        }
         for reports in sessions {
             if let Ok(true) = lacks_base {
                 reports.send(Report::LacksBase);
@@ -71,7 +79,9 @@ mod tests {
         disk.set_fault(Some(Fault::Full));
         let keeping = Keeping::default();
         let sessions = [ReportQueue::new(&workers), ReportQueue::new(&workers)];
-        sessions.iter().for_each(|(queue, _)| keeping.take(Note::Latest("write".into()), queue.clone()));
+        sessions
+            .iter()
+            .for_each(|(queue, _)| keeping.take(Note::Latest("write".into()), None, queue.clone()));
         keeping.write(&store).await;
         keeping.write(&store).await;
         for (_, mut unsent) in sessions {

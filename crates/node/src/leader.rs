@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::context::Context;
-use crate::upkeep;
+use crate::{keeping, upkeep};
 
 /// The names under which the disk remembers its cluster, and how far that cluster's catalogue had come.
 pub const CLUSTER: &str = "cluster";
@@ -131,6 +131,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
         threads: node.workers.threads(),
         cluster: node.store.number(CLUSTER).map(ClusterId),
         stamp: node.store.number(STAMP).map(RunId),
+        kept: node.store.number(keeping::KEPT).map(RunId),
         revocation: node.store.number(REVOCATION).map(RunId),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),

@@ -240,8 +240,8 @@ impl Session {
                     }
                 });
             }
-            Order::Keep(stretch) => {
-                self.node.keeping.take(stretch, self.reports.clone());
+            Order::Keep(stretch, stamp) => {
+                self.node.keeping.take(stretch, stamp, self.reports.clone());
                 let node = self.node.clone();
                 // This too must outlast the session.
                 tokio::spawn(async move { node.keeping.write(&node.store).await });

@@ -56,8 +56,9 @@ pub enum Order {
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
     Stamp(RunId, Option<RunId>),
-    /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk.
-    Keep(Note),
+    /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk. The tail then
+    /// has the write of this stamp, if there is one.
+    Keep(Note, Option<RunId>),
     /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the next part of the [tail](crate::Report::Tail).
     Recall,
     /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.

@@ -38,6 +38,8 @@ pub struct NodeHello {
     pub epoch: Epoch,
     /// The highest [stamp](crate::Order::Stamp) that it was given.
     pub stamp: Option<RunId>,
+    /// The highest stamp whose write it has [kept](crate::Order::Keep). No client need have been told of that.
+    pub kept: Option<RunId>,
     /// The latest revocation of a token that came with a stamp.
     pub revocation: Option<RunId>,
     /// How its last process crashed. A kill or a loss of power is no crash.

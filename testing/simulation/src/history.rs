@@ -392,6 +392,54 @@ pub fn accepts_a_batch_that_no_node_has(seed: u64, delay: Duration) -> Result<bo
     Ok(is_accepted)
 }
 
+/// Cuts all power as soon as one node has a batch's stamp, and has the store forget the batch. That node stays away until another batch has been
+/// taken. Returns the jobs that are there in the end, unless other nodes got the stamp in the same instant.
+pub fn only_witness_of_an_unanswered_batch_is_away(seed: u64) -> Result<Option<Vec<String>>> {
+    let mut client = with_a_result(seed, 3 + seed as usize % 3, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let world = &mut client.world;
+    let old = world.backend.lock().memory.copy();
+    let before = stamp_on(&world.disks[0])?;
+    begin_to_submit(world, "unanswered")?;
+    let mut witnesses = Vec::new();
+    while witnesses.is_empty() {
+        world.step()?;
+        let stamps = world.disks.iter().map(stamp_on).collect::<Result<Vec<_>>>()?;
+        witnesses.extend((0..stamps.len()).filter(|&node| stamps[node] > before));
+    }
+    let [away] = witnesses[..] else { return Ok(None) };
+
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.hosts().filter(|&host| host != away).for_each(|host| world.start(host));
+    submit(&mut client, "later")?;
+    client.world.start(away);
+    client.wait(3 * FAILURE_TIMEOUT)?;
+    names_of_jobs(&mut client).map(Some)
+}
+
+/// Has the store forget a batch that is in some keeper's tail and whose stamp no node has, and loses the tails. Returns the jobs that
+/// are there once another batch has been taken.
+pub fn keeper_names_a_write_that_it_cannot_give(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let world = &mut client.world;
+    let old = world.backend.lock().memory.copy();
+    let all_tails = |world: &World| world.disks.iter().map(tail_bytes).sum::<u64>();
+    let before = all_tails(world);
+    begin_to_submit(world, "unanswered")?;
+    while all_tails(world) == before {
+        world.step()?;
+    }
+    for disk in &world.disks {
+        disk.remove("tail")?;
+        disk.sync()?;
+    }
+    go_back(world, old);
+    submit(&mut client, "later")?;
+    names_of_jobs(&mut client)
+}
+
 /// Submits a batch of so many jobs of 2 MB. They fail, but their text is kept all the same, and cannot be compressed.
 pub(crate) fn submit_large(client: &mut Client, key: &str, jobs: usize) -> Result<()> {
     let jobs = Vec::from_iter((0..jobs).map(|job| {

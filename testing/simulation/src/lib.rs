@@ -39,12 +39,13 @@ mod world;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use history::{
     accepts_a_batch_that_no_node_has, bases_are_cut_short, cluster_goes_on_without_a_restore,
-    failover_beside_a_hung_keeper, keepers_have_other_tails, keepers_lack_the_stamp, nodes_boot_late,
-    only_witness_is_away, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
-    store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
-    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
-    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, tails_are_slow_to_fetch,
-    wrong_clocks,
+    failover_beside_a_hung_keeper, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
+    keepers_lack_the_stamp, nodes_boot_late, only_witness_is_away,
+    only_witness_of_an_unanswered_batch_is_away, standby_sees_the_store_go_back,
+    store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
+    store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
+    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
+    tails_are_slow_to_fetch, wrong_clocks,
 };
 pub use keepers::keepers_on_bad_disks;
 pub use links::{LinkFault, batches_despite};

@@ -7,8 +7,9 @@ use phantom_simulation::{
     Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short,
     cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, failover_beside_a_hung_keeper,
-    grouped_storm, keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped,
-    nodes_boot_late, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
+    grouped_storm, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
+    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, nodes_boot_late, only_witness_is_away,
+    only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
     sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
     store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
@@ -168,6 +169,25 @@ fn apart(check: fn()) {
 #[test]
 fn more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost() {
     assert_eq!(store_forgets_large_batches(0, 72).unwrap(), 73);
+}
+
+#[test]
+fn a_write_that_a_keeper_names_is_taken_back_while_its_only_witness_is_away() {
+    let run = |seed| {
+        only_witness_of_an_unanswered_batch_is_away(seed)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+    };
+    let outcomes: Vec<_> = (0..30).into_par_iter().filter_map(run).collect();
+    assert!(
+        outcomes.len() >= 10 && outcomes.iter().all(|names| *names == ["job", "unanswered", "later"]),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn a_write_that_a_keeper_names_and_no_tail_has_stops_nobody() {
+    let run = |seed| assert_eq!(keeper_names_a_write_that_it_cannot_give(seed).unwrap(), ["job", "later"]);
+    (0..8).into_par_iter().for_each(run);
 }
 
 /// An open bug: see `journal/bugs/only-witness-is-away.md`.

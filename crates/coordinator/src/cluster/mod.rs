@@ -195,6 +195,11 @@ impl Cluster {
         self.tables.root.check_stamp_of(hello);
     }
 
+    /// Says whether a node's tail is the first sign that the catalogue has gone back.
+    pub fn check_tail_of(&mut self, hello: &NodeHello) -> bool {
+        self.tables.root.check_tail_of(hello)
+    }
+
     /// Sets the time for the events that follow.
     pub fn advance(&mut self, now: Duration) {
         self.cx.advance(now);

@@ -3,9 +3,14 @@
 //! Once a node has shown that the catalogue has gone back, the state machine has no more effects. Each node that calls is
 //! then asked for its tail. The first that leads to a later state is committed, and the term ends. A node with a longer tail
 //! does the same to the next term.
+//!
+//! A keeper has a write before any node has its stamp, and the nodes that have the stamp may be away. So a new leader also seeks a write that
+//! a keeper only names. No client need have been told of it, so nothing is given up for it, and if no tail leads there the next
+//! term goes on without it.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -118,6 +123,7 @@ impl Leadership {
             let _turns = self.long_recalls.acquire_many(LONG_RECALLS as u32).await;
             let recalled = self.recalled.lock().await.take();
             if let Some((changes, spent_term)) = recalled.and_then(|recalled| recalled.last_resort)
+                && self.state.lock().sought.is_none()
                 && self.peek(|view| view.tables.root.sequel(&changes, spent_term).is_some())
                 && self.leader.rescue().await.is_ok()
             {
@@ -139,6 +145,21 @@ impl Leadership {
             let _ = self.leader.recover(Vec::new(), Term::of(hello.epoch).0).await;
         }
         is_overtaken
+    }
+
+    /// Takes the catalogue to have gone back if this node has kept a later write, and says whether it has. Once the nodes are back
+    /// it is too late, since what that write has saved may have been deleted.
+    pub fn seek_kept_write(&self, hello: &NodeHello) -> bool {
+        let mut state = self.state.lock();
+        let is_sought = self.leader.has_shared_store()
+            && !self.has_answered.load(Relaxed)
+            && !state.cluster.view().members.is_assembled()
+            && hello.kept > self.experience.lock().sought_in_vain
+            && state.cluster.check_tail_of(hello);
+        if is_sought {
+            state.sought = hello.kept;
+        }
+        is_sought
     }
 
     /// If the catalogue has gone back, fetches as much of this node's tail as is needed, and commits what the catalogue lacks.

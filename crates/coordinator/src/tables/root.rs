@@ -198,6 +198,19 @@ impl Root {
         }
     }
 
+    /// Takes the catalogue to have gone back if a node has kept a later write than its last, and nothing else has shown that yet.
+    pub fn check_tail_of(&mut self, hello: &NodeHello) -> bool {
+        let is_ahead = self.gone_back.is_none()
+            && self.has_all_of(hello)
+            && hello.kept > self.latest_stamp()
+            && hello.kept.is_some_and(|kept| !self.knows(kept));
+        if is_ahead {
+            self.last_committed = self.record.history.stamps.back().cloned();
+            self.gone_back = Some(format!("{} has kept a write that the catalogue lacks", hello.process.id));
+        }
+        is_ahead
+    }
+
     /// Whether a node is of this cluster, and knows of no write that the catalogue lacks.
     pub fn has_all_of(&self, hello: &NodeHello) -> bool {
         hello.cluster == Some(self.record.cluster) && hello.stamp.is_none_or(|stamp| self.knows(stamp))

@@ -137,6 +137,7 @@ impl Rig {
             cluster: None,
             epoch: Epoch(0),
             stamp: self.stamps[node],
+            kept: None,
             revocation: None,
             crash: None,
             is_disk_hung: false,
