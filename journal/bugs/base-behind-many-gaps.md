@@ -12,4 +12,6 @@
 
 **Cost.** A recovery tries nine ends instead of eight.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. By reading: a base is fetched last, so its end is always the first. If the writes lead on from it, it is no end, and is used on the way to
+theirs. Eight later ends could still hide that one, but only a leader on an old catalogue adds such ends, and it lets in no node with a later stamp. A recovery to an earlier end is followed by another in the
+next term. In the simulation 150 seeds with a catalogue of 18 MB, in which keepers were appointed again and again, gave everything back.

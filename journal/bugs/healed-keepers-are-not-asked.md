@@ -3,7 +3,8 @@
 **State:** mended.
 
 **How it showed.** In the simulation, on 61 of 1,000 seeds. All nodes' disks were full or hung for a while, and some were well again. A batch or a removal was acknowledged, and the store
-then forgot it as its leader lost power. Mostly the coordinators exited with `the catalogue has gone back`. On 6 seeds nobody noticed: the batch was gone, or the removed job was back.
+then forgot it as its leader lost power. Mostly the coordinators exited with `the catalogue has gone back`. On 6 seeds nobody noticed: the batch was gone, or the removed job was back. The stop
+showed on four real nodes and real etcd too, at the first try.
 
 **Cause.** A keeper that had failed was not tried again for 60 s, and with no sound keeper a write waited for none. A witness that had been excused was not waited for until it had
 written down a stamp, so the first write after that could be acknowledged before any node had its stamp.
@@ -20,4 +21,4 @@ keepers' furthest progress was ordered by steps, so a new keeper that died midwa
 
 **Cost.** With etcd only. While no disk takes writes, each write is offered to every node, three at a time and with up to 5 MiB each, before its client is answered.
 
-**Attempt to break it.** 3,000 seeds of that scenario held, and 150 with a catalogue of 18 MB. Nobody else has tried yet.
+**Attempt to break it.** 3,000 seeds of that scenario held, and 150 with a catalogue of 18 MB. So did the real nodes. Nobody else has tried yet.

@@ -14,4 +14,6 @@ heartbeats while it works on the parts, or waits for a turn to fetch more (`coor
 
 **Cost.** A node whose leader fell silent may give its tail twice at once. A leader whose catalogue no tail can mend takes longer to exit.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found in the recall itself, by reading or in the simulation. A heartbeat follows only a part of the tail, so it reaches `give_tail`, which skips it, and never a greeting. Sessions and standbys
+ignore it. But a recall also wrote the stretches that were in line and dropped the outcome, and it can now run beside a new session, which would then have heard that a failed write was kept. It now only waits for
+them ([more](healed-keepers-are-not-asked.md)).

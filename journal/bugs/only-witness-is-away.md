@@ -6,8 +6,8 @@
 batch, the leader dies, and the third machine is away. The first two go on, and take other batches. When the third returns, the coordinators exit
 with `the catalogue has gone back`. Nothing is deleted, but `--abandon-term` then gives up the forgotten batch.
 
-The same stop can come with no old disk on a node, for a write of which no client was told: a power cut catches its stamp on one machine, etcd forgets
-the write, and that machine stays away. Nothing that was acknowledged is then lost.
+The same stop came with no old disk on a node, for a write of which no client was told: a power cut caught its stamp on one machine, etcd forgot
+the write, and that machine stayed away. That is [mended](keepers-name-their-last-write.md).
 
 **Cause.** No process that is up knows of the write.
 
@@ -15,7 +15,7 @@ the write, and that machine stays away. Nothing that was acknowledged is then lo
 come, and the cluster must work with one machine dead. The two histories cannot be merged afterwards, since both have given out the same ids of jobs.
 Waiting for three machines at each write would end it, but stops the cluster whenever one of three is down.
 
-The needless stop could be mended: a keeper would name its tail's last stamp as it joins, and the leader would take that write before it goes on. That has not been tried.
+If a keeper that is up has the write, though not its stamp, the leader now takes it from there. Nothing else is left to try.
 
 **Test.** `testing/simulation/tests/simulation.rs`, `a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away`, which is expected to fail.
 
