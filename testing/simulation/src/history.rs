@@ -371,6 +371,30 @@ pub fn nodes_boot_late(seed: u64, has_empty_node: bool) -> Result<Vec<String>> {
     names_of_jobs(&mut client)
 }
 
+/// Has the store forget a batch that one node was down for. After a power cut the nodes boot long after the coordinators, and that
+/// node a little before the rest, while a client waits. Returns the jobs that are there in the end.
+pub fn node_that_missed_a_batch_boots_first(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 3 + seed as usize % 3, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    client.world.kill(0);
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "forgotten")?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.coordinators().for_each(|host| world.start(host));
+    client.wait(5 * FAILURE_TIMEOUT)?;
+    client.world.start(0);
+    client.wait(Duration::from_secs(1))?;
+    begin_to_submit(&client.world, "later")?;
+    client.wait(Duration::from_secs(3))?;
+    client.world.hosts().for_each(|host| client.world.start(host));
+    client.wait(FAILURE_TIMEOUT)?;
+    submit(&mut client, "later")?;
+    names_of_jobs(&mut client)
+}
+
 /// Submits a batch as all nodes lose power, or long after. Returns whether its client is told that it was accepted before they are back.
 pub fn accepts_a_batch_that_no_node_has(seed: u64, delay: Duration) -> Result<bool> {
     let mut client = with_a_result(seed, 3, |_| {})?;

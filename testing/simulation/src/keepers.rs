@@ -77,25 +77,27 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
     let mut expected = names_of_jobs(&mut client)?;
     // Such a node is not offered another base for minutes.
     let mut may_lack_base = vec![false; nodes];
+    let mut longest_wait = LONGEST_WAIT;
     for round in 0..5 {
         let world = &mut client.world;
         let kinds = [Trouble::NearlyFull, Trouble::Full, Trouble::Hung, Trouble::Killed];
         let common = *kinds.choose(&mut world.random).expect("there are some");
         let mut is_one_well = false;
-        let mut can_one_join = false;
+        let mut able_to_join = 0;
         for (node, may_lack_base) in may_lack_base.iter_mut().enumerate() {
             let choices = [None, Some(common), Some(common), kinds.choose(&mut world.random).copied()];
             let mut trouble = *choices.choose(&mut world.random).expect("there are some");
             // No write is taken while no node is up.
-            if trouble == Some(Trouble::Killed) && node + 1 == nodes && !can_one_join {
+            if trouble == Some(Trouble::Killed) && node + 1 == nodes && able_to_join == 0 {
                 trouble = Some(Trouble::Full);
             }
-            can_one_join |= !matches!(trouble, Some(Trouble::Killed | Trouble::Hung));
+            able_to_join += usize::from(!matches!(trouble, Some(Trouble::Killed | Trouble::Hung)));
             trouble.inspect(|&trouble| afflict(world, node, trouble));
             *may_lack_base |= is_large && matches!(trouble, Some(Trouble::NearlyFull | Trouble::Full));
             is_one_well |= trouble.is_none() && !*may_lack_base;
         }
-        if world.random.random() && can_one_join {
+        // A new leader takes none until it has heard two machines.
+        if world.random.random() && able_to_join >= 2 {
             world.kill(client.preferred);
             world.start(client.preferred);
         }
@@ -110,7 +112,9 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         }
         let world = &mut client.world;
         let wait = world.now() - start;
-        ensure!(wait < LONGEST_WAIT, "round {round} waited for {wait:?}");
+        ensure!(wait < longest_wait, "round {round} waited for {wait:?}");
+        // A disk that has been given up is given twice as long the next time.
+        longest_wait = longest_wait.max(3 * wait);
 
         pasts.push(world.backend.lock().memory.copy());
         if is_one_well && world.random.random() {

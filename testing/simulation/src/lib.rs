@@ -40,7 +40,7 @@ pub use cramped::{cramped_storm, loss_when_cramped};
 pub use history::{
     accepts_a_batch_that_no_node_has, bases_are_cut_short, cluster_goes_on_without_a_restore,
     failover_beside_a_hung_keeper, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
-    keepers_lack_the_stamp, nodes_boot_late, only_witness_is_away,
+    keepers_lack_the_stamp, node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
     only_witness_of_an_unanswered_batch_is_away, standby_sees_the_store_go_back,
     store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
     store_forgets_large_batches, store_forgets_what_came_before_its_keepers,

@@ -8,13 +8,13 @@ use phantom_simulation::{
     cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, failover_beside_a_hung_keeper,
     grouped_storm, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
-    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, nodes_boot_late, only_witness_is_away,
-    only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
-    store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
-    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
-    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
-    tails_are_slow_to_fetch, wrong_clocks,
+    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, node_that_missed_a_batch_boots_first,
+    nodes_boot_late, only_witness_is_away, only_witness_of_an_unanswered_batch_is_away, restless_storm,
+    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
+    store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
+    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
+    storm, structure_storm, tails_are_slow_to_fetch, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -207,6 +207,13 @@ fn a_forgotten_batch_survives_clients_that_come_before_the_nodes() {
         );
     };
     (0..8).into_par_iter().for_each(run);
+}
+
+#[test]
+fn a_forgotten_batch_survives_a_late_boot_that_begins_with_the_node_which_missed_it() {
+    let run =
+        |seed| assert_eq!(node_that_missed_a_batch_boots_first(seed).unwrap(), ["job", "forgotten", "later"]);
+    (0..6).into_par_iter().for_each(run);
 }
 
 #[test]

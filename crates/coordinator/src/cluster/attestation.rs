@@ -32,6 +32,11 @@ impl Cluster {
         if self.has_shared_store && roster.count() > 0 && roster.sessions().next().is_none() {
             return Err(ErrorKind::Unavailable.because("no node is up to keep a copy of this write"));
         }
+        // That machine may have been down for the last writes. Two others would have them, and nothing can be stored on one anyway.
+        if self.has_shared_store && self.members.has_heard_one_of_many() {
+            let reason = "only one machine is up yet, which cannot show that the catalogue has not gone back";
+            return Err(ErrorKind::Unavailable.because(reason));
+        }
         Ok(())
     }
 

@@ -67,6 +67,11 @@ impl Membership {
             || (!self.is_taking_over() && self.machines_where(|node| !node.is_unheard()) >= self.copies)
     }
 
+    /// Whether this leader has heard only one machine, and has yet to hear several. With a single copy, one must do.
+    pub fn has_heard_one_of_many(&self) -> bool {
+        self.machines_where(|node| !node.is_unheard()) < self.copies && self.machines_where(|_| true) > 2
+    }
+
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.
     pub fn is_forming(&self) -> bool {
         self.now < self.ring_changed_at + self.failure_timeout
