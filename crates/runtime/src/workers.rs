@@ -296,6 +296,14 @@ impl Workers {
         outcome_of(tokio::spawn(in_turn)).await
     }
 
+    /// As [`blocking`](Self::blocking), on a driver's thread. The caller must hold one of the
+    /// [`input_turns`](Self::input_turns) until the call returns.
+    pub async fn blocking_a_driver<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
+        // In a task of its own it is no part of the caller's work, which can then be stopped without it.
+        let workers = self.clone();
+        outcome_of(tokio::spawn(async move { workers.drive(async { call() }).await })).await
+    }
+
     /// As [`blocking`](Self::blocking), for a call that may write to the disk. Such calls leave one thread to the others,
     /// so that a disk whose writes hang can still be read.
     pub async fn writing<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {

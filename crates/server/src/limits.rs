@@ -96,7 +96,7 @@ impl Limits {
         let user = caller.user().map(str::to_owned);
         let own = self.own_resolving.lock().entry(user).or_insert_with(|| Mounts::new(16)).clone();
         let (_own_turn, place) = own.turn_for(paths, PATIENCE).await?;
-        let _turn = self.resolving.turn_at(&place, PATIENCE).await?;
+        let _turn = self.resolving.turn_within(&place, PATIENCE).await?;
         Ok(tokio::task::spawn_blocking(call).await.expect("resolving a path does not panic"))
     }
 

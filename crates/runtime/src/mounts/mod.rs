@@ -62,25 +62,35 @@ impl Mounts {
         Self { turns, state: Arc::default(), has_changed: Arc::default() }
     }
 
+    /// How many turns there are.
+    pub fn count(&self) -> usize {
+        self.turns
+    }
+
     /// Waits for a turn for one long call on some `paths`, or says why there was none within `patience`. Their mounts count
     /// together as one *place*, which is returned too, since nobody can see which of them the call hangs on.
     pub async fn turn_for(&self, paths: Vec<String>, patience: Duration) -> Result<(Turn, String), String> {
         let name = |mounts: Names| Vec::from_iter(mounts).join(", ");
         let table = MountTable::read();
         let as_spelled = name(paths.iter().map(|path| table.mount_of(path)).collect());
-        let turn = self.turn_at(&as_spelled, patience).await?;
+        let turn = self.turn_within(&as_spelled, patience).await?;
         let follow = move || {
             let _turn = turn;
             paths.iter().map(|path| table.mount_behind_links(path)).collect()
         };
         let place = name(spawn_blocking(follow).await.expect("following links does not panic"));
-        Ok((self.turn_at(&place, patience).await?, place))
+        Ok((self.turn_within(&place, patience).await?, place))
     }
 
     /// The same for a `place` that [`turn_for`](Self::turn_for) has named.
-    pub async fn turn_at(&self, place: &str, patience: Duration) -> Result<Turn, String> {
-        let turn = timeout(patience, self.turn(Names::from([place.into()]).into())).await;
+    pub async fn turn_within(&self, place: &str, patience: Duration) -> Result<Turn, String> {
+        let turn = timeout(patience, self.turn_at(place)).await;
         turn.map_err(|_| format!("it waits for {place}, while earlier calls have yet to return"))
+    }
+
+    /// Waits for a turn at one `place`, however long that takes.
+    pub async fn turn_at(&self, place: &str) -> Turn {
+        self.turn(Names::from([place.into()]).into()).await
     }
 
     async fn turn(&self, names: Arc<Names>) -> Turn {

@@ -64,7 +64,7 @@ impl Reader {
         let mount = reading.mount_of(path);
         let mounts = reading.mounts.clone();
         let close = async move {
-            let _turn = mounts.turn(Names::from([mount.clone()]).into()).await;
+            let _turn = mounts.turn_at(&mount).await;
             let _call = Call::begin(&mounts, mount);
             drop(open);
         };
