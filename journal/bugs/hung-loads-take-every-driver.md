@@ -16,7 +16,7 @@ and surveys paths on the 512 threads that all requests block on. The scheduler t
 **Fix.** Whatever may call on a mount takes a *turn* at it, and one mount or bucket gets at most half of the turns (`crates/runtime/src/mounts`).
 
 - A node has T + 1 turns, so one driver is always left. A load takes one for each poll in which it may read, and none is kept across an await. So no node holds a turn while it
-  waits for another, and they cannot deadlock. Closing a file that a stopped load has left open takes a turn too.
+  waits for another, and they cannot deadlock. A long poll ends when another load waits for its mount. Closing a file that a stopped load has left open takes a turn too.
 - The coordinator has 64 for surveys. For resolving the paths of loads and exports it has 128, and 16 for each caller. A root on another mount is resolved only if no other root fits.
 - A node reports a mount that has left a read unanswered for 10 s, and `phantom loads` names it. After 60 s the load is suspended as soon as its memory is wanted, and its owner's
   other loads no longer wait for it. Of the loads that have been suspended for one mount, one is tried every 30 s.
@@ -27,12 +27,19 @@ and surveys paths on the 512 threads that all requests block on. The scheduler t
 `a_root_on_another_mount_is_not_asked_about_a_path_that_a_root_on_its_own_holds`. On real processes with FUSE, a job, a download, an export and a sound load went on beside loads that
 were cancelled or not, that came through a link, that had a table on each of two mounts, or whose mount's server was stopped. No node passed 3T + 8, and the loads ended once the mount answered.
 
-**Cost.** Loads from one mount compute at most (T + 1) / 2 at a time while they read, each with all helpers. Nodes send one more kind of event, and the answer to a load has `waiting`.
+**Cost.** Loads from one mount compute at most (T + 1) / 2 at a time while they read, each with all helpers. On a busy host, with nodes of two threads, a small load beside a large one
+from the same disk took 0.15 s before, and 0.44 s in a debug build after. A lone load of 4e7 edges took 3.4 to 4.4 s before, and 3.9 to 4.2 s after. Nodes send one more kind of event, and the answer to a load has `waiting`.
 A load that was suspended starts up to 30 s after its mount is back. One whose single reads take over a minute may not end while other work keeps wanting its memory.
+On a node of one or two threads, a file that is nearly all blank lines or comments keeps the other loads from its mount waiting while it is read, or until its load is cancelled.
+A root that is a link from one remote mount into another root no longer counts as the inner of the two.
 
 What a mount that hangs still holds up:
 
 - The loads that are inside a read keep their helpers and the memory that they have taken. Jobs may then have one thread each, and work that needs that memory is stopped at the limit.
 - Work that needs a hung load's grant waits for up to 80 s, once for each hang.
-- Loads of sound input wait, and say why, while as many mounts hang as [would hold up exports](two-hung-mounts-stall-exports.md). Jobs and exports do not.
+- Loads of sound input wait, and say why, while several mounts hang: two on a node of one thread, three on one of two, ten on one of sixteen. Jobs and exports do not.
 - The coordinator knows a survey's mounts by the paths that the request names. If 32 surveys hang behind links *inside* a folder, loads from that folder's own mount wait too.
+
+**Attempt to break it.** It found two faults of the mend, which a user could bring about, and both are mended. Following the links of a path of 1 MB took the coordinator hours
+(`a_path_is_not_followed_beyond_what_the_kernel_could_open`). A FIFO that was put in the place of a planned file passed for a mount that hangs, and held up all loads from its disk
+(`a_fifo_in_the_place_of_a_planned_file_is_refused_and_not_waited_for`). No way out of a root was found.

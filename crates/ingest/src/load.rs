@@ -74,13 +74,13 @@ impl Loader {
             splits,
             notes: saved.notes,
             workers,
-            input,
+            input: input.clone(),
             rank: exchange.rank(),
             nodes,
             shards,
             backups,
             budget: Arc::new(budget),
-            output: Arc::new(Output::new(sink)),
+            output: Arc::new(Output::new(sink, input)),
             max_shard_vertices: MAX_SHARD_VERTICES as usize,
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! Threads may not wait, and a [`Sink`] may. So threads queue their pieces in the [`Output`], and the task that drives
 //! the rounds hands them over. When too many are queued the threads stop, which slows the load to its disks' pace.
+//! They stop in the same way to let another load have its turn at the input's mount.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Host, Result};
 use phantom_format::graph::{Piece, ShardId};
+use phantom_runtime::mounts::Reader;
 use serde::{Deserialize, Serialize};
 
 /// How many bytes of pieces may be queued before the threads wait for the sink.
@@ -72,23 +74,30 @@ pub struct Stored {
 
 pub struct Output {
     sink: Arc<dyn AnySink>,
+    input: Reader,
     queue: Mutex<Vec<(ShardId, Piece, Vec<u8>)>>,
     queued_bytes: AtomicUsize,
     stored: Mutex<BTreeMap<ShardId, Stored>>,
 }
 
 impl Output {
-    pub fn new(sink: impl Sink) -> Self {
-        Self::to(Arc::new(sink))
+    pub fn new(sink: impl Sink, input: Reader) -> Self {
+        Self::to(Arc::new(sink), input)
     }
 
     /// An output to the same sink, with a queue and counts of its own.
     pub fn another(&self) -> Self {
-        Self::to(self.sink.clone())
+        Self::to(self.sink.clone(), self.input.clone())
     }
 
-    fn to(sink: Arc<dyn AnySink>) -> Self {
-        Self { sink, queue: Mutex::default(), queued_bytes: AtomicUsize::new(0), stored: Mutex::default() }
+    fn to(sink: Arc<dyn AnySink>, input: Reader) -> Self {
+        Self {
+            sink,
+            input,
+            queue: Mutex::default(),
+            queued_bytes: AtomicUsize::new(0),
+            stored: Mutex::default(),
+        }
     }
 
     /// Queues a piece. Rounds flush the queue themselves; outside one, call [`flush`](Host::flush).
@@ -123,7 +132,7 @@ impl Output {
 
 impl Host for Output {
     fn is_backlogged(&self) -> bool {
-        self.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES
+        self.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES || self.input.should_give_way()
     }
 
     async fn flush(&self) -> Result<()> {

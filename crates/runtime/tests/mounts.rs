@@ -152,6 +152,21 @@ async fn a_mount_that_answers_slowly_is_not_silent() {
     assert_eq!(obstacles, (Some("/a".into()), None));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_long_poll_gives_way_only_to_a_load_that_waits_for_its_mount() {
+    let node = Node::new(1);
+    let reader = node.reader();
+    let gives_way_to = async |path: &str| {
+        let other = node.reader();
+        let mut load = Box::pin(other.in_turns(vec![path.into()], async {}));
+        let _ = futures::poll!(&mut load);
+        let _ = advance(SILENCE).now_or_never();
+        reader.should_give_way()
+    };
+    let poll = async { [gives_way_to("/b/edges").await, gives_way_to("/a/other").await] };
+    assert_eq!(reader.in_turns(vec!["/a/edges".into()], poll).await, [false, true]);
+}
+
 #[tokio::test]
 async fn files_that_hang_when_they_are_closed_hold_up_nothing_else() {
     let mut node = Node::new(1);

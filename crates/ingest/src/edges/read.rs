@@ -99,6 +99,7 @@ impl ReadSection<'_> {
     fn read_batch(&self) -> Result<bool> {
         let Some((mut sources, mut targets)) = self.next_chunk()? else { return Ok(false) };
         while 2 * sources.len() <= batch_size(self.loader)
+            && !self.loader.input.should_give_way()
             && let Some((more_sources, more_targets)) = self.next_chunk()?
         {
             sources.extend(more_sources);

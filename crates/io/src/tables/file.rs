@@ -7,11 +7,14 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use phantom_runtime::memory::is_overdue;
 use phantom_runtime::mounts::note_answer;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::stamp::{self, Stamp};
@@ -121,7 +124,7 @@ impl File {
 
     /// The kernel says where the open file lies, so no link that comes or goes meanwhile can mislead the check.
     fn open_on_disk(&self) -> io::Result<fs::File> {
-        let file = fs::File::open(&self.path)?;
+        let file = open_regular(&self.path)?;
         if let Some(root) = &self.root
             && !fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?
                 .starts_with(fs::canonicalize(root)?)
@@ -145,6 +148,23 @@ impl File {
     pub fn head(&self, count: u64) -> Result<Bytes, Error> {
         self.open()?.read(0..count.min(self.len)).map_err(|error| Error::at(self, error))
     }
+}
+
+/// Opens an input file. Opening a FIFO that has been put in its place would block, and pass for a mount that hangs.
+pub fn open_regular(path: &str) -> io::Result<fs::File> {
+    let file = loop {
+        match rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
+            // Another process has a lease on it, which the kernel has begun to break.
+            Err(Errno::WOULDBLOCK) if !is_overdue() => std::thread::sleep(Duration::from_millis(20)),
+            Err(Errno::INTR) => {}
+            opened => break fs::File::from(opened?),
+        }
+    };
+    if !file.metadata()?.is_file() {
+        return Err(io::Error::other(CHANGED));
+    }
+    rustix::fs::fcntl_setfl(&file, OFlags::empty())?;
+    Ok(file)
 }
 
 impl fmt::Display for File {

@@ -14,6 +14,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::Digest;
+use crate::tables::file::open_regular;
 
 /// The same in all processes and containers of one running kernel, where it can be learned.
 static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
@@ -124,7 +125,7 @@ impl Stamp {
 }
 
 fn checksum_of_ends(path: &str, len: u64) -> Option<u32> {
-    let file = fs::File::open(path).ok()?;
+    let file = open_regular(path).ok()?;
     let count = len.min(END_BYTES);
     let mut bytes = vec![0; 2 * count as usize];
     let (first, last) = bytes.split_at_mut(count as usize);

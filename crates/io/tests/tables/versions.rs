@@ -53,6 +53,17 @@ fn a_file_of_the_same_length_and_age_is_not_taken_for_the_one_that_was_planned()
 }
 
 #[test]
+fn a_fifo_in_the_place_of_a_planned_file_is_refused_and_not_waited_for() {
+    let files = Files::new(&[("e", b"1,2\n")]);
+    let plan = files.input().plan().unwrap();
+    fs::remove_file(files.path("e")).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(files.path("e")).status().unwrap().success());
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || done.send(rows_of(&plan).unwrap_err().to_string()));
+    assert!(outcome.recv_timeout(Duration::from_secs(60)).unwrap().contains("changed during the load"));
+}
+
+#[test]
 fn a_file_that_is_overwritten_while_it_is_open_is_not_read_on() {
     let files = Files::new(&[("e", "1,2\n".repeat(500_000).as_bytes())]);
     let mut chunks = files.input().plan().unwrap().edges[0].read();

@@ -18,6 +18,9 @@ use tokio::time::Instant;
 use super::{MountTable, Mounts, Names};
 use crate::Workers;
 
+/// A poll that has had its turn for so long should end if that is wanted.
+const SHORTEST_TURN: Duration = Duration::from_millis(20);
+
 /// One attempt's reads. The default takes no turns, and is for input that cannot hang.
 #[derive(Clone, Default)]
 pub struct Reader(Option<Arc<Reading>>);
@@ -31,14 +34,23 @@ struct Reading {
     located: Mutex<BTreeMap<String, String>>,
     /// The mounts that it needs at present.
     needed: Mutex<Arc<Names>>,
+    /// When its present turn began, if it has one.
+    turn_began: Mutex<Option<Instant>>,
 }
 
 impl Reader {
     /// A reader that takes its turns from a node's [`input_turns`](Workers::input_turns).
     pub fn new(mounts: Mounts, workers: Workers, table: MountTable) -> Self {
         let runtime = Handle::current();
-        let reading =
-            Reading { mounts, workers, runtime, table, located: Mutex::default(), needed: Mutex::default() };
+        let reading = Reading {
+            mounts,
+            workers,
+            runtime,
+            table,
+            located: Mutex::default(),
+            needed: Mutex::default(),
+            turn_began: Mutex::default(),
+        };
         Self(Some(reading.into()))
     }
 
@@ -70,6 +82,15 @@ impl Reader {
         };
         let workers = reading.workers.clone();
         reading.runtime.spawn(async move { workers.drive(close).await });
+    }
+
+    /// Whether the present poll should end soon, because other work waits for a turn at one of its mounts.
+    pub fn should_give_way(&self) -> bool {
+        let Some(reading) = &self.0 else { return false };
+        let needed = reading.needed.lock().clone();
+        let has_had_its_turn = reading.turn_began.lock().is_some_and(|at| at.elapsed() >= SHORTEST_TURN);
+        has_had_its_turn
+            && reading.mounts.state.lock().waiting.values().any(|names| !names.is_disjoint(&needed))
     }
 
     /// A mount that holds up this attempt, and has been silent for at least some `time`.
@@ -105,7 +126,10 @@ impl Reading {
         let mut work = pin!(work);
         loop {
             let turn = self.mounts.turn(names.clone()).await;
-            if let Poll::Ready(outcome) = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+            *self.turn_began.lock() = Some(Instant::now());
+            let poll = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await;
+            *self.turn_began.lock() = None;
+            if let Poll::Ready(outcome) = poll {
                 *self.needed.lock() = Arc::default();
                 return outcome;
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Component, Path, PathBuf};
 
 /// The kernel's list of mounts, which it gives without asking any of them.
@@ -11,6 +12,8 @@ const LOCAL_FILE_SYSTEMS: [&str; 6] = ["ext4", "xfs", "btrfs", "zfs", "tmpfs", "
 
 /// As many as the kernel follows.
 const MOST_LINKS: usize = 40;
+/// The kernel opens none that is longer.
+const LONGEST_PATH: usize = 4096;
 
 /// The process's mount points, each with whether it is local.
 #[derive(Clone, Default)]
@@ -55,7 +58,7 @@ impl MountTable {
 
     /// The path with its first link or `..` resolved, if it has one before it leaves the local mounts.
     fn follow_link(&self, path: &Path) -> Option<PathBuf> {
-        let mut rest = path.components();
+        let mut rest = Some(path).filter(|path| path.as_os_str().len() <= LONGEST_PATH)?.components();
         let mut folder = PathBuf::new();
         loop {
             let name = rest.next()?;
@@ -65,10 +68,12 @@ impl MountTable {
             }
             let entry = folder.join(name);
             self.innermost(&entry).filter(|&(_, &is_local)| is_local)?;
-            if let Ok(target) = fs::read_link(&entry) {
-                return Some(folder.join(target).join(rest));
+            match fs::read_link(&entry) {
+                Ok(target) => return Some(folder.join(target).join(rest)),
+                // It is there, and is no link.
+                Err(error) if error.kind() == ErrorKind::InvalidInput => folder = entry,
+                Err(_) => return None,
             }
-            folder = entry;
         }
     }
 
@@ -82,6 +87,13 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn a_path_is_not_followed_beyond_what_the_kernel_could_open() {
+        let table = MountTable::parse("disk / ext4 rw 0 0");
+        assert_eq!(table.follow_link(Path::new("/no such folder/a/../b")), None);
+        assert_eq!(table.follow_link(Path::new(&format!("/tmp/..{}", "/a".repeat(LONGEST_PATH)))), None);
+    }
 
     #[test]
     fn links_are_followed_only_as_far_as_a_mount_that_has_a_server() {
