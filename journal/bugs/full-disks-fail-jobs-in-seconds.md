@@ -23,3 +23,5 @@ holds up the others for as long.
 
 **Attempt to break it.** The reproductions `full_disk_locks_out_rm`, `full_disk_and_failover_fail_queue` and `one_full_disk_fails_loads` were run
 again, and say `held`. The first now stops waiting for its batch before that fails, so it was also run with a longer wait.
+On two and three real machines whose disks stayed full, an export and a download went on, a load failed after 35 s, and a job was done 8 s after room was made. A user's loads that
+were too large met her quota and delayed nobody. The operator's delayed another user's jobs by up to 62 s, and failed none.

@@ -21,4 +21,4 @@ keepers' furthest progress was ordered by steps, so a new keeper that died midwa
 
 **Cost.** With etcd only. While no disk takes writes, each write is offered to every node, three at a time and with up to 5 MiB each, before its client is answered.
 
-**Attempt to break it.** 3,000 seeds of that scenario held, and 150 with a catalogue of 18 MB. So did the real nodes. Nobody else has tried yet.
+**Attempt to break it.** 3,000 seeds of that scenario held, and 150 with a catalogue of 18 MB. So did the real nodes. A second reader found nothing, and ran no case of failing disks.

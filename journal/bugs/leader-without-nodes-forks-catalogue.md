@@ -19,4 +19,6 @@ without the fix. `a_new_leader_takes_no_write_until_a_node_that_knew_the_catalog
 **Cost.** While no node is up, commands that write are `unavailable`, and with etcd and a new leader so are those that read. They wait two minutes for a node. `/metrics` then has only the nodes' gauges.
 A machine that missed the forgotten writes, and boots first, can still mislead a leader: that is [only witness is away](only-witness-is-away.md).
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** [One machine that had missed the writes was still enough](one-machine-attests-old-catalogue.md). Twelve real clusters, with etcd and without, came back with all or most disks
+emptied, with one survivor, with no node for 30 s, before their first load, or from a restore. Each took writes again, but for a lone survivor with an empty disk, which waits for a second machine as documented.
+By reading, a load on the embedded catalogue does not wait for a node with a stamp, though it needs two machines.

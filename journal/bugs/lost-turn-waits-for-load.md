@@ -16,4 +16,4 @@ before for up to 881 s. That is a part of [the open bug](turns-that-no-minute-ho
 
 **Attempt to break it.** 244 random nights of the state machine ran with and without the mend. They had the operator's load, slow passes, loads and exports that keep nothing, and
 a stream of visitors. All work ended in each, and the operator's load at the same second. Fewer visits were late (1,590 against 1,669), and the nights were 2% shorter. A night's longest wait was 2% longer on
-average, and 307 s longer at worst, which is the cost above. 250 fresh seeds each of the calm crowd and of slow work passed. No fault was found.
+average, and 307 s longer at worst, which is the cost above. 250 fresh seeds each of the calm crowd and of slow work passed, and 60 of the stormy crowd. No fault was found.

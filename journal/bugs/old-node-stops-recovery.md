@@ -21,4 +21,4 @@ has the case that must stop.
 
 **Cost.** A record of about 70 bytes for each leader that drew a stamp, which is never removed. The fixture of the unreleased format was made again, with a restore.
 
-**Attempt to break it.** 30 seeds of the restore, 100 of the many leaders and 200 of the two histories held, and so did the restore on real nodes and real etcd. Nobody else has tried yet.
+**Attempt to break it.** 30 seeds of the restore, 100 of the many leaders and 200 of the two histories held, and so did the restore on real nodes and real etcd. A second reader found nothing. The scenario of the restore now does what the command does, and is otherwise unchanged.

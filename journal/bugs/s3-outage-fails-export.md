@@ -29,3 +29,4 @@ it begins while files are copied out of a turn. A download waits five minutes at
 served by S3 takes a cut of over 10 to 20 s for a wrong endpoint, and on a node that is still `invalid`. A server that ignores `If-Match` can
 serve a removal of `_SUCCESS` after the next turn has written it. And a copy that a server has begun, and ends only after a later turn has
 published, adds a file, as [before](late-removal-takes-marker.md); that now takes a second outage or another export.
+A second reader found no further limit, and ran nothing.
