@@ -273,6 +273,34 @@ def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):
             cluster.load("lake", url)
 
 
+@pytest.mark.parametrize(
+    ("marker", "refusal"), [("_delta_log", "Delta table"), ("_temporary", "still writing")]
+)
+def test_a_busy_server_does_not_hide_what_lies_around_the_input(s3, cluster, monkeypatch, marker, refusal):
+    s3.put_object(Bucket="graphs", Key=f"hidden{marker}/{marker}/0.json", Body=b"{}")
+    s3.put_object(Bucket="graphs", Key=f"hidden{marker}/day=1/part.csv", Body=b"1,2")
+    serve = S3Response._bucket_response
+    refused = []
+
+    def serve_or_refuse(response, *arguments):
+        if len(refused) >= 9 or not response.querystring.get("prefix", [""])[0].endswith(f"/{marker}/"):
+            return serve(response, *arguments)
+        refused.append(marker)
+        return 503, {}, "<Error><Code>SlowDown</Code></Error>"
+
+    monkeypatch.setattr(S3Response, "_bucket_response", serve_or_refuse)
+    with pytest.raises(phantom.InvalidInput, match=refusal):
+        cluster.load(f"hidden{marker}", f"s3://graphs/hidden{marker}/day=1")
+    assert len(refused) == 9
+
+
+def test_a_load_outlasts_a_busy_server(s3, cluster, monkeypatch):
+    s3.put_object(Bucket="graphs", Key="patient.csv", Body=b"1,2\n2,3\n")
+    refused = be_busy(monkeypatch, lambda method, key: (method, key) == ("GET", "patient.csv"), times=20)
+    assert cluster.load("patient", "s3://graphs/patient.csv").edges == 2
+    assert len(refused) == 20
+
+
 def test_a_list_of_tables_is_one_table(s3, cluster):
     s3.put_object(Bucket="graphs", Key="monday.csv", Body=b"src,dst\n1,2")
     assert cluster.load("days", ["s3://graphs/monday.csv", {"src": [3], "dst": [4]}]).edges == 2

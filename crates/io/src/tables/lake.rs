@@ -4,11 +4,13 @@
 //! Parquet files, and only a log says which of them count. Reading all the files would give a wrong graph
 //! with no error, so such a table is refused, as is any folder or file inside one.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
+
+use rustix::io::Errno;
 
 use crate::tables::file::File;
-use crate::tables::{Error, s3};
+use crate::tables::{Error, Outage, s3};
 
 /// The folders that hold a table's log, directly below its root, and what they make of the table.
 const LOG_FOLDERS: [(&str, &str); 4] = [
@@ -36,7 +38,7 @@ pub fn refuse_tables(path: &str, files: &[File]) -> Result<(), Error> {
             return Err(refusal(&file.path, table));
         }
     }
-    if let Some(table) = enclosing_table(path) {
+    if let Some(table) = enclosing_table(path)? {
         return Err(refusal(path, table));
     }
     Ok(())
@@ -71,32 +73,47 @@ fn is_hive_delta(name: &str) -> bool {
 }
 
 /// The kind of table whose root is one of the folders above `path`.
-fn enclosing_table(path: &str) -> Option<&'static str> {
+fn enclosing_table(path: &str) -> Result<Option<&'static str>, Error> {
     // A link may lead into a table from outside it.
     let resolved = fs::canonicalize(path).unwrap_or_else(|_| path.into());
     let mut child = resolved.as_path();
     while let Some(root) = child.parent().filter(|root| *root != Path::new("s3:")) {
-        if let Some((_, table)) = LOG_FOLDERS.iter().find(|(log, _)| !names_in(&root.join(log)).is_empty()) {
-            return Some(table);
+        for (log, table) in LOG_FOLDERS {
+            if !names_in(&root.join(log))?.is_empty() {
+                return Ok(Some(table));
+            }
         }
         // `metadata` and `manifest` are common words, so the names in them decide.
         for (folder, table) in [("metadata", ICEBERG), ("manifest", PAIMON)] {
-            if names_in(&root.join(folder)).iter().any(|name| table_marked_by(name) == Some(table)) {
-                return Some(table);
+            if names_in(&root.join(folder))?.iter().any(|name| table_marked_by(name) == Some(table)) {
+                return Ok(Some(table));
             }
         }
         child = root;
     }
-    None
+    Ok(None)
 }
 
-/// The first names in `folder`. There are none if it is missing, or if this process may not look into it.
-pub fn names_in(folder: &Path) -> Vec<String> {
+/// The first names in `folder`. There are none if it is missing, or if this process may not look into it. A fault that hides
+/// them is an error.
+pub fn names_in(folder: &Path) -> Result<Vec<String>, Error> {
     const MOST_NAMES: usize = 1000;
     let url = folder.to_string_lossy();
-    if s3::is_s3(&url) {
-        return s3::first_names(&url, MOST_NAMES).unwrap_or_default();
+    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+    let names = match s3::is_s3(&url) {
+        true => s3::first_names(&url, MOST_NAMES),
+        false => fs::read_dir(folder).and_then(|entries| entries.take(MOST_NAMES).map(name).collect()),
+    };
+    let is_fault = |error: &io::Error| match Errno::from_io_error(error) {
+        Some(
+            Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::PERM | Errno::LOOP | Errno::NAMETOOLONG,
+        ) => false,
+        errno => errno.is_some() || Outage::behind(error).is_some(),
+    };
+    match names {
+        Err(error) if is_fault(&error) => {
+            Err(Error::at(&*url, format!("cannot tell whether this belongs to the input's table: {error}")))
+        }
+        names => Ok(names.unwrap_or_default()),
     }
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten().take(MOST_NAMES);
-    entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
 }

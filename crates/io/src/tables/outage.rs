@@ -1,11 +1,14 @@
 //! Tells a fault of S3 that may pass from a mistake, and says for how long it is waited out.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// An endpoint that has never answered is probably wrong, so it gets only so many tries and so much time.
 const TRIES_AT_A_STRANGER: u32 = 3;
 const PATIENCE_WITH_A_STRANGER: Duration = Duration::from_secs(10);
+
+/// A reader waits less long than a writer: a load holds its memory meanwhile, and loses nothing that cannot be read again.
+const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 
 /// S3 gave no answer, or said that it cannot serve now. The request may have been served, or may yet be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +28,24 @@ impl Outage {
     /// The outage that caused `error`, if one did.
     pub fn behind(error: &io::Error) -> Option<&Self> {
         error.get_ref()?.downcast_ref()
+    }
+
+    /// Repeats a `request` that changes nothing, for as long as it meets an outage that may pass. If it is for an object that
+    /// `was_listed`, even by another process, the endpoint is taken to be the right one.
+    pub(super) async fn ride_out<T, F>(was_listed: bool, request: impl Fn() -> F) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let start = Instant::now();
+        loop {
+            let outcome = request().await;
+            let outage = outcome.as_ref().err().and_then(Self::behind);
+            let may_pass = outage.is_some_and(|outage| outage.has_answered || was_listed);
+            if !may_pass || start.elapsed() >= PATIENCE_OF_A_READER {
+                return outcome;
+            }
+            tokio::time::sleep(Self::PAUSE).await;
+        }
     }
 
     /// Whether to try again, after so many `tries` of which the first failed so long `ago`.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::client::{HttpError, HttpErrorKind};
@@ -45,10 +45,11 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
     let url = url.trim_end_matches('/').to_owned();
     wait(async move {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
-        let below: Vec<_> = store.list(Some(&key)).try_collect().await.map_err(explain)?;
+        let list = || store.list(Some(&key)).try_collect().map_err(explain);
+        let below: Vec<_> = Outage::ride_out(false, list).await?;
         HAS_ANSWERED.store(true, Relaxed);
         if below.is_empty() && !key.is_root() {
-            let object = store.head(&key).await.map_err(explain)?;
+            let object = Outage::ride_out(false, || store.head(&key).map_err(explain)).await?;
             return Ok(vec![(url, object.size, version(&object))]);
         }
         let objects = below.iter().map(|object| {
@@ -87,9 +88,12 @@ pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
 pub(crate) fn first_names(url: &str, count: usize) -> io::Result<Vec<String>> {
     let Object { store, key, .. } = Object::at(url)?;
     wait(async move {
-        let objects = store.list(Some(&key)).take(count);
-        let names = objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
-        names.try_collect().await.map_err(explain)
+        let list = || {
+            let objects = store.list(Some(&key)).take(count);
+            let names = objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
+            names.try_collect().map_err(explain)
+        };
+        Outage::ride_out(false, list).await
     })
 }
 
@@ -114,23 +118,27 @@ impl Object {
 
     /// Exactly the bytes in `range`, of the version of the object that `file` describes.
     pub fn read(&self, range: Range<u64>, file: &File) -> io::Result<Bytes> {
-        let Self { store, key, .. } = self.clone();
-        let File { len, version, .. } = file.clone();
+        let object = self.clone();
+        let file = file.clone();
         wait_unless_stopped(async move {
-            let changed = || io::Error::other(CHANGED);
-            let wanted = range.end - range.start;
-            let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
-            // The answer says which version it is of, even from a server that would ignore `If-Match`.
-            let answer = match store.get_opts(&key, options).await {
-                Err(error) if error.to_string().contains("InvalidRange") => return Err(changed()),
-                answer => answer.map_err(explain)?,
-            };
-            if answer.meta.size != len || !(version.is_empty() || is_version(&answer.meta, &version)) {
-                return Err(changed());
-            }
-            let bytes = answer.bytes().await.map_err(explain)?;
-            if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(changed()) }
+            Outage::ride_out(true, || object.try_to_read(range.clone(), &file)).await
         })
+    }
+
+    async fn try_to_read(&self, range: Range<u64>, File { len, version, .. }: &File) -> io::Result<Bytes> {
+        let changed = || io::Error::other(CHANGED);
+        let wanted = range.end - range.start;
+        let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+        // The answer says which version it is of, even from a server that would ignore `If-Match`.
+        let answer = match self.store.get_opts(&self.key, options).await {
+            Err(error) if error.to_string().contains("InvalidRange") => return Err(changed()),
+            answer => answer.map_err(explain)?,
+        };
+        if answer.meta.size != *len || !(version.is_empty() || is_version(&answer.meta, version)) {
+            return Err(changed());
+        }
+        let bytes = answer.bytes().await.map_err(explain)?;
+        if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(changed()) }
     }
 
     pub fn delete(self) -> io::Result<()> {

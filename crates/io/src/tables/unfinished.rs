@@ -52,7 +52,7 @@ fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> 
     for root in spellings.flat_map(|path| path.ancestors().take_while(is_partition).filter_map(Path::parent))
     {
         // A write to other partitions does no harm to one that was whole before it began.
-        if let Some(drafts) = drafts_in(root)
+        if let Some(drafts) = drafts_in(root)?
             && success_after(root, files.iter()).is_none()
         {
             return Err(refusal(&root.to_string_lossy(), &drafts));
@@ -62,11 +62,11 @@ fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> 
 }
 
 /// The name of a folder of drafts at the `root` of a table.
-fn drafts_in(root: &Path) -> Option<String> {
-    match lake::names_in(&root.join(DRAFTS)).is_empty() {
-        true => lake::names_in(root).into_iter().find(|name| name.starts_with(STAGED_DRAFTS)),
+fn drafts_in(root: &Path) -> Result<Option<String>, Error> {
+    Ok(match lake::names_in(&root.join(DRAFTS))?.is_empty() {
+        true => lake::names_in(root)?.into_iter().find(|name| name.starts_with(STAGED_DRAFTS)),
         false => Some(DRAFTS.to_owned()),
-    }
+    })
 }
 
 fn refusal(folder: &str, name: &str) -> Error {

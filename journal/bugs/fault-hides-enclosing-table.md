@@ -1,0 +1,16 @@
+# A passing fault let a folder of a Delta table be loaded as plain files
+
+**State:** mended.
+
+**How it showed.** By reading, and then against a server that answered one listing with `SlowDown`. A partition of a Delta table was loaded without a word, although its files may hold deleted rows.
+The drafts of a write that is under way are looked for in the same way.
+
+**Cause.** Any error in looking at the folders above the input was taken to mean that nothing was there.
+
+**Fix.** Only a folder that is missing or may not be read counts as empty (`io/src/tables/lake.rs`). An outage of S3 is [waited out](short-s3-outage-fails-load.md), and any other fault fails the load.
+
+**Test.** `test_a_busy_server_does_not_hide_what_lies_around_the_input` in `python/tests/test_s3.py`, which failed before. No test has a disk fail there.
+
+**Cost.** A load fails if a folder above it has a `metadata`, a `manifest` or a log that gives an I/O error.
+
+**Attempt to break it.** Not yet made.
