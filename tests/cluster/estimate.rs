@@ -133,6 +133,35 @@ fn several_users_download_long_ids_at_once_within_a_low_limit() -> Result<()> {
     assert_peaks_within(&fixture, LIMIT)
 }
 
+/// Leaves no room for a blob of 11 MB.
+const TINY_LIMIT: u64 = 32 << 20;
+
+fn download_blobs_that_do_not_fit() -> Result<Fixture> {
+    let fixture = Fixture::start("--nodes 1 --threads 2 --failure-timeout 60s")?;
+    let pair = |number: usize| format!("a{number:06000},b{number:06000}\n");
+    let pairs = String::from_iter((0..30_000).map(pair));
+    fixture
+        .command("load g")
+        .path("--edges", fixture.write("edges.csv", format!("src,dst\n{pairs}"))?)
+        .succeed()?;
+    fixture.submit("g", &[json!({"name": "job", "algorithm": "degree"})])?.arg("--wait").succeed()?;
+    restart_in(&fixture, TINY_LIMIT)?;
+    fixture.command("result 1").path("--out", fixture.path("out")).succeed()?;
+    Ok(fixture)
+}
+
+#[test]
+fn a_result_is_downloaded_from_an_idle_node_that_has_no_room_for_one_of_its_blobs() -> Result<()> {
+    download_blobs_that_do_not_fit().map(drop)
+}
+
+/// An open bug: see `journal/bugs/one-blob-outgrows-idle-node.md`.
+#[test]
+#[should_panic = "reached"]
+fn a_node_that_has_no_room_for_one_blob_stays_within_its_limit() {
+    assert_peaks_within(&download_blobs_that_do_not_fit().unwrap(), TINY_LIMIT).unwrap();
+}
+
 #[test]
 fn the_limit_for_a_snapshot_lays_out_many_vertices_that_have_no_message_slot() -> Result<()> {
     let fixture = Fixture::start("--nodes 1 --threads 8 --failure-timeout 60s")?;

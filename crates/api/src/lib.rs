@@ -161,4 +161,7 @@ pub trait Blobs: Send + Sync {
 
     /// How many bytes that is.
     async fn size(&self, name: &str) -> Result<u64>;
+
+    /// Whether no run is using the node's memory.
+    fn is_idle(&self) -> bool;
 }

@@ -188,6 +188,10 @@ impl Blobs for Node {
     async fn size(&self, name: &str) -> phantom_api::Result<u64> {
         self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
     }
+
+    fn is_idle(&self) -> bool {
+        !self.0.computing_runs.any()
+    }
 }
 
 fn blob_named(name: &str) -> phantom_api::Result<BlobId> {

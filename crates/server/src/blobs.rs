@@ -38,6 +38,10 @@ const READS_PER_USER: u32 = 2;
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(15);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
+/// If it finds no room so many times in a row while nothing else uses the node, it never will. It is then sent all the same,
+/// or a result that is done could not be read.
+const HOPELESS_LOOKS: u32 = 10;
+
 /// How long it may still take to leave once work needs that memory. The work waits for 2 s.
 const TIME_TO_REPAY: Duration = Duration::from_secs(1);
 
@@ -170,22 +174,29 @@ impl BlobServer {
     }
 
     /// Waits for spare memory, if a blob of this size needs it.
-    async fn borrow(&self, size: usize) -> Result<Option<(Loan, Reservation)>> {
+    async fn borrow(&self, size: usize) -> Result<Option<(Loan, Option<Reservation>)>> {
         if size <= self.share {
             return Ok(None);
         }
         let deadline = Instant::now() + WAIT_FOR_MEMORY;
         let _first = self.borrowers.lock().await;
+        let mut looks_alone = 0;
         loop {
-            match Loan::of(size) {
-                Ok(loan) => return Ok(Some(loan)),
-                Err(_) if Instant::now() < deadline => sleep(LOOK_AGAIN).await,
-                Err(error) => {
+            let error = match Loan::of(size) {
+                Ok((loan, room)) => return Ok(Some((loan, Some(room)))),
+                Err(error) => error,
+            };
+            match Loan::unlimited().filter(|_| self.blobs.is_idle()) {
+                Some(loan) if looks_alone == HOPELESS_LOOKS => return Ok(Some((loan, None))),
+                Some(_) => looks_alone += 1,
+                None if Instant::now() < deadline => looks_alone = 0,
+                None => {
                     let reason =
                         format!("the node has no room to send it: {error}; try later, or raise --memory");
                     return Err(ErrorKind::Unavailable.because(reason));
                 }
             }
+            sleep(LOOK_AGAIN).await;
         }
     }
 }

@@ -63,6 +63,13 @@ impl Loan {
         Ok((Self(signal), budget::reserve(bytes)?))
     }
 
+    /// Lends whatever is needed, even past the limit, unless spare memory is in other use or work is waiting for room.
+    pub fn unlimited() -> Option<Self> {
+        let is_alone = SPARE.lock().work.iter().all(|(work, _)| work.strong_count() == 0);
+        let signal = StopSignal::default();
+        (is_alone && admit(&signal, Precedence::ForClient).is_ok()).then_some(Self(signal))
+    }
+
     /// Returns once some work waits for this memory.
     pub async fn wanted_back(&self) {
         let _ = self.0.subscribe().wait_for(Option::is_some).await;
