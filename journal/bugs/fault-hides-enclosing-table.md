@@ -13,4 +13,4 @@ The drafts of a write that is under way are looked for in the same way.
 
 **Cost.** A load fails if a folder above it has a `metadata`, a `manifest` or a log that gives an I/O error.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** By reading only, for errors that an ordinary folder gives and that would now fail a load. None was found.

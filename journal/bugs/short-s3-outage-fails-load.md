@@ -12,4 +12,4 @@
 
 **Cost.** A node whose own `AWS_ENDPOINT_URL` is wrong fails a load after two minutes instead of 4 s. So does a node that stays cut from S3, although the others could read its share.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** By reading only. A load that is stopped ends its repeated request, and each try checks the object's version again. Nothing was found.
