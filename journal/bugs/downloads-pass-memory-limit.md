@@ -16,11 +16,9 @@ waits for the loans, and a client that has not taken its blob a second later los
 
 **Cost.** A large blob is read only when its user's last one has left, which made those downloads about a quarter slower on three nodes. If a node has no room for it within 15 s, the request is refused as `unavailable`.
 A download over a slow link can fail while work keeps reaching the limit.
-A blob that does not fit even on an idle node cannot be downloaded until `--memory` is raised. The client's requests wait behind one another, so it reports that only after three minutes, as `no answer in 20s`.
 
 **Attempt to break it.** Three users asked for three large blobs each and read none, while searches ran in 90 and 100 MiB. Before, all eight searches failed. Now all
-ended at their first attempt, up to 3 s later. A second person downloaded in 32 to 96 MiB, beside endless jobs and 100 searches, with wide columns and with a client that stuttered.
-All ended, at worst in 6.9 s for 1.8, except blobs of 11 MB in 32 MiB, which is the last cost above. The Python client was not tried.
+ended at their first attempt, up to 3 s later.
 
 Someone else then ran downloads in 32 to 96 MiB: idle, beside endless jobs and searches, with wide columns and with a slow client. They took up to 6.9 s instead of 1.8. But in 32 MiB, blobs of 11 MB
 could no longer be downloaded at all. Such a blob is now sent if nothing else uses the node for half a second, and takes it [past its limit](one-blob-outgrows-idle-node.md) as it did before.
