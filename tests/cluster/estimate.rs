@@ -133,13 +133,15 @@ fn several_users_download_long_ids_at_once_within_a_low_limit() -> Result<()> {
     assert_peaks_within(&fixture, LIMIT)
 }
 
-/// Leaves no room for a blob of 11 MB.
-const TINY_LIMIT: u64 = 32 << 20;
+/// The least that a node accepts.
+const TINY_LIMIT: u64 = 24 << 20;
 
 fn download_blobs_that_do_not_fit() -> Result<Fixture> {
     let fixture = Fixture::start("--nodes 1 --threads 2 --failure-timeout 60s")?;
-    let pair = |number: usize| format!("a{number:06000},b{number:06000}\n");
-    let pairs = String::from_iter((0..30_000).map(pair));
+    // The ids do not compress, and several fall into one shard.
+    let word = |number: u64| format!("{:08x}", phantom_runtime::checksum(&number.to_le_bytes()));
+    let id = |number: u64| String::from_iter((number << 20..(number + 1) << 20).map(word));
+    let pairs = String::from_iter((0..24).map(|number| format!("v{},v\n", id(number))));
     fixture
         .command("load g")
         .path("--edges", fixture.write("edges.csv", format!("src,dst\n{pairs}"))?)
