@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -62,9 +62,11 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
     fixture.load("g", &sample(), "")?;
     let node = fixture.cluster.status()?.nodes.remove(2);
     let pid = Pid::from_raw(node.pid as i32).context("no pid")?;
-    let job = json!({"algorithm": "pagerank", "iterations": 1000});
+    // On an idle host a thousand supersteps are over before enough measurements can have been made.
+    let job = json!({"algorithm": "pagerank", "iterations": 10_000});
     let is_over = AtomicBool::new(false);
-    scope(|threads| {
+    let start = Instant::now();
+    let named_after = scope(|threads| {
         threads.spawn(|| {
             while !is_over.load(Relaxed) && kill_process(pid, Signal::STOP).is_ok() {
                 sleep(Duration::from_millis(190));
@@ -72,11 +74,14 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
                 sleep(Duration::from_millis(10));
             }
         });
+        let named = threads.spawn(|| await_slow(&fixture, &[&node.id]).map(|()| start.elapsed()));
         let outcome = fixture.check("g", &sample().reference(), &[job], "");
         let outcome = outcome.and_then(|()| await_slow(&fixture, &[&node.id]));
+        let named_after = named.join().expect("waiting does not panic");
         is_over.store(true, Relaxed);
-        outcome
+        outcome.and(named_after)
     })?;
-    assert!(!fixture.job("j0")?.resumed_from.is_empty());
+    let moved_at = *fixture.job("j0")?.resumed_from.first().context("the job ended on the slow node")?;
+    assert!(moved_at < 1000 || named_after < Duration::from_secs(10), "{moved_at}, after {named_after:?}");
     await_slow(&fixture, &[])
 }
