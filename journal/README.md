@@ -97,7 +97,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [Many loads from a mount that hangs hold up all work on their nodes](bugs/hung-loads-take-every-driver.md)
+- [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
+- [A download takes a very small node past its limit, if one blob does not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
@@ -106,6 +107,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 **Mended**
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
 - [One read-only disk and one stale address failed twelve jobs](bugs/bad-disk-and-cut-fail-jobs.md)
+- [A keeper's base was not tried if its writes had eight gaps](bugs/base-behind-many-gaps.md)
 - [A user far back in a batch waits for more than a minute](bugs/batch-users-wait-in-line.md)
 - [A blank disk that was mounted late hid both copies](bugs/blank-mount-hides-data.md)
 - [The memory limit was passed between two looks at it](bugs/budget-passed-between-looks.md)
@@ -114,6 +116,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The catalogue's heartbeat waited for the leader's lock, and for a large catalogue](bugs/catalogue-heartbeat-waits.md)
 - [Damage to the embedded catalogue's last write was taken for a torn write](bugs/catalogue-last-write-damaged.md)
 - [A catalogue of over 4 GiB could not be read after its compaction](bugs/catalogue-over-4-gib.md)
+- [A pass that had to wait anyway gave up a checkpoint that was out of reach for a moment](bugs/checkpoint-dropped-before-its-turn.md)
 - [A pass that was stopped at each checkpoint might never end](bugs/checkpoints-that-are-no-progress.md)
 - [`result --top 1 --out DIR` replaced a joined export](bugs/chosen-rows-replace-export.md)
 - [After a step of the clock, `--keep-results` deleted each new result](bugs/clock-step-deletes-results.md)
@@ -130,6 +133,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The checkpoints of a deep betweenness search held nothing](bugs/deep-search-checkpoints-hold-nothing.md)
 - [Dictionary-encoded properties escaped the quotas](bugs/dictionary-escapes-load-quota.md)
 - [One `_SUCCESS` marked a download and an export](bugs/download-joins-export.md)
+- [Downloads took a node past its limit, and failed jobs that fitted](bugs/downloads-pass-memory-limit.md)
 - [A drain never ended if its node died](bugs/drain-waits-for-dead-node.md)
 - [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
 - [An edge filter was copied for each split](bugs/edge-filter-copied-per-split.md)
@@ -145,9 +149,9 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [An export waited for ever for memory](bugs/export-waits-behind-endless-jobs.md)
 - [A `result` that failed deleted the earlier copy](bugs/failed-result-deletes-copy.md)
 - [A failure during a drain stopped two sound machines](bugs/failure-during-drain-stops-cluster.md)
+- [A passing fault let a folder of a Delta table be loaded as plain files](bugs/fault-hides-enclosing-table.md)
 - [One job's filter of exactly 1 MiB failed every job in its pass](bugs/filter-at-limit-fails-pass.md)
 - [A node in a crash loop restarted a load for ever](bugs/flapping-node-restarts-load.md)
-- [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)
 - [An exchange held more buffers than its limit](bugs/flood-passes-buffer-limit.md)
 - [A load that named one folder 20,000 times had no answer](bugs/folder-named-many-times.md)
 - [Another program's `result.parquet` was deleted](bugs/foreign-result-file-deleted.md)
@@ -155,22 +159,27 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that woke could delete a later export's whole table](bugs/frozen-leader-withdraws-later-table.md)
 - [A full disk and a new leader failed queued jobs](bugs/full-disk-and-failover-fail-queue.md)
 - [A full disk stopped the removals that would have freed it](bugs/full-disk-locks-out-rm.md)
+- [Disks that were full for three seconds failed jobs and loads](bugs/full-disks-fail-jobs-in-seconds.md)
 - [A kill and then a power cut could destroy both copies of a journal on a full disk](bugs/full-journal-tears-both-copies.md)
 - [A command whose answer could not be written exited with 0](bugs/full-stdout-succeeds.md)
 - [`generate` overwrote the user's `jobs.jsonl`](bugs/generate-overwrites-jobs.md)
 - [One request for groups stopped every later job on its snapshot](bugs/groups-request-blocks-snapshot.md)
 - [A stranger's TLS handshakes slowed every job](bugs/handshakes-slow-supersteps.md)
 - [A file without a header took another file's](bugs/header-of-another-file.md)
+- [For a minute after every disk had failed, writes were acknowledged though no node had them](bugs/healed-keepers-are-not-asked.md)
 - [Hubs and many threads took a pass beyond its footprint](bugs/hubs-and-threads-pass-footprint.md)
 - [Copies on a disk that hung went on counting](bugs/hung-disk-copies-still-count.md)
 - [One frozen disk hung a job for ever, and nobody was named](bugs/hung-disk-stalls-night.md)
 - [A hung export folder stalled everybody's jobs](bugs/hung-export-folder-stalls-jobs.md)
+- [Many loads from a mount that hangs held up all work on their nodes](bugs/hung-loads-take-every-driver.md)
 - [A file that was replaced during a load gave properties to the wrong vertices](bugs/input-replaced-mixes-rows.md)
 - [INT96 timestamps outside 1677 to 2262 wrapped around](bugs/int96-dates-wrap.md)
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
 - [A plain export and a joined one in one folder read as both tables](bugs/join-beside-plain-export.md)
 - [`export --batch --join` left out the columns of removed jobs](bugs/join-omits-removed-jobs.md)
 - [Keepers had a forgotten write, and the cluster stopped all the same](bugs/keepers-are-not-asked.md)
+- [The cluster went on without a forgotten write that its keepers had, and stopped when the only node with its stamp returned](bugs/keepers-name-their-last-write.md)
+- [Keepers with no room for a base were counted, while machines with room had nothing](bugs/keepers-without-room.md)
 - [A kept job could cost the leader 28 KiB, and not the documented 3.5](bugs/kept-job-costs-more-than-documented.md)
 - [With many results kept, one failure stalled leader after leader](bugs/kept-results-depose-leaders.md)
 - [A link that lost large packets restarted a pass for ever](bugs/large-packets-lost-stalls-night.md)
@@ -180,6 +189,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [In S3 a removal that came late could take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
 - [The lead went round for as long as the whole network reset sessions](bugs/lead-goes-round-under-resets.md)
 - [A leader whose own link reset connections kept the lead](bugs/leader-with-resets-keeps-lead.md)
+- [A leader that had heard no node took writes on a catalogue that had gone back](bugs/leader-without-nodes-forks-catalogue.md)
 - [The names of left-out columns escaped their limit](bugs/left-out-names-escape-limit.md)
 - [The literal `9007199254740993.0` was rounded](bugs/literal-rounded.md)
 - [Whoever submitted to another's loading snapshot was told that load's error](bugs/load-error-told-to-others.md)
@@ -189,6 +199,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A long quoted field whose lines looked like rows failed a load](bugs/long-field-of-rows-fails-load.md)
 - [Long headers in many files took more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
 - [On one host a long job starved another user of its batch](bugs/long-job-starves-its-batch.md)
+- [A tail that took over one failure timeout to fetch was never given back](bugs/long-recall-cut-short.md)
 - [Long sampled ids evicted nodes without end](bugs/long-sampled-ids-evict-nodes.md)
 - [Long sampled ids took 1.7 GiB of the leader](bugs/long-sampled-ids-fill-leader.md)
 - [Work that needs a long turn was stopped again and again, or never ended](bugs/long-turns-cut-short.md)
@@ -204,8 +215,10 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Each new leader counted every wait from zero](bugs/new-leader-resets-waits.md)
 - [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
+- [A node from before a restore stopped the recovery from an etcd that had forgotten the restore](bugs/old-node-stops-recovery.md)
 - [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
 - [On a busy host one good measurement cleared a node that was stopped most of the time](bugs/one-good-measurement-clears-stutter.md)
+- [A machine that had missed a forgotten write let a new leader go on without it](bugs/one-machine-attests-old-catalogue.md)
 - [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
@@ -239,11 +252,14 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A job that fitted was stopped, because the blobs that it had read were counted twice](bugs/room-counted-twice.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
+- [One request that S3 did not answer failed an export, as `invalid`](bugs/s3-outage-fails-export.md)
 - [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
 - [On two machines, a load was refused if the second booted late](bugs/second-of-two-machines-boots-late.md)
 - [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
 - [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
+- [A node that could not reach S3 for six seconds failed a load](bugs/short-s3-outage-fails-load.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
+- [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
 - [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)

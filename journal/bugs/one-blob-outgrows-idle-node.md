@@ -2,7 +2,7 @@
 
 **State:** open.
 
-**How it showed.** With `--memory 32MiB` and string ids that take 11 MB in each shard, a node reached 44 MiB during a download. From 38 MiB it stayed within its limit.
+**How it showed.** With `--memory 24MiB` and string ids of 8 MiB each, a node reached 32 MiB during a download. With 11 MB of ids in each shard it reached 25 MiB of 24, and 24 of 32.
 
 **Cause.** A blob is read, checked and sent whole.
 

@@ -9,6 +9,9 @@ with `the catalogue has gone back`. Nothing is deleted, but `--abandon-term` the
 The same stop came with no old disk on a node, for a write of which no client was told: a power cut caught its stamp on one machine, etcd forgot
 the write, and that machine stayed away. That is [mended](keepers-name-their-last-write.md).
 
+With more than three machines no old disk is needed, if [two that missed the write](one-machine-attests-old-catalogue.md) are up well before all others.
+The coordinators also stop, with nothing deleted, in the cases that [keepers' names](keepers-name-their-last-write.md) and [the record of stamps](old-node-stops-recovery.md) cannot settle.
+
 **Cause.** No process that is up knows of the write.
 
 **What was tried.** For the acknowledged write no mend is possible that keeps the other promises. The two machines are exactly as they would be had no batch

@@ -253,3 +253,16 @@ fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_the_other_nodes_have_h
     rig.wait(60);
     assert!(rig.cluster.check_writable().is_ok());
 }
+
+/// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
+#[test]
+#[should_panic = "it is listed"]
+fn an_old_catalogue_is_not_listed_while_the_only_machine_that_is_up_has_missed_the_same_writes() {
+    let (mut rig, backup) = job_done_since_backup();
+    rig.lead_on(backup, 2, config());
+    rig.cluster.note_store(true);
+    rig.stamps[0] = rig.cluster.tables.root.latest_stamp();
+    rig.rejoin(0..1);
+    rig.wait(100);
+    assert!(rig.cluster.check_readable().is_err(), "it is listed");
+}

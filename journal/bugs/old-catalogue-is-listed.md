@@ -1,0 +1,16 @@
+# A catalogue that has gone back is listed as it is, until a node that knows better is up
+
+**State:** open.
+
+**How it showed.** In the check of the promises (P15). After a power cut etcd had forgotten two jobs, and the first machine to boot had been down while they ran. `jobs` left them out
+until the others came. An old copy of the embedded catalogue is listed in the same way while no node is up. No write is taken meanwhile, and nothing is deleted.
+
+**Cause.** No process that is up knows of the writes.
+
+**What was tried.** A leader now [takes no write](leader-without-nodes-forks-catalogue.md) in that state, and with etcd answers no read until one node is up. It cannot tell a machine that
+missed the writes from the last one left of a sound cluster, whose jobs must say why they wait and whose results must stay readable. So no mend keeps both promises.
+The embedded catalogue forgets only if somebody puts an old copy back. Refusing its reads would take `jobs` from every cluster whose nodes are down, and was not done.
+
+**Test.** `an_old_catalogue_is_not_listed_while_the_only_machine_that_is_up_has_missed_the_same_writes` in `crates/coordinator/src/cluster/tests/history.rs`, which is expected to fail.
+
+**Cost.** None.
