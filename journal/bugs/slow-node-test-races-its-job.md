@@ -2,14 +2,24 @@
 
 **State:** mended.
 
-**How it showed.** `a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_it` failed in 19 runs of 40, all within a minute in which the host had cores to spare. Its job had never been moved.
+**How it showed.** `a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_it` failed in 19 runs of 40, 17 of them within half a minute in which the host had cores to spare. Its job had never been moved.
 
 **Cause.** The test was wrong. Finding a slow processor on one host takes six measurements, and 4.7 s both at `9fc7536` and now. With idle cores the job's 1,000 supersteps take about as long, even on such a node.
 
-**Fix.** The job has 10,000 supersteps. It must still be moved before superstep 1,000, unless the node was named within 10 s.
+**Fix.** The job has 10,000 supersteps. It must still be moved before superstep 1,000, unless the node was named within 25 s and the job moved within 5 s of that.
 
 **Test.** That one, in `tests/cluster/slow.rs`.
 
 **Cost.** The test takes a few seconds longer.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The old test was wrong: the 17 runs had named the node and checked the answer within 6.5 s, so the node was found no later than in the runs that passed.
+The first replacement, which asked only for a name within 10 s, had two flaws.
+
+- It let a job stay on a named node until its last superstep, and took a restart from superstep 0, however late, for an early move. Both are now bounded.
+- It would still have failed about one run in fifty. On a busy host the node was named after 3.9 to 5.8 s in 129 trials of 132, and after 11 to 13 s, past superstep 1,400, in the other three:
+  two of 92 now, and one of 40 at `9fc7536`. In the one whose log was kept, the first measurement gave the node 0.52 cores, and a node that is found well is not suspected for 5 s.
+  The old test's other two failures took 12 s, which fits. The limit now allows for two such measurements.
+
+So the test is **less strict** than the old one in one respect: it passes a node that is named after superstep 1,000 but within 25 s, where the old limit came to between 5 and 15 s, depending on the host.
+The delay of detection is held to 5 s, between hosts and without a real clock, by `a_machine_that_slows_down_under_load_is_found_within_seconds_and_taken_back_when_it_recovers`.
+The test passed 16 runs of 16 on a busy host. It has not been run on an idle one.

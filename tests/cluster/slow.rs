@@ -66,7 +66,13 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
     let job = json!({"algorithm": "pagerank", "iterations": 10_000});
     let is_over = AtomicBool::new(false);
     let start = Instant::now();
-    let named_after = scope(|threads| {
+    let await_move = || {
+        await_slow(&fixture, &[&node.id])?;
+        let named_after = start.elapsed();
+        fixture.await_job("j0", |job| !job.resumed_from.is_empty() || job.state == "done")?;
+        anyhow::Ok((named_after, start.elapsed() - named_after))
+    };
+    let (named_after, moved_within) = scope(|threads| {
         threads.spawn(|| {
             while !is_over.load(Relaxed) && kill_process(pid, Signal::STOP).is_ok() {
                 sleep(Duration::from_millis(190));
@@ -74,14 +80,19 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
                 sleep(Duration::from_millis(10));
             }
         });
-        let named = threads.spawn(|| await_slow(&fixture, &[&node.id]).map(|()| start.elapsed()));
+        let moved = threads.spawn(await_move);
         let outcome = fixture.check("g", &sample().reference(), &[job], "");
         let outcome = outcome.and_then(|()| await_slow(&fixture, &[&node.id]));
-        let named_after = named.join().expect("waiting does not panic");
+        let times = moved.join().expect("waiting does not panic");
         is_over.store(true, Relaxed);
-        outcome.and(named_after)
+        outcome.and(times)
     })?;
     let moved_at = *fixture.job("j0")?.resumed_from.first().context("the job ended on the slow node")?;
-    assert!(moved_at < 1000 || named_after < Duration::from_secs(10), "{moved_at}, after {named_after:?}");
+    // Naming takes 5 s. On a busy host a first measurement may find the node well, which adds up to 9 s. Two such are allowed.
+    let was_prompt = named_after < Duration::from_secs(25) && moved_within < Duration::from_secs(5);
+    assert!(
+        (1..1000).contains(&moved_at) || was_prompt,
+        "named after {named_after:?}, and moved {moved_within:?} later, at superstep {moved_at}"
+    );
     await_slow(&fixture, &[])
 }
