@@ -7,13 +7,14 @@ use tracing::warn;
 use super::{Cluster, SETTLING};
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::membership::Suspect;
-use crate::runs::{Group, PassProgress, Work};
+use crate::runs::{Group, PassProgress, Work, memory};
 use crate::tables::records::End;
 
 impl Cluster {
     pub(super) fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
         let attempt = self.runs.get(run).expect("it has just reported");
         let group = attempt.group.clone();
+        let limit = memory::limit(group.nodes(), self.members.roster());
         match (&work, fault) {
             (Work::Load(key), Fault::Input(reason)) if self.loads.get_mut(key).uncut() => {
                 warn!(%run, reason, "a load is tried again with each text file in one piece, in case one was cut inside quotes");
@@ -22,6 +23,12 @@ impl Cluster {
             // The nodes do this in only one attempt at a load.
             (Work::Load(_), Fault::OutOfMemory(reason)) if attempt.has_divided_columns() => {
                 warn!(%run, reason, "a load is tried again, with all its columns together");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
+            (Work::Load(key), Fault::NoRoom(_))
+                if self.loads.get_mut(key).outgrow_estimate(group.nodes().len(), limit) =>
+            {
+                warn!(%run, %fault, "a load did not fit in its estimate, and is tried again with more");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
             (Work::Load(key), _)

@@ -70,8 +70,12 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
     }
 
     let nodes = members.ring().nodes();
-    let ample = sizing::ample_for_load(&load.source, nodes.len());
     let budget = memory::budget(nodes, members.roster());
+    let has_limit = memory::limit(nodes, members.roster()).is_some();
+    let ample = match load.has_outgrown_estimate && has_limit {
+        true => budget,
+        false => sizing::ample_for_load(&load.source, nodes.len()),
+    };
     let least = ample.min(if load.needs_all_memory { budget } else { budget / 2 });
     let most = if load.user.is_some() || load.was_suspended { least } else { ample };
     let bytes = layouts::reclaimable(view, nodes, None).clamp(least, most);
@@ -88,7 +92,7 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
     Ok(Decision::StartLoad {
         load: load.key.clone(),
         replicas: placement::replicas(&unplaced, members.ring(), members.copies()),
-        memory: memory::limit(nodes, members.roster()).map(|_| bytes),
+        memory: has_limit.then_some(bytes),
     })
 }
 

@@ -12,10 +12,12 @@ use phantom_api::{Error, Graph, JobId, Property};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
+use phantom_protocol::memory::Shares;
 use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
+use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::records::{BatchRecord, SnapshotRecord};
 
@@ -53,6 +55,8 @@ pub struct Load {
     pub hung_on: Option<(String, Duration)>,
     /// Whether one has not fitted in a part of the memory.
     pub needs_all_memory: bool,
+    /// Whether one has not fitted in what is ample for its number of rows, as with long ids.
+    pub has_outgrown_estimate: bool,
 }
 
 /// The snapshot of an attempt that has stored its topology, while jobs run on it ahead of its commit.
@@ -119,6 +123,7 @@ impl Load {
             was_suspended: false,
             hung_on: None,
             needs_all_memory: false,
+            has_outgrown_estimate: false,
         }
     }
 
@@ -135,6 +140,14 @@ impl Load {
         self.source = Arc::new(source);
         self.division = None;
         true
+    }
+
+    /// Lets it have more than its estimate from now on, if that is less than so many `nodes` with this `limit` have. Returns
+    /// false if that changes nothing.
+    pub fn outgrow_estimate(&mut self, nodes: usize, limit: Option<u64>) -> bool {
+        limit.is_some()
+            && ample_for_load(&self.source, nodes) < Shares::of(limit).work
+            && !std::mem::replace(&mut self.has_outgrown_estimate, true)
     }
 
     /// Has it wait for all the memory from now on, if an attempt may have met this fault only because of other work.

@@ -251,6 +251,22 @@ fn a_machine_that_speaks_again_does_not_interrupt_the_load_that_went_on_without_
 }
 
 #[test]
+fn a_load_that_outgrows_its_estimate_gets_the_nodes_memory_before_it_fails() {
+    let mut rig = Rig::new(3, Some(16 << 30));
+    rig.loads_hang = true;
+    rig.begin(&payments()).unwrap();
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    for expected in [1 << 30..2 << 30, 8 << 30..16 << 30] {
+        assert_eq!(rig.job(1).state, JobState::Queued);
+        let (run, orders) = rig.latest_load();
+        assert!(expected.contains(&orders[&0].memory.unwrap()), "{:?}", orders[&0].memory);
+        rig.tell(0, Report::Run(run, Event::Failed(Fault::NoRoom("the ids are long".into()))));
+        rig.wait(1);
+    }
+    assert_eq!(rig.job(1).state, JobState::Failed);
+}
+
+#[test]
 fn a_short_pause_does_not_fail_a_load_that_needs_the_memory_of_every_machine() {
     let refuse = |rig: &mut Rig| {
         let fault = Fault::NoRoom("the graph needs more".into());
