@@ -97,6 +97,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
+- [A machine that stays cut off from S3 fails loads that the others could do](bugs/node-cut-from-s3-for-good.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [A download takes a very small node past its limit, if one blob does not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
@@ -198,6 +199,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A decimal of more than 15 digits was rounded](bugs/long-decimals-are-rounded.md)
 - [A long quoted field whose lines looked like rows failed a load](bugs/long-field-of-rows-fails-load.md)
 - [Long headers in many files took more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
+- [A graph with many long string ids loaded under no `--memory`](bugs/long-ids-load-in-no-memory.md)
 - [On one host a long job starved another user of its batch](bugs/long-job-starves-its-batch.md)
 - [A tail that took over one failure timeout to fetch was never given back](bugs/long-recall-cut-short.md)
 - [Long sampled ids evicted nodes without end](bugs/long-sampled-ids-evict-nodes.md)

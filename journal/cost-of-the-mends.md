@@ -10,15 +10,15 @@ phantom bench --edges 5e7 --nodes 4 --threads 8 --json --no-verify --model payme
 
 Each cell is a median and a range. Memory is the sum of all processes' peaks, and includes the load.
 
-| graph | | `9fc7536` | `8916969` |
+| graph | | `9fc7536` | `87f49ce` |
 |---|---|---|---|
-| payments | load, s | 2.34 (2.33 to 2.61) | 2.39 (2.38 to 2.42) |
-| | night, s | 4.07 (3.96 to 4.39) | 4.16 (4.02 to 4.21) |
-| | memory, MiB | 1,581 (1,535 to 1,596) | 1,558 (1,528 to 1,565) |
-| rough | load, s | 2.46 (2.45 to 2.51) | 2.50 (2.47 to 2.58) |
-| | night, s | 6.62 (6.47 to 6.64) | 6.85 (6.70 to 6.93) |
-| | memory, MiB | 1,744 (1,730 to 1,757) | 1,762 (1,759 to 1,788) |
-| both | core-seconds | 351 (349 to 360) | 357 (353 to 357) |
+| payments | load, s | 2.28 (2.27 to 2.31) | 2.35 (2.26 to 2.41) |
+| | night, s | 3.97 (3.97 to 4.08) | 3.98 (3.94 to 4.08) |
+| | memory, MiB | 1,538 (1,538 to 1,547) | 1,549 (1,525 to 1,562) |
+| rough | load, s | 2.43 (2.39 to 2.43) | 2.47 (2.42 to 2.51) |
+| | night, s | 6.47 (6.44 to 6.69) | 6.40 (6.29 to 6.65) |
+| | memory, MiB | 1,754 (1,732 to 1,767) | 1,751 (1,750 to 1,774) |
+| both | core-seconds | 345 (345 to 347) | 349 (347 to 351) |
 
-So the rough night is about 3% slower, as it was at `c63bd89`, and takes 1% more memory. The rest cannot be told from noise. The timed runs were not verified.
+So the mends take about 1% more processor time, and the rest cannot be told from noise. Two earlier comparisons, at `c63bd89` and `8916969`, found the rough night 3% slower. The timed runs were not verified.
 Recovery, downloads, exports, etcd and larger graphs were not timed. [Nights in scarce memory](bugs/long-turns-cut-short.md) have figures of their own.
