@@ -2,7 +2,7 @@
 
 **State:** open.
 
-**How it showed.** In the check of the promises (P28). One machine of four could reach the cluster but not S3. A load failed as `invalid` after 129 s. Nothing is lost, and it succeeds once that machine is stopped.
+**How it showed.** In the check of the promises (P28). One machine of four could reach the cluster but not S3. A load failed as `invalid` after 129 s. A text file is tried twice. Nothing is lost, and it succeeds once that machine is stopped.
 
 **Cause.** Every node reads its share of the input, and an error in reading counts as the input's.
 

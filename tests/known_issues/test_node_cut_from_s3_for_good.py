@@ -22,5 +22,5 @@ def test_a_load_goes_on_without_a_machine_that_cannot_reach_s3():
 
     os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:1"
     cluster.restart_node(0)
-    load = cluster.attempt("load", "g", "--edges", "s3://graphs/edges", seconds=170)
-    assert load.returncode == 0, f"the load failed: {load.stderr[-200:]}"
+    load = cluster.attempt("load", "g", "--edges", "s3://graphs/edges", seconds=150)
+    assert load.returncode == 0, f"the load failed, or had not ended: {load.stderr[-200:]}"
