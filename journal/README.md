@@ -101,6 +101,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [A download takes a very small node past its limit, if one blob does not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
+- [A job with no memory to spare can fail after a fault](bugs/rebuilt-layout-leaves-no-room.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)

@@ -140,3 +140,18 @@ fn a_pass_that_has_to_wait_anyway_keeps_a_checkpoint_that_is_out_of_reach_meanwh
     }
     assert_eq!((rig.job(JOBS).state, rig.job(JOBS).resumed_from), (JobState::Done, vec![5]));
 }
+
+/// An open bug: see `journal/bugs/rebuilt-layout-leaves-no-room.md`.
+#[test]
+#[should_panic = "the job does not fit"]
+fn a_job_that_has_just_fitted_still_fits_the_layout_of_the_next_leader() {
+    let job = phantom_format::jobs::parse_job(&rank(0)).unwrap();
+    let footprint = config().algorithms.footprint(&[&job], &census(), Default::default(), 1);
+    let mut rig = Rig::new(3, Some(Shares::limit_for(census().bytes + footprint.total())));
+    rig.submit_to("g", vec![rank(0)], 1);
+    assert_eq!(rig.running(), [1]);
+    rig.census.vertices += rig.census.vertices / 50;
+    rig.hand_over();
+    rig.wait(100);
+    assert_eq!(rig.job(1).error, None);
+}
