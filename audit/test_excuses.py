@@ -148,6 +148,22 @@ def test_a_copy_that_a_mount_has_hidden_counts_only_until_none_is_said_to_be_mis
     assert objections(hidden | {"is_hidden": False})
 
 
+def test_a_copy_that_is_first_seen_after_a_power_loss_counts_only_if_its_node_has_not_run_since(tmp_path):
+    def objections(stopped_at, back_at):
+        answers = [
+            {"machine": "m0", "status": 200, "digest": "a"},
+            {"machine": "m1", "status": None, "digest": None},
+        ]
+        search = event("copies", job="b0-0", blob="output-7-0-0-0", answers=answers, start=30, end=31)
+        found = stock("m1", came=OBJECTS) | {"start": 35, "end": 35}
+        events = [*on("m0"), search, found, *away("m1", start=stopped_at, end=back_at)]
+        return breaches(durability.done_means_on_two_machines, events, tmp_path)
+
+    assert not objections(29, 40)
+    assert objections(29, 33)
+    assert objections(32, 40)
+
+
 def test_groups_are_counted_in_the_timeline_whatever_the_report_says(tmp_path):
     def objections(*times):
         spans = [{"work": "cc", "start": start, "end": end, "attempts": 1} for start, end in times]

@@ -55,6 +55,9 @@ It was wrong again about `mount_late`. Two jobs were done on two disks, the audi
 point for having no copy. The audit now records which copies its own change of mounts has hidden. They count as those do that it has destroyed: only if it saw them, and only
 until `status` says that no copy is missing.
 
+And once a machine lost power 90 ms after a job was done, before the audit had looked at its disk. The copy was there when the disk could be read again, while its node was still dead. Such a copy
+now counts from the moment that the node stopped, and the audit looks at a disk as soon as its power is back.
+
 **One fault was wrong, too.** `stutter` gave a node 10 ms in each 760, by the clock. On a host with over 200 runnable threads that node sent nothing for 3 s and was evicted, in two strikes of three,
 which `a_slow_machine_stays_up` forbids. We read the kernel's account of the thread that sends heartbeats. It spent most of such gaps in a run queue, and in the four of 81 in which it sent nothing it had run for
 0, 0.1, 2.4 and 4.8 ms. After three of those in a row a node has been silent for the failure timeout, and evicting it is what is promised. So a gap now lasts until that thread has run for 10 ms or has nothing to do. On a quiet

@@ -100,7 +100,16 @@ class Evidence:
 
     def on_disks(self, blob: str, start: float, end: float) -> set[str]:
         """The machines whose disks had that blob's shard at some moment of this time."""
-        return {copy.machine for copy in self._of_blob(blob) if copy.came <= end and start <= copy.went}
+        copies = self._of_blob(blob)
+        first = {copy.process: copy for copy in reversed(copies)}
+
+        def stored_by(copy: Copy) -> float:
+            """A disk without power cannot be read. What is first seen before its node is back is older."""
+            absences = [away for away in self.history.all("away") if away["process"] == copy.process]
+            stops = [away["start"] for away in absences if away["start"] <= copy.came <= away["end"]]
+            return min(stops) if stops and copy is first[copy.process] else copy.came
+
+        return {copy.machine for copy in copies if stored_by(copy) <= end and start <= copy.went}
 
     def taken_away(self, blob: str, start: float, end: float) -> set[str]:
         """The machines that had it until the audit emptied or hid it, too lately for it to be rebuilt."""

@@ -85,6 +85,7 @@ def powered_off(machines: list[Machine], nodes_only=False):
         process.kill()
     for machine in machines:
         machine.disk.restore_power()
+        machine.take_stock()
     yield
     for process in processes:
         process.start()
