@@ -136,7 +136,8 @@ fn several_users_download_long_ids_at_once_within_a_low_limit() -> Result<()> {
 /// The least that a node accepts.
 const TINY_LIMIT: u64 = 24 << 20;
 
-fn download_blobs_that_do_not_fit() -> Result<Fixture> {
+/// A cluster with one result, whose ids do not fit in a node of that size.
+fn with_blobs_that_do_not_fit() -> Result<Fixture> {
     let fixture = Fixture::start("--nodes 1 --threads 2 --failure-timeout 60s")?;
     // The ids do not compress, and several fall into one shard.
     let word = |number: u64| format!("{:08x}", phantom_runtime::checksum(&number.to_le_bytes()));
@@ -147,21 +148,15 @@ fn download_blobs_that_do_not_fit() -> Result<Fixture> {
         .path("--edges", fixture.write("edges.csv", format!("src,dst\n{pairs}"))?)
         .succeed()?;
     fixture.submit("g", &[json!({"name": "job", "algorithm": "degree"})])?.arg("--wait").succeed()?;
-    restart_in(&fixture, TINY_LIMIT)?;
-    fixture.command("result 1").path("--out", fixture.path("out")).succeed()?;
     Ok(fixture)
 }
 
 #[test]
-fn a_result_is_downloaded_from_an_idle_node_that_has_no_room_for_one_of_its_blobs() -> Result<()> {
-    download_blobs_that_do_not_fit().map(drop)
-}
-
-/// An open bug: see `journal/bugs/one-blob-outgrows-idle-node.md`.
-#[test]
-#[should_panic = "reached"]
-fn a_node_that_has_no_room_for_one_blob_stays_within_its_limit() {
-    assert_peaks_within(&download_blobs_that_do_not_fit().unwrap(), TINY_LIMIT).unwrap();
+fn a_node_that_has_no_room_for_one_blob_stays_within_its_limit() -> Result<()> {
+    let fixture = with_blobs_that_do_not_fit()?;
+    restart_in(&fixture, TINY_LIMIT)?;
+    fixture.command("result 1").path("--out", fixture.path("out")).succeed()?;
+    assert_peaks_within(&fixture, TINY_LIMIT)
 }
 
 #[test]

@@ -156,12 +156,10 @@ pub trait Service: Send + Sync {
 /// What a node does for clients: it hands out the blobs that a [`Manifest`] names.
 #[async_trait]
 pub trait Blobs: Send + Sync {
-    /// The bytes of the blob with this [`Blob::name`], checked against their checksum.
-    async fn read(&self, name: &str) -> Result<Bytes>;
+    /// Up to `most` bytes of the blob with this [`Blob::name`], and the checksum of all of it. The bytes at offset 0 come only if
+    /// the whole blob matches that. The others are not checked.
+    async fn read(&self, name: &str, offset: u64, most: usize) -> Result<(Bytes, u32)>;
 
-    /// How many bytes that is.
+    /// How many bytes the blob has.
     async fn size(&self, name: &str) -> Result<u64>;
-
-    /// Whether no run is using the node's memory.
-    fn is_idle(&self) -> bool;
 }

@@ -151,7 +151,8 @@ impl Nodes {
             let response = http::send(request, ANSWER_TIMEOUT).await?;
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
-            let bytes = http::read_counting(response, received).await?;
+            // A large blob is read from the disk as it is sent, so any slice may take as long as the first.
+            let bytes = http::read_counting(response, ANSWER_TIMEOUT, received).await?;
             if checksum != Some(phantom_runtime::checksum(&bytes)) {
                 return Err(Unavailable.because("the bytes were damaged on the way"));
             }

@@ -36,14 +36,18 @@ pub async fn send(request: RequestBuilder, limit: Duration) -> Result<Response> 
 
 /// The body of a successful answer, or the error in any other.
 pub async fn read(response: Response) -> Result<Bytes> {
-    read_counting(response, &AtomicU64::default()).await
+    read_counting(response, LONGEST_STALL, &AtomicU64::default()).await
 }
 
-/// As [`read`], adding to `received` as the bytes arrive.
-pub async fn read_counting(mut response: Response, received: &AtomicU64) -> Result<Bytes> {
+/// As [`read`], adding to `received` as the bytes arrive, and giving up once none has for the `longest_stall`.
+pub async fn read_counting(
+    mut response: Response,
+    longest_stall: Duration,
+    received: &AtomicU64,
+) -> Result<Bytes> {
     let mut bytes = Vec::new();
     loop {
-        let chunk = timeout(LONGEST_STALL, response.chunk()).await;
+        let chunk = timeout(longest_stall, response.chunk()).await;
         match chunk.map_err(|_| Unavailable.because("the answer stalled"))?.map_err(describe)? {
             Some(chunk) => {
                 received.fetch_add(chunk.len() as u64, Relaxed);

@@ -21,6 +21,8 @@ enum Act {
         piece: usize,
         pieces: usize,
     },
+    /// A blob that ends short of its announced length. Its checksum is that of what was sent.
+    BrokenBlob,
     /// An answer that takes longer to make than most may.
     SlowAnswer(&'static str),
     HangUp,
@@ -62,6 +64,12 @@ async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Optio
         Act::SlowAnswer(body) => {
             tokio::time::sleep(Duration::from_secs(13)).await;
             (200, 0, body.into())
+        }
+        Act::BrokenBlob => {
+            let checksum = phantom_runtime::checksum(b"rig");
+            let answer =
+                format!("HTTP/1.1 200 X\r\ncontent-length: 5\r\n{CHECKSUM_HEADER}: {checksum}\r\n\r\nrig");
+            return socket.write_all(answer.as_bytes()).await.ok();
         }
         Act::HangUp => return None,
         Act::Freeze => std::future::pending().await,
@@ -157,7 +165,8 @@ async fn a_removal_counts_as_done_only_if_an_earlier_try_may_have_done_it() {
 #[tokio::test]
 async fn a_blob_comes_from_the_other_copy_whatever_ails_the_first() {
     let good = peer(|_| Act::Blob { bytes: "right", checksum_of: "right" }).await;
-    let ailments: [fn(&str) -> Act; 4] = [
+    let ailments: [fn(&str) -> Act; 5] = [
+        |_| Act::BrokenBlob,
         |_| Act::HangUp,
         |_| Act::Freeze,
         |_| Act::Refuse(ErrorKind::NotFound),

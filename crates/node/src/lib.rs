@@ -181,16 +181,13 @@ pub async fn copy_store(
 impl Blobs for Node {
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
-    async fn read(&self, name: &str) -> phantom_api::Result<Bytes> {
-        self.0.store.get(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
+    async fn read(&self, name: &str, offset: u64, most: usize) -> phantom_api::Result<(Bytes, u32)> {
+        let slice = self.0.store.slice(blob_named(name)?, offset, most).await;
+        slice.map(|slice| (slice.bytes, slice.checksum)).map_err(|error| ErrorKind::NotFound.because(error))
     }
 
     async fn size(&self, name: &str) -> phantom_api::Result<u64> {
         self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
-    }
-
-    fn is_idle(&self) -> bool {
-        !self.0.computing_runs.any()
     }
 }
 

@@ -280,21 +280,3 @@ fn work_is_not_stopped_for_room_that_another_thread_has_already_filled() {
     });
     assert_eq!(outcome, Ok(()));
 }
-
-#[test]
-fn memory_is_lent_only_if_it_fits_and_is_asked_back_before_work_is_stopped() {
-    let _turn = take_turn();
-    assert!(memory::Loan::of(LIMIT).is_err());
-    let outcome = within_budget(|_| async {
-        let (loan, room) = memory::Loan::of(LIMIT / 2).unwrap();
-        let bytes = black_box(vec![1u8; LIMIT / 2]);
-        drop(room);
-        let borrower = std::thread::spawn(move || {
-            tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(loan.wanted_back());
-            drop(bytes);
-        });
-        memory::with_room(LIMIT / 2, || ());
-        borrower.join().unwrap();
-    });
-    assert_eq!(outcome, Ok(()));
-}

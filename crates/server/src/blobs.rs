@@ -3,23 +3,28 @@
 //! Nodes know no users. The coordinator checks who owns a result and signs its blobs' names, and a node serves
 //! any name with a fresh signature. A signed name is `BLOB~READER~EXPIRY~SIGNATURE`. The reader is a tag that
 //! stands for the user, so that the node can keep one user from taking all its connections and memory.
+//!
+//! A blob that is larger than its user's share of that memory is read twice. It is checked before its first byte is sent, and
+//! then sent in slices. Its last slice is held back unless they all match the checksum again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{Path, State};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::middleware::map_response;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result};
-use phantom_runtime::memory::{Loan, Reservation};
+use phantom_runtime::RunningChecksum;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, oneshot};
-use tokio::time::{Instant, sleep};
 
 use crate::access::Caller;
-use crate::budget::{Budget, keeping};
+use crate::budget::{Budget, Lease, keeping};
 use crate::failure::{self, Failure};
 use crate::listen::Connection;
 use crate::since_1970;
@@ -34,16 +39,8 @@ const SHARES: usize = 3;
 /// How many blobs one user may be reading from the disk at once.
 const READS_PER_USER: u32 = 2;
 
-/// How long a large blob waits for spare memory. A client waits a little longer for its answer.
-const WAIT_FOR_MEMORY: Duration = Duration::from_secs(15);
-const LOOK_AGAIN: Duration = Duration::from_millis(50);
-
-/// If it finds no room so many times in a row while nothing else uses the node, it never will. It is then sent all the same,
-/// or a result that is done could not be read.
-const HOPELESS_LOOKS: u32 = 10;
-
-/// How long it may still take to leave once work needs that memory. The work waits for 2 s.
-const TIME_TO_REPAY: Duration = Duration::from_secs(1);
+/// How much of a large blob is read at a time. A connection asks for a slice while the end of the last is still leaving, so it holds two.
+const SLICE: usize = 256 << 10;
 
 /// Signs blobs' names, and checks them.
 #[derive(Clone)]
@@ -106,26 +103,26 @@ struct BlobServer {
     signer: Signer,
     /// In blobs that the disk is being asked for.
     reading: Budget,
+    /// The same for the later slices of blobs. Those who hold `reading` may be waiting for the memory that these blobs have.
+    reading_on: Budget,
     /// In bytes.
     sending: Budget,
-    /// One user's part of that. A blob that is larger needs spare memory.
+    /// One user's part of that. A blob that is larger goes in slices.
     share: usize,
-    /// The line of those who wait for spare memory.
-    borrowers: Mutex<()>,
 }
 
-/// The routes of a node. The blobs that it is reading or sending take at most `buffer_bytes`. One that is too large for
-/// that goes in spare memory, one for each user at most. They are read on the caller's runtime, wherever the routes are served.
+/// The routes of a node. The blobs that it is reading or sending take at most `buffer_bytes`. They are read on the caller's
+/// runtime, wherever the routes are served.
 pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> Router {
-    let share = (buffer_bytes / SHARES as u64).clamp(1, 1 << 30) as u32;
+    let share = (buffer_bytes / SHARES as u64).clamp(2 * SLICE as u64, 1 << 30) as u32;
     let server = BlobServer {
         blobs,
         node_runtime: Handle::current(),
         signer,
         reading: Budget::new(SHARES, READS_PER_USER),
+        reading_on: Budget::new(SHARES, READS_PER_USER),
         sending: Budget::new(SHARES, share),
         share: share as usize,
-        borrowers: Mutex::default(),
     };
     Router::new()
         .route("/v1/blobs/{name}", get(blob))
@@ -144,20 +141,77 @@ async fn blob(
 
     let turn = server.reading.take(reader, 1).await;
     let (size, turn) = server.ask(blob, turn, |blobs, blob| async move { blobs.size(&blob).await }).await?;
-    let lease = server.sending.take(reader, size as usize).await;
-    let (loan, room) = server.borrow(size as usize).await?.unzip();
-    let read = |blobs: Arc<dyn Blobs>, blob: String| async move {
-        let _room = room;
-        blobs.read(&blob).await
-    };
-    let (bytes, (_, lease, loan)) = server.ask(blob, (turn, lease, loan), read).await?;
-    let bytes = keeping(bytes, (lease, loan.map(|loan| repay_in_time(loan, connection))));
+    let is_whole = size <= server.share as u64;
+    let lease = Arc::new(server.sending.take(reader, if is_whole { size as usize } else { 2 * SLICE }).await);
+    let (first, checksum) =
+        server.read(blob, 0, if is_whole { size as usize } else { SLICE }, turn, &lease).await?;
 
-    let checksum = phantom_runtime::checksum(&bytes);
-    Ok(([(CHECKSUM_HEADER, checksum.to_string())], bytes))
+    let headers = [
+        (CHECKSUM_HEADER, checksum.to_string()),
+        (CONTENT_LENGTH.as_str(), size.to_string()),
+        (CONTENT_TYPE.as_str(), "application/octet-stream".into()),
+    ];
+    if is_whole {
+        return Ok((headers, Body::from(first)));
+    }
+    let mut sent = RunningChecksum::default();
+    sent.add(&first);
+    let offset = first.len() as u64;
+    let rest = Rest { blob: blob.into(), reader: reader.into(), server, lease, size, checksum, offset, sent };
+    Ok((headers, Body::from_stream(stream::iter([Ok(first)]).chain(stream::try_unfold(rest, Rest::next)))))
+}
+
+/// What has yet to be sent of a large blob. Between slices it holds nothing but its lease.
+struct Rest {
+    server: Arc<BlobServer>,
+    blob: String,
+    reader: String,
+    lease: Arc<Lease>,
+    size: u64,
+    checksum: u32,
+    offset: u64,
+    /// The checksum of all before the offset.
+    sent: RunningChecksum,
+}
+
+impl Rest {
+    /// The next slice. An error closes the connection short of the length that was announced.
+    async fn next(mut self) -> Result<Option<(Bytes, Self)>> {
+        if self.offset == self.size {
+            return Ok(None);
+        }
+        let slice = self.read(self.offset, SLICE).await?;
+        self.offset += slice.len() as u64;
+        self.sent.add(&slice);
+        if slice.is_empty() || (self.offset >= self.size && self.sent.value() != self.checksum) {
+            // That checks the whole again, and so has a damaged copy replaced.
+            self.read(0, 0).await?;
+            return Err(ErrorKind::Unavailable.because("the blob changed while it was sent"));
+        }
+        Ok(Some((slice, self)))
+    }
+
+    async fn read(&self, offset: u64, most: usize) -> Result<Bytes> {
+        let turn = self.server.reading_on.take(&self.reader, 1).await;
+        Ok(self.server.read(&self.blob, offset, most, turn, &self.lease).await?.0)
+    }
 }
 
 impl BlobServer {
+    /// As [`Blobs::read`]. The bytes keep the `lease` until they have been sent.
+    async fn read(
+        &self,
+        blob: &str,
+        offset: u64,
+        most: usize,
+        turn: Lease,
+        lease: &Arc<Lease>,
+    ) -> Result<(Bytes, u32)> {
+        let read = |blobs: Arc<dyn Blobs>, blob: String| async move { blobs.read(&blob, offset, most).await };
+        let ((bytes, checksum), (_, lease)) = self.ask(blob, (turn, lease.clone()), read).await?;
+        Ok((keeping(bytes, lease), checksum))
+    }
+
     /// Makes a call to the disk. That cannot be stopped, so it keeps what is `held` to its end even if the client hangs up.
     async fn ask<T: Send + 'static, H: Send + 'static, F>(
         &self,
@@ -172,53 +226,89 @@ impl BlobServer {
         let task = self.node_runtime.spawn(async move { Ok((call.await?, held)) });
         task.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
     }
-
-    /// Waits for spare memory, if a blob of this size needs it.
-    async fn borrow(&self, size: usize) -> Result<Option<(Loan, Option<Reservation>)>> {
-        if size <= self.share {
-            return Ok(None);
-        }
-        let deadline = Instant::now() + WAIT_FOR_MEMORY;
-        let _first = self.borrowers.lock().await;
-        let mut looks_alone = 0;
-        loop {
-            let error = match Loan::of(size) {
-                Ok((loan, room)) => return Ok(Some((loan, Some(room)))),
-                Err(error) => error,
-            };
-            match Loan::unlimited().filter(|_| self.blobs.is_idle()) {
-                Some(loan) if looks_alone == HOPELESS_LOOKS => return Ok(Some((loan, None))),
-                Some(_) => looks_alone += 1,
-                None if Instant::now() < deadline => looks_alone = 0,
-                None => {
-                    let reason =
-                        format!("the node has no room to send it: {error}; try later, or raise --memory");
-                    return Err(ErrorKind::Unavailable.because(reason));
-                }
-            }
-            sleep(LOOK_AGAIN).await;
-        }
-    }
-}
-
-/// Keeps a loan until the returned handle is dropped. If work needs the memory and the client is slow, its connection is closed.
-fn repay_in_time(loan: Loan, connection: Connection) -> oneshot::Sender<()> {
-    let (handle, dropped) = oneshot::channel();
-    tokio::spawn(async move {
-        let recall = async {
-            loan.wanted_back().await;
-            sleep(TIME_TO_REPAY).await;
-            connection.close();
-            std::future::pending().await
-        };
-        tokio::select! { biased; _ = dropped => {}, () = recall => {} }
-    });
-    handle
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
     use super::*;
+
+    /// Far more than the buffers of a socket take.
+    const SIZE: usize = (64 << 20) + 5;
+
+    /// Blobs of sevens. The later slices of `rots` are eights, and `goes` has none.
+    #[derive(Default)]
+    struct Sevens {
+        checks: AtomicUsize,
+        /// One reference for each slice that is in memory, and one more.
+        slices: Arc<()>,
+    }
+
+    #[phantom_api::async_trait]
+    impl Blobs for Sevens {
+        async fn read(&self, name: &str, offset: u64, most: usize) -> Result<(Bytes, u32)> {
+            assert!(most <= SLICE && Arc::strong_count(&self.slices) <= 4, "too much is in memory");
+            if offset > 0 && name == "goes" {
+                return Err(ErrorKind::NotFound.because("it was deleted"));
+            }
+            self.checks.fetch_add(usize::from(offset == 0), SeqCst);
+            let byte = if offset > 0 && name == "rots" { 8 } else { 7 };
+            let bytes = vec![byte; most.min(SIZE - offset as usize)];
+            let checksum = if offset == 0 { phantom_runtime::checksum(&vec![7; SIZE]) } else { 0 };
+            Ok((keeping(bytes.into(), self.slices.clone()), checksum))
+        }
+
+        async fn size(&self, _: &str) -> Result<u64> {
+            Ok(SIZE as u64)
+        }
+    }
+
+    /// Serves the blobs with the least memory. The function asks for one as some user, and reads the head of the answer.
+    async fn serve(blobs: Arc<Sevens>) -> impl AsyncFn(&str, Caller) -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(crate::serve(listener, None, node_routes(blobs, Signer::new(b"secret"), 0), 16));
+        async move |blob, caller| {
+            let name = Signer::new(b"secret").sign(blob, &caller);
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            let request = format!("GET /v1/blobs/{name} HTTP/1.1\r\nconnection: close\r\n\r\n");
+            socket.write_all(request.as_bytes()).await.unwrap();
+            let mut head = String::new();
+            while !head.ends_with("\r\n\r\n")
+                && let Ok(byte) = socket.read_u8().await
+            {
+                head.push(byte.into());
+            }
+            assert!(head.is_empty() || head.contains(&format!("content-length: {SIZE}\r\n")), "{head}");
+            socket
+        }
+    }
+
+    async fn body(mut socket: TcpStream) -> Vec<u8> {
+        let mut body = Vec::new();
+        let _ = socket.read_to_end(&mut body).await;
+        body
+    }
+
+    #[tokio::test]
+    async fn a_large_blob_leaves_in_slices_while_another_user_reads_nothing() {
+        let ask = serve(Arc::default()).await;
+        let _stalled = ask("sound", Caller::User("eve".into())).await;
+        assert!(body(ask("sound", Caller::Operator).await).await == vec![7; SIZE]);
+    }
+
+    #[tokio::test]
+    async fn a_blob_that_rots_or_goes_while_it_is_sent_ends_short_of_its_length() {
+        let blobs = Arc::<Sevens>::default();
+        let ask = serve(blobs.clone()).await;
+        assert!(body(ask("rots", Caller::Operator).await).await.len() < SIZE);
+        assert_eq!(blobs.checks.load(SeqCst), 2, "the store must find the damage");
+        assert!(body(ask("goes", Caller::Operator).await).await.len() < SIZE);
+    }
 
     #[test]
     fn a_name_is_good_for_an_hour_by_the_leaders_clock_however_wrong_that_is() {

@@ -120,11 +120,6 @@ impl Connection {
         }
     }
 
-    /// Closes it, and so frees whatever it has yet to send.
-    pub fn close(&self) {
-        self.eviction.order();
-    }
-
     async fn run(self, socket: TcpStream, tls: Option<Arc<ServerConfig>>, routes: Router) {
         // Without it, answers are only slower.
         let _ = socket.set_nodelay(true);

@@ -8,8 +8,9 @@ use std::io;
 
 use crate::extent::is_exhaustion;
 use crate::index::Summary;
-use crate::pack::PackId;
+use crate::pack::{Draft, PackId};
 use crate::pack_store::PackStore;
+use crate::slices::COPIED_AT_ONCE;
 use crate::{BlobId, Error, Object, Result};
 
 /// Small packs are left alone until there are this many, so that each merge is worth its fsync.
@@ -111,19 +112,32 @@ impl PackStore {
         let mut draft = None;
         for &pack in packs {
             for id in self.live_blobs(pack)? {
-                let bytes = match self.read(id) {
-                    Ok(bytes) => bytes,
-                    Err(Error::Missing(_) | Error::Damaged(_)) => continue,
+                match self.copy(id, &mut draft) {
+                    Ok(()) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
                     Err(error) => return Err(error),
-                };
-                let open = draft.take().map_or_else(|| self.new_draft(), Ok)?;
-                draft.insert(open).append(id, &bytes)?;
+                }
             }
         }
-        if let Some(draft) = draft {
+        if let Some(draft) = draft.filter(Draft::has_blobs) {
             self.publish(draft)?;
         }
         Ok(packs.iter().try_for_each(|&pack| self.remove_pack(pack))?)
+    }
+
+    /// Appends a blob to a draft, which is made if there is none yet.
+    fn copy(&self, id: BlobId, draft: &mut Option<Draft>) -> Result<()> {
+        let mut next = Some(0);
+        while let Some(offset) = next {
+            let slice = self.read(id, offset, COPIED_AT_ONCE)?;
+            let open = draft.take().map_or_else(|| self.new_draft(), Ok)?;
+            if !draft.insert(open).append_slice(id, &slice)? {
+                // Unless the blob fails this check too, it still counts, and its pack must stay.
+                self.read(id, 0, 0)?;
+                return Err(Error::unsteady(id));
+            }
+            next = slice.next();
+        }
+        Ok(())
     }
 
     /// Removes a pack in which no blob lives, unless some are withheld.

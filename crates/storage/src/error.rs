@@ -48,6 +48,13 @@ pub enum Error {
     Unsupported(String),
 }
 
+impl Error {
+    /// The slices of a blob did not make it up, though it passes its check.
+    pub(crate) fn unsteady(id: BlobId) -> Self {
+        Self::Disk(format!("{id} differs from one read to the next"))
+    }
+}
+
 /// An [`Error`], and the node that it concerns.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[error("{node}: {error}")]

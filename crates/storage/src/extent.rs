@@ -3,9 +3,11 @@
 use std::io;
 
 use bytes::Bytes;
+use phantom_runtime::RunningChecksum;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::File;
+use crate::slices::{CHECKED_AT_ONCE, Slice};
 
 /// Where some bytes were written in a file, and their checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,34 @@ impl Extent {
             return Err(damaged("the checksum does not match"));
         }
         Ok(bytes.into())
+    }
+
+    /// Fails as [`read`](Self::read) would, in little memory.
+    pub(crate) fn check(&self, file: &dyn File) -> io::Result<()> {
+        let mut buffer = vec![0; CHECKED_AT_ONCE.min(self.size as usize)];
+        let mut checksum = RunningChecksum::default();
+        for offset in (0..self.size).step_by(CHECKED_AT_ONCE) {
+            let bytes = &mut buffer[..CHECKED_AT_ONCE.min((self.size - offset) as usize)];
+            file.read_at(self.offset + offset, bytes)?;
+            checksum.add(bytes);
+        }
+        if checksum.value() == self.checksum { Ok(()) } else { Err(damaged("the checksum does not match")) }
+    }
+
+    /// Reads up to `most` of the bytes from `offset` on. If that is 0, all of them are checked.
+    pub(crate) fn read_slice(&self, file: &dyn File, offset: u64, most: usize) -> io::Result<Slice> {
+        let offset = offset.min(self.size);
+        let length = (self.size - offset).min(most as u64);
+        let slice = |bytes| Slice { size: self.size, checksum: self.checksum, offset, bytes };
+        if length == self.size {
+            return self.read(file).map(slice);
+        }
+        if offset == 0 {
+            self.check(file)?;
+        }
+        let mut bytes = vec![0; length as usize];
+        file.read_at(self.offset + offset, &mut bytes)?;
+        Ok(slice(bytes.into()))
     }
 
     pub(crate) fn ends_by(&self, limit: u64) -> bool {

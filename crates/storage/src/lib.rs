@@ -12,7 +12,7 @@
 //! `compaction` deletes and merges. What the disk fails to read is `withheld`. `values` holds the node's few numbers,
 //! `tail` its latest notes, and `version` refuses a folder of another format. Between nodes, `upload` and `replicas` make the requests that
 //! `service` answers, and `spares` keeps two nodes from each dropping a copy on the strength of the other's.
-//! `sending` bounds the memory of the answers.
+//! `sending` bounds the memory of the answers, and a large blob is read and copied in `slices`.
 
 mod compaction;
 pub mod disk;
@@ -26,6 +26,7 @@ mod replicas;
 mod scratch;
 mod sending;
 mod service;
+mod slices;
 mod spares;
 mod stock;
 mod store;
@@ -43,6 +44,7 @@ pub use id::{BlobId, Holding, Kind, Object};
 pub use replicas::{Replicas, Want};
 pub use scratch::{Scratch, Spill};
 pub use sending::Room;
+pub use slices::Slice;
 pub use stock::{ShardCopy, Stock};
 pub use store::Store;
 pub use tail::Note;

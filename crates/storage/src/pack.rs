@@ -11,10 +11,11 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use phantom_runtime::RunningChecksum;
 
 use crate::disk::{Disk, File};
 use crate::extent::damaged;
-use crate::{BlobId, Extent};
+use crate::{BlobId, Extent, Slice};
 
 /// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps. No checksum
 /// covers it, so only digits with an odd number of set bits are used, and one flipped bit never makes another version.
@@ -107,6 +108,8 @@ pub(crate) struct Draft {
     file: Box<dyn File>,
     table: Table,
     size: u64,
+    /// Where the blob that came in slices last begins, and the checksum of those.
+    sliced: (u64, RunningChecksum),
     is_sealed: bool,
     leftovers: Leftovers,
 }
@@ -122,6 +125,7 @@ impl Draft {
             file: disk.create(&id.draft_file())?,
             table: Vec::new(),
             size: 0,
+            sliced: Default::default(),
             is_sealed: false,
             leftovers,
         })
@@ -130,11 +134,38 @@ impl Draft {
     pub fn append(&mut self, id: BlobId, bytes: &[u8]) -> io::Result<()> {
         let extent = Extent::write(&*self.file, self.size, bytes)?;
         self.table.push((id, extent));
-        self.size += extent.size;
-        if self.size / WRITE_BACK_BYTES > extent.offset / WRITE_BACK_BYTES {
+        self.grow(extent.size);
+        Ok(())
+    }
+
+    /// Appends a blob's next slice, or begins anew with a first one. Returns false if it is the last, and they do not make up the
+    /// blob. The slices of a blob that is not completed stay in the file, where the table does not name them.
+    pub fn append_slice(&mut self, id: BlobId, slice: &Slice) -> io::Result<bool> {
+        if slice.offset == 0 {
+            self.sliced = (self.size, RunningChecksum::default());
+        }
+        self.file.write_at(self.size, &slice.bytes)?;
+        self.grow(slice.bytes.len() as u64);
+        let (offset, checksum) = &mut self.sliced;
+        checksum.add(&slice.bytes);
+        if slice.next().is_some() {
+            return Ok(true);
+        }
+        let extent = Extent { offset: *offset, size: self.size - *offset, checksum: checksum.value() };
+        let is_sound = (extent.size, extent.checksum) == (slice.size, slice.checksum);
+        self.table.extend(is_sound.then_some((id, extent)));
+        Ok(is_sound)
+    }
+
+    fn grow(&mut self, bytes: u64) {
+        if (self.size + bytes) / WRITE_BACK_BYTES > self.size / WRITE_BACK_BYTES {
             self.file.start_write_back();
         }
-        Ok(())
+        self.size += bytes;
+    }
+
+    pub fn has_blobs(&self) -> bool {
+        !self.table.is_empty()
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = BlobId> {

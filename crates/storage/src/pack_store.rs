@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::warn;
@@ -17,7 +16,7 @@ use crate::extent::{is_damage, is_exhaustion, is_out_of_reach};
 use crate::index::Index;
 use crate::pack::{Draft, Leftovers, PackId};
 use crate::table::{SortedTable, TableCache};
-use crate::{BlobId, Disk, Error, Kind, Object, Result};
+use crate::{BlobId, Disk, Error, Kind, Object, Result, Slice};
 
 /// Packs whose numbers differ by so many wait for each other's tables.
 const TABLE_TURNS: usize = 64;
@@ -143,13 +142,15 @@ impl PackStore {
         if is_durable()? { Ok(()) } else { Err(group.failure.lock().clone().unwrap_or(Error::Missing(id))) }
     }
 
-    /// Reads a blob and checks it. One that is damaged or cannot be read ceases to count, so that repair replaces it.
-    pub fn read(&self, id: BlobId) -> Result<Bytes> {
+    /// Reads up to `most` bytes of a blob. If they are its first, it checks the whole. A blob that is damaged or cannot be read
+    /// ceases to count, so that repair replaces it.
+    pub fn read(&self, id: BlobId, offset: u64, most: usize) -> Result<Slice> {
         loop {
             let Place { pack, table, position } = self.locate(id)?.ok_or(Error::Missing(id))?;
             let (_, extent) = table.entries[position];
-            let error = match self.disk.open_to_read(&pack.file()).and_then(|file| extent.read(&*file)) {
-                Ok(bytes) => return Ok(bytes),
+            let file = self.disk.open_to_read(&pack.file());
+            let error = match file.and_then(|file| extent.read_slice(&*file, offset, most)) {
+                Ok(slice) => return Ok(slice),
                 Err(error) if is_exhaustion(&error) => return Err(error.into()),
                 Err(error) => error,
             };

@@ -12,11 +12,13 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
+use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
 use tokio::time::timeout;
 
 use crate::service::{self, Get, List, Operation, Verify};
-use crate::{BlobId, Error, Failure, Object, Store, Upload};
+use crate::slices::{Arrivals, COPIED_AT_ONCE};
+use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
 
 /// How long one holder has to deliver a blob before the read is hedged by asking the next as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -51,19 +53,55 @@ impl Replicas {
 
     /// Reads a blob from this node if it can, and otherwise from the first of `holders` to deliver.
     pub async fn fetch(&self, id: BlobId, holders: &[Address]) -> Result<Bytes, Failure> {
-        let mut failure = match self.store.get_with_room(id).await {
-            Ok(bytes) => return Ok(bytes),
-            Err(error) => self.local_failure(error),
-        };
+        match self.store.get_with_room(id).await {
+            Ok(bytes) => Ok(bytes),
+            Err(error) => {
+                let fetch = |holder| self.fetch_from(holder, id);
+                Ok(self.first_answer(holders, self.local_failure(error), fetch).await?.1)
+            }
+        }
+    }
+
+    /// A blob comes whole, unless its holder has no room for that.
+    async fn fetch_from(&self, holder: &Address, id: BlobId) -> Result<Bytes, Failure> {
+        let mut slice = self.slice_from(holder, Get { id, offset: 0, most: usize::MAX }).await?;
+        if slice.next().is_none() {
+            return Ok(slice.bytes);
+        }
+        let mut bytes = Vec::with_capacity(slice.size as usize);
+        let mut checksum = RunningChecksum::default();
+        loop {
+            bytes.extend_from_slice(&slice.bytes);
+            checksum.add(&slice.bytes);
+            let Some(offset) = slice.next() else { break };
+            slice = self.slice_from(holder, Get { id, offset, most: COPIED_AT_ONCE }).await?;
+        }
+        if checksum.value() == slice.checksum { Ok(bytes.into()) } else { Err(damaged_at(holder, id)) }
+    }
+
+    async fn slice_from(&self, holder: &Address, get: Get) -> Result<Slice, Failure> {
+        let Get { id, offset, .. } = get;
+        let ((size, checksum), mut bulk) = self.ask(holder, get, Vec::new()).await?;
+        let bytes = bulk.pop().filter(|bytes| !bytes.is_empty() || size == 0);
+        Ok(Slice { size, checksum, offset, bytes: bytes.ok_or_else(|| damaged_at(holder, id))? })
+    }
+
+    /// Asks one of the other `holders` after another, until one answers. `failure` is the outcome if there is none to ask.
+    async fn first_answer<'a, T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        holders: &'a [Address],
+        mut failure: Failure,
+        ask: impl Fn(&'a Address) -> F,
+    ) -> Result<(&'a Address, T), Failure> {
         let avoided = self.avoided.lock().clone();
         let mut holders: Vec<_> = holders.iter().filter(|&holder| *holder != self.address).collect();
         holders.sort_by_key(|holder| avoided.contains(holder));
         let mut holders = holders.into_iter();
         let mut asked = FuturesUnordered::new();
         loop {
-            asked.extend(holders.next().map(|holder| self.ask(holder, Get(id), Vec::new())));
+            asked.extend(holders.next().map(|holder| ask(holder).map_ok(move |answer| (holder, answer))));
             match timeout(HEDGE_DELAY, asked.next()).await {
-                Ok(Some(Ok(((), mut bulk)))) if bulk.len() == 1 => return Ok(bulk.remove(0)),
+                Ok(Some(Ok(answer))) => return Ok(answer),
                 // A holder that could not be reached is the better explanation: it may still have the blob.
                 Ok(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
                 Ok(None) => return Err(failure),
@@ -72,7 +110,7 @@ impl Replicas {
         }
     }
 
-    /// Makes this node's copies of these shards whole, with one fsync.
+    /// Makes this node's copies of these shards whole, with one fsync, and one more for each shard that has large blobs.
     pub async fn repair(&self, epoch: u64, wants: &[Want]) -> Result<(), Failure> {
         let copy = |index: usize| async move {
             let mut written = Vec::new();
@@ -134,7 +172,7 @@ impl Replicas {
         }
     }
 
-    /// Writes the pieces of a shard that this node lacks, without syncing them, and lists them in `written`.
+    /// Writes the pieces of a shard that this node lacks, and lists in `written` those that have yet to be synced.
     /// Each piece may come from a different holder, so two damaged replicas can make a whole one.
     async fn copy(&self, epoch: u64, want: &Want, written: &mut Vec<BlobId>) -> Result<(), Failure> {
         let &Want { object, shard, pieces, .. } = want;
@@ -153,12 +191,15 @@ impl Replicas {
         }
         let here = self.store.pieces(object, shard).await.map_err(|error| self.local_failure(error))?;
         sources.retain(|piece, _| here.binary_search(piece).is_err());
+        let mut arrivals = Arrivals::new(self.store.clone(), epoch);
+        let mut copied = Ok(());
         for (&piece, holders) in &sources {
-            let id = object.blob(shard, piece);
-            let bytes = self.fetch(id, holders).await?;
-            self.store.write(epoch, vec![(id, bytes)]).await.map_err(|error| self.local_failure(error))?;
-            written.push(id);
+            copied = self.copy_blob(epoch, object.blob(shard, piece), holders, &mut arrivals, written).await;
+            if copied.is_err() {
+                break;
+            }
         }
+        copied.and(arrivals.publish().await.map_err(|error| self.local_failure(error)))?;
         if let Some(failure) = failure {
             return Err(failure);
         }
@@ -166,6 +207,51 @@ impl Replicas {
             return Err(self.local_failure(Error::Incomplete(object, shard)));
         }
         Ok(())
+    }
+
+    /// Writes a small blob as any other is written, and a large one to `arrivals`. If its holder fails midway, it begins anew with another.
+    async fn copy_blob(
+        &self,
+        epoch: u64,
+        id: BlobId,
+        holders: &[Address],
+        arrivals: &mut Arrivals,
+        written: &mut Vec<BlobId>,
+    ) -> Result<(), Failure> {
+        let mut holders = holders.to_vec();
+        let mut failure = self.local_failure(Error::Missing(id));
+        loop {
+            let begin = |holder| self.slice_from(holder, Get { id, offset: 0, most: COPIED_AT_ONCE });
+            let (holder, first) = self.first_answer(&holders, failure, begin).await?;
+            if first.next().is_none() {
+                let write = self.store.write(epoch, vec![(id, first.bytes)]).await;
+                return write.map(|()| written.push(id)).map_err(|error| self.local_failure(error));
+            }
+            failure = match self.copy_slices(id, holder, first, arrivals).await {
+                Err(failure) if failure.node == *holder => failure,
+                outcome => return outcome,
+            };
+            holders.retain(|holder| *holder != failure.node);
+        }
+    }
+
+    /// Writes a blob's first slice, and the others as they come from its holder.
+    async fn copy_slices(
+        &self,
+        id: BlobId,
+        holder: &Address,
+        mut slice: Slice,
+        arrivals: &mut Arrivals,
+    ) -> Result<(), Failure> {
+        loop {
+            let next = slice.next();
+            arrivals.write(id, slice).await.map_err(|error| match error {
+                Error::Damaged(_) => damaged_at(holder, id),
+                error => self.local_failure(error),
+            })?;
+            let Some(offset) = next else { return Ok(()) };
+            slice = self.slice_from(holder, Get { id, offset, most: COPIED_AT_ONCE }).await?;
+        }
     }
 
     /// Carries out an operation on a node's store, without the network if the node is this one.
@@ -186,6 +272,10 @@ impl Replicas {
     fn local_failure(&self, error: Error) -> Failure {
         Failure { node: self.address.clone(), error }
     }
+}
+
+fn damaged_at(holder: &Address, id: BlobId) -> Failure {
+    Failure { node: holder.clone(), error: Error::Damaged(id) }
 }
 
 /// Whether a holder did not answer. A list of shards ends there, because each of the rest would cost a timeout.

@@ -1,6 +1,6 @@
 //! A limit on the memory of blobs that are on their way to other nodes.
 //!
-//! A blob is read whole to be checked, and stays in memory until it has been sent. Any number of nodes may ask at once,
+//! A blob, or a slice of one, stays in memory until it has been sent. Any number of nodes may ask at once,
 //! and the disk is quicker than the link, so each request first waits for room.
 
 use std::sync::Arc;
@@ -31,6 +31,11 @@ impl SendLimit {
     pub fn new(bytes: u64) -> Self {
         let units = u32::try_from(bytes / UNIT).unwrap_or(u32::MAX).max(1);
         Self { free: Arc::new(Semaphore::new(units as usize)), units }
+    }
+
+    /// Whether a blob of this size can stay within the limit.
+    pub fn holds(&self, bytes: u64) -> bool {
+        bytes <= u64::from(self.units) * UNIT
     }
 
     /// Waits for room. A blob that is larger than the limit travels alone.

@@ -29,9 +29,13 @@ pub(crate) struct Put {
     pub sync: Vec<BlobId>,
 }
 
-/// Reads one blob into the bulk.
+/// Reads a [slice](Store::slice) of a blob into the bulk, and gives the size and checksum of the whole.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Get(pub BlobId);
+pub(crate) struct Get {
+    pub id: BlobId,
+    pub offset: u64,
+    pub most: usize,
+}
 
 /// Lists the pieces of one shard.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,7 +57,7 @@ impl Request for Put {
 
 impl Request for Get {
     const NAME: &str = "storage.get";
-    type Response = Result<()>;
+    type Response = Result<(u64, u32)>;
 }
 
 impl Request for List {
@@ -74,11 +78,11 @@ impl Operation for Put {
 }
 
 impl Operation for Get {
-    type Value = ();
+    type Value = (u64, u32);
 
     async fn apply(self, store: &Store, _: Vec<Bytes>) -> Reply<Self> {
-        let (bytes, room) = store.get_to_send(self.0).await?;
-        Ok(((), vec![room.fill(bytes)]))
+        let slice = store.slice_to_send(self.id, self.offset, self.most).await?;
+        Ok(((slice.size, slice.checksum), vec![slice.bytes]))
     }
 }
 
@@ -99,7 +103,7 @@ impl Operation for Verify {
         store.check_place().await?;
         let mut sound = 0;
         for piece in store.pieces(self.0, self.1).await? {
-            sound += u32::from(store.get(self.0.blob(self.1, piece)).await.is_ok());
+            sound += u32::from(store.check(self.0.blob(self.1, piece)).await.is_ok());
         }
         Ok((sound, Vec::new()))
     }

@@ -16,10 +16,11 @@ use tokio::sync::watch;
 
 use crate::pack_store::PackStore;
 use crate::sending::{Room, SendLimit};
+use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
 use crate::tail::{Note, Tail};
 use crate::values::Values;
-use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Stock};
+use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Slice, Stock};
 
 const EPOCH: &str = "epoch";
 /// What a scrub counts for a smaller blob, which costs as much to open and read. Tiny outputs would otherwise keep a
@@ -115,7 +116,18 @@ impl Store {
 
     /// Reads a blob and checks it.
     pub async fn get(&self, id: BlobId) -> Result<Bytes> {
-        self.reading(move |inner| inner.pack_store.read(id)).await
+        Ok(self.slice(id, 0, usize::MAX).await?.bytes)
+    }
+
+    /// Reads up to `most` bytes of a blob. The slice at 0 comes only if the whole blob is sound. The others are not checked, so
+    /// their reader must compare the checksum of them all.
+    pub async fn slice(&self, id: BlobId, offset: u64, most: usize) -> Result<Slice> {
+        self.reading(move |inner| inner.pack_store.read(id, offset, most)).await
+    }
+
+    /// Checks a blob in little memory, and returns its size.
+    pub(crate) async fn check(&self, id: BlobId) -> Result<u64> {
+        Ok(self.slice(id, 0, 0).await?.size)
     }
 
     /// As [`get`](Self::get). The thread that reads the disk cannot be stopped at the memory limit, so the caller makes room for it.
@@ -123,7 +135,7 @@ impl Store {
         let room = room_for_task(async { self.size(id).await.unwrap_or(0) as usize }).await;
         self.reading(move |inner| {
             let _room = room;
-            inner.pack_store.read(id)
+            Ok(inner.pack_store.read(id, 0, usize::MAX)?.bytes)
         })
         .await
     }
@@ -142,6 +154,20 @@ impl Store {
             None => Room::default(),
         };
         Ok((self.get(id).await?, room))
+    }
+
+    /// The same for a [`slice`](Self::slice). It is shorter than was asked for if it would not fit within the limit.
+    pub(crate) async fn slice_to_send(&self, id: BlobId, offset: u64, most: usize) -> Result<Slice> {
+        let Some(limit) = self.inner.send_limit.lock().clone() else {
+            return self.slice(id, offset, most).await;
+        };
+        let mut length = self.size(id).await?.saturating_sub(offset).min(most as u64);
+        if offset > 0 || !limit.holds(length) {
+            length = length.min(COPIED_AT_ONCE as u64);
+        }
+        let room = limit.reserve(length).await;
+        let slice = self.slice(id, offset, length as usize).await?;
+        Ok(Slice { bytes: room.fill(slice.bytes), ..slice })
     }
 
     /// Lets the blobs that are on their way to other nodes take this much memory.
@@ -178,24 +204,41 @@ impl Store {
         }
         let mut written = Vec::new();
         for Holding { object, shard, .. } in Vec::from_iter(self.stock().holdings()) {
+            let mut arrivals = Arrivals::new(other.clone(), other.epoch());
             let there = other.pieces(object, shard).await?;
             for piece in self.pieces(object, shard).await? {
                 let id = object.blob(shard, piece);
                 if there.binary_search(&piece).is_ok() {
                     continue;
                 }
-                match self.get(id).await {
-                    Ok(bytes) => other.write(other.epoch(), vec![(id, bytes)]).await?,
-                    Err(Error::Missing(_) | Error::Damaged(_)) => continue,
+                match self.copy_blob(id, other, &mut arrivals).await {
+                    Ok(()) => written.push(id),
+                    Err(Error::Missing(_) | Error::Damaged(_)) => {}
                     Err(error) => return Err(error),
                 }
-                written.push(id);
             }
+            arrivals.publish().await?;
             if written.len() >= BLOBS_PER_SYNC {
                 other.sync(other.epoch(), std::mem::take(&mut written)).await?;
             }
         }
         other.sync(other.epoch(), written).await
+    }
+
+    async fn copy_blob(&self, id: BlobId, other: &Store, arrivals: &mut Arrivals) -> Result<()> {
+        let mut slice = self.slice(id, 0, COPIED_AT_ONCE).await?;
+        if slice.next().is_none() {
+            return other.write(other.epoch(), vec![(id, slice.bytes)]).await;
+        }
+        while let Some(offset) = slice.next() {
+            arrivals.write(id, slice).await?;
+            slice = self.slice(id, offset, COPIED_AT_ONCE).await?;
+        }
+        match arrivals.write(id, slice).await {
+            // A blob that is still sound must not be left behind.
+            Err(Error::Damaged(_)) => self.check(id).await.and(Err(Error::unsteady(id))),
+            outcome => outcome,
+        }
     }
 
     /// Merges small packs, if they have become many. Call it now and then.
@@ -231,8 +274,8 @@ impl Store {
             for id in
                 self.blocking(move |inner| Ok(inner.pack_store.live_blobs(pack)?)).await.unwrap_or_default()
             {
-                match self.get(id).await {
-                    Ok(bytes) => read += bytes.len().max(LEAST_READ),
+                match self.check(id).await {
+                    Ok(size) => read += (size as usize).max(LEAST_READ),
                     Err(Error::Damaged(id)) => damaged.push(id),
                     Err(_) => {}
                 }
@@ -325,8 +368,20 @@ impl Store {
         &self.inner.spares
     }
 
+    pub(crate) fn workers(&self) -> &Workers {
+        &self.workers
+    }
+
+    /// Makes a call that writes to the disk.
+    pub(crate) async fn change_packs(
+        &self,
+        call: impl FnOnce(&PackStore) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.blocking(move |inner| call(&inner.pack_store)).await
+    }
+
     /// Fails if `epoch` is older than the highest that this node has seen.
-    fn fence(&self, epoch: u64) -> Result<()> {
+    pub(crate) fn fence(&self, epoch: u64) -> Result<()> {
         let highest = self.epoch();
         if epoch < highest { Err(Error::Fenced { epoch, highest }) } else { Ok(()) }
     }

@@ -57,8 +57,8 @@ impl PackStore {
         for id in ids {
             let (_, extent) = table.entries[table.position(id).expect("it was withheld from this table")];
             let is_needless = self.is_stored(id)?
-                || match self.disk.open_to_read(&pack.file()).and_then(|file| extent.read(&*file)) {
-                    Ok(_) => {
+                || match self.disk.open_to_read(&pack.file()).and_then(|file| extent.check(&*file)) {
+                    Ok(()) => {
                         sound.push(id);
                         false
                     }

@@ -67,7 +67,7 @@ impl Client {
             let Role::Node(node) = &process.filter(|it| !it.host.is_paused())?.role else { return None };
             // A disk answers at once, unless it hangs.
             let _entered = process?.host.runtime.enter();
-            node.read(&blob.name).now_or_never()?.ok()
+            Some(node.read(&blob.name, 0, usize::MAX).now_or_never()?.ok()?.0)
         })
     }
 

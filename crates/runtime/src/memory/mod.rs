@@ -28,5 +28,5 @@ pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
-pub use spare::{Loan, Precedence};
+pub use spare::Precedence;
 pub use stop::{is_abandoned, is_overdue, room_for_task, safe_point, with_room};

@@ -52,30 +52,6 @@ pub(crate) fn admit(signal: &StopSignal, precedence: Precedence) -> Result<(), O
     Ok(())
 }
 
-/// Spare memory that holds bytes for a client, outside any driver. Work that finds no room waits for it to be dropped.
-pub struct Loan(StopSignal);
-
-impl Loan {
-    /// Lends room for `bytes`, if they fit and no work is waiting for room. The reservation is for until they are resident.
-    pub fn of(bytes: usize) -> Result<(Self, Reservation), OutOfMemory> {
-        let signal = StopSignal::default();
-        admit(&signal, Precedence::ForClient)?;
-        Ok((Self(signal), budget::reserve(bytes)?))
-    }
-
-    /// Lends whatever is needed, even past the limit, unless spare memory is in other use or work is waiting for room.
-    pub fn unlimited() -> Option<Self> {
-        let is_alone = SPARE.lock().work.iter().all(|(work, _)| work.strong_count() == 0);
-        let signal = StopSignal::default();
-        (is_alone && admit(&signal, Precedence::ForClient).is_ok()).then_some(Self(signal))
-    }
-
-    /// Returns once some work waits for this memory.
-    pub async fn wanted_back(&self) {
-        let _ = self.0.subscribe().wait_for(Option::is_some).await;
-    }
-}
-
 /// Whether some thread is waiting for stopped work to free its memory.
 pub(crate) fn is_awaited() -> bool {
     !SPARE.lock().waiting.is_empty()
