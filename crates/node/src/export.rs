@@ -14,6 +14,7 @@ use phantom_format::graph::ResultColumn;
 use phantom_io::tables::output::LABEL_KEY;
 use phantom_io::tables::{ColumnwiseWriter, Outage, ParquetWriter, RowGroup};
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
+use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
 
 use crate::allowance::Allowance;
@@ -137,14 +138,20 @@ impl Rows<'_> {
             if wanted.count() > 0 {
                 indices.extend(wanted.iter().map(|row| members[row]));
                 for (&field, pieces) in plan.properties.iter().zip(&mut properties) {
-                    pieces.push(self.shard.property(field, &chunks, chunk).await?.filter(&wanted));
+                    let column = self.shard.property(field, &chunks, chunk).await?;
+                    pieces.push(with_room(column.memory(), || column.filter(&wanted)));
                 }
             }
             let bytes: usize = properties.iter().flatten().map(Column::memory).sum();
             let is_full = bytes >= GROUP_PROPERTY_BYTES || indices.len() >= GROUP_ROWS;
             if !indices.is_empty() && (is_full || chunk + 1 == chunks.len()) {
                 let pieces = properties.iter_mut().map(std::mem::take);
-                let columns = pieces.map(|pieces| Column::concat(pieces[0].kind(), &pieces)).collect();
+                let concat = |pieces: Vec<Column>| {
+                    with_room(pieces.iter().map(Column::memory).sum(), || {
+                        Column::concat(pieces[0].kind(), &pieces)
+                    })
+                };
+                let columns = pieces.map(concat).collect();
                 self.write_group(writer, &std::mem::take(&mut indices), columns).await?;
             }
         }
@@ -159,7 +166,11 @@ impl Rows<'_> {
         properties: Vec<Column>,
     ) -> Result<(), Fault> {
         let mut group = writer.row_group().map_err(|error| self.cannot_write(error))?;
-        let ids = self.ids.take_rows(&indices.to_vec().into());
+        let mut allowance = Allowance::UNLIMITED;
+        let ids = match indices.len() == self.ids.len() && indices.is_sorted() {
+            true => Column::clone(&self.ids),
+            false => allowance.take(&self.ids, indices.iter().copied().map(Some))?,
+        };
         self.write_column(&mut group, ids).await?;
         for exported in &self.table.results {
             let result = self.result(exported.output).await?;

@@ -12,8 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::graph::{Malformed, Piece, ShardId, Topology, block_ranges, decode_keys, omit_blocks};
+use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
-use phantom_runtime::Workers;
+use phantom_runtime::{Workers, memory};
 use phantom_storage::BlobId;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,12 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 }
 
 async fn cut(node: &Context, Excerpt { blob, omitted }: Excerpt) -> Result<Bytes, String> {
+    // The shard and its excerpt are held at once. If they do not fit, the caller fetches the whole, which can go in slices.
+    let size = node.store.size(blob).await.map_err(|error| error.to_string())?;
+    if 2 * size > Shares::of(node.config.memory).slack / 2 {
+        let check = move || memory::check(2 * size as usize);
+        node.workers.blocking(check).await.map_err(|error| error.to_string())?;
+    }
     let (stored, room) = node.store.get_to_send(blob).await.map_err(|error| error.to_string())?;
     let cut = move || omit_blocks(&stored, |other| omitted.binary_search(&other.0).is_ok());
     Ok(room.fill(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into()))

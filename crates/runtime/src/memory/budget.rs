@@ -122,6 +122,8 @@ pub fn set_limit(limit: u64) {
         shedders: Mutex::default(),
     };
     assert!(BUDGET.set(budget).is_ok(), "a process has one memory limit");
+    // Starting runs much code once, and passes no safe point.
+    code::shed();
 }
 
 /// Registers a cache. Before anything is refused, `shed` is called to drop whatever can be computed or read again.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
@@ -14,6 +15,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::ColumnPath;
 use phantom_format::columns::{Column, Field, Kind};
+use phantom_runtime::memory::with_room;
 use serde_json::json;
 
 use super::convert;
@@ -21,6 +23,11 @@ use super::convert;
 /// Row groups are kept small, because readers divide a file by them and the writer holds one in memory.
 const GROUP_ROWS: usize = 1 << 19;
 const GROUP_BYTES: usize = 16 << 20;
+
+/// Strings are encoded about so many bytes at a time, so that work can be stopped at the memory limit in between.
+const STRING_BYTES_AT_ONCE: i64 = 128 << 10;
+/// The encoder may hold so many copies of them: as the least and the greatest, in a dictionary, and in a page before and after compression.
+const COPIES_IN_ENCODING: usize = 5;
 
 /// Writes one Parquet file: Snappy-compressed, with dictionaries for text.
 pub struct ParquetWriter<W: Write + Send> {
@@ -130,22 +137,42 @@ impl<W: Write + Send> RowGroup<'_, W> {
     pub fn encode(&mut self, rows: Column) -> io::Result<()> {
         let next = self.fields.as_slice().first().zip(self.encoders.as_mut_slice().first_mut());
         let (field, encoder) = next.ok_or_else(|| io::Error::other("a row group has too many columns"))?;
+        let batches = batches(&rows);
         let array = convert::to_arrow(rows).map_err(io::Error::other)?;
-        for leaf in compute_leaves(field, &array)? {
-            encoder.write(&leaf)?;
+        for (rows, string_bytes) in batches {
+            for leaf in compute_leaves(field, &array.slice(rows.start, rows.len()))? {
+                with_room(COPIES_IN_ENCODING * string_bytes, || encoder.write(&leaf))?;
+            }
         }
         Ok(())
     }
 
     /// Encodes the next field's column, or the rest of it, and writes it out.
     pub fn write(&mut self, column: Column) -> io::Result<()> {
+        let is_of_strings = column.string_parts().is_some();
         self.encode(column)?;
         let (_, encoder) = self.fields.next().zip(self.encoders.next()).expect("it has just encoded");
-        Ok(encoder.close()?.append_to_row_group(&mut self.group)?)
+        // The output may be in memory too. Other kinds take a few bytes a row.
+        let bytes = if is_of_strings { encoder.get_estimated_total_bytes() } else { 0 };
+        Ok(with_room(bytes, || encoder.close()?.append_to_row_group(&mut self.group))?)
     }
 
     /// Fails unless every field has been given a column.
     pub fn finish(self) -> io::Result<()> {
         Ok(self.group.close().map(drop)?)
     }
+}
+
+/// The rows that are encoded together, and how many bytes of strings they have.
+fn batches(column: &Column) -> Vec<(Range<usize>, usize)> {
+    let Some((offsets, _)) = column.string_parts() else { return vec![(0..column.len(), 0)] };
+    let mut batches = Vec::new();
+    let mut first = 0;
+    while first < column.len() {
+        let fitting = offsets.partition_point(|&offset| offset <= offsets[first] + STRING_BYTES_AT_ONCE) - 1;
+        let end = fitting.max(first + 1);
+        batches.push((first..end, (offsets[end] - offsets[first]) as usize));
+        first = end;
+    }
+    batches
 }
