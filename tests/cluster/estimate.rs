@@ -160,6 +160,21 @@ fn a_node_that_has_no_room_for_one_blob_stays_within_its_limit() -> Result<()> {
 }
 
 #[test]
+fn blobs_that_do_not_fit_move_to_new_nodes_within_the_limit() -> Result<()> {
+    const LIMIT: u64 = 36 << 20;
+    let fixture = with_blobs_that_do_not_fit()?;
+    fixture.cluster.down()?;
+    let up = Command::new(BINARY, &format!("up --nodes 3 --memory {LIMIT}"));
+    up.path("--dir", fixture.path("cluster")).succeed()?;
+    fixture.command("drain").arg(&fixture.cluster.status()?.nodes[0].id).succeed()?;
+    fixture.command("result 1").path("--out", fixture.path("out")).succeed()?;
+    let peaks = fixture.cluster.status()?.nodes.into_iter().filter_map(|node| node.peak_memory().ok());
+    let peaks = Vec::from_iter(peaks);
+    assert!(peaks.len() >= 2 && peaks.iter().all(|&peak| peak <= LIMIT), "the nodes reached {peaks:?}");
+    Ok(())
+}
+
+#[test]
 fn the_limit_for_a_snapshot_lays_out_many_vertices_that_have_no_message_slot() -> Result<()> {
     let fixture = Fixture::start("--nodes 1 --threads 8 --failure-timeout 60s")?;
     let id = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) as i64;
