@@ -22,3 +22,5 @@ ended at their first attempt, up to 3 s later.
 
 Someone else then ran downloads in 32 to 96 MiB: idle, beside endless jobs and searches, with wide columns and with a slow client. They took up to 6.9 s instead of 1.8. But in 32 MiB, blobs of 11 MB
 could no longer be downloaded at all. Such a blob is now sent if nothing else uses the node for half a second, and may take it [past its limit](one-blob-outgrows-idle-node.md). That download now takes 18 s, and peaks at 24 MiB instead of 44.
+
+**Since then** large blobs are [sent in slices](one-blob-outgrows-idle-node.md), and the loans, their test and their cost are gone.

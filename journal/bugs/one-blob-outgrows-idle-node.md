@@ -1,15 +1,29 @@
-# A download takes a very small node past its limit, if one blob does not fit in it
+# A download took a very small node past its limit, if one blob did not fit in it
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** With `--memory 24MiB` and string ids of 8 MiB each, a node reached 32 MiB during a download. With 11 MB of ids in each shard it reached 25 MiB of 24, and 24 of 32.
+**How it showed.** With `--memory 24MiB` and string ids of 8 MiB each, a node reached 40 MiB during a download. The same blobs had other ways past that limit:
+the scrub took an idle node to 34 MiB, and nodes that were added reached 58. An export of those ids reached 111 MiB of 80.
 
-**Cause.** A blob is read, checked and sent whole.
+**Cause.** A checksum covers a whole blob, so a blob was read whole to be checked, sent or copied. [Refusing such a blob](downloads-pass-memory-limit.md) had left a result
+that was done unreadable. The export copied long strings several times between two safe points.
 
-**What was tried.** [Refusing such a blob](downloads-pass-memory-limit.md) kept the limit, but left a result that was done unreadable, which is worse. So it is sent, but only by a node on which nothing
-runs, and one at a time. Sending it in pieces would end this. That needs a checksum of the whole before its first byte, and has not been tried.
+**Fix.** A store hands out a blob in slices (`storage/src/slices.rs`). The first comes only once the whole has been checked, 256 KiB at a time, and whoever puts them together
+compares the checksum again. Each slice is looked up anew, so a slow reader holds no descriptor or turn at the disk, and a pack can be rewritten meanwhile. No stored format changed.
 
-**Test.** In `tests/cluster/estimate.rs`, `a_result_is_downloaded_from_an_idle_node_that_has_no_room_for_one_of_its_blobs` fails if the blob is refused, and
-`a_node_that_has_no_room_for_one_blob_stays_within_its_limit` is expected to fail.
+- A download of a blob that is larger than its user's share holds two slices. If the blob rots or is deleted meanwhile, the answer ends short of its length, and the client asks the other holder.
+  Loans of spare memory, and the exception for an idle node, are gone.
+- The scrub, the check before a spare copy is dropped, the retry of a failed read, the rewriting of a pack and the copy to a late disk all go by slices.
+- Repair writes the slices of a shard's large blobs to a pack of their own. A holder sends a job slices too if the blob exceeds its room for sending, and declines to cut an excerpt that does not fit.
+- An export makes room before it copies or encodes strings, and is stopped if there is none.
+- A node sheds its code when it sets its limit. Starting alone had made up to 26 MiB resident, where the kernel maps the program in large runs.
 
-**Cost.** Half a second for each such blob.
+In 24 MiB, the download, the scrub, `result --top`, adding two nodes and draining one now peak at 16 to 23 MiB, depending on those runs. `result --ids` needs a shard's ids whole, and is refused within the limit as before.
+
+**Test.** In `tests/cluster/estimate.rs`, `a_node_that_has_no_room_for_one_blob_stays_within_its_limit` and `blobs_that_do_not_fit_move_to_new_nodes_within_the_limit`.
+`crates/storage/tests/large_blobs.rs` has each way of copying, and disks that go wrong in the middle of a blob. `crates/server/src/blobs.rs` has a blob that rots or goes while it is sent,
+and `crates/io/tests/memory_limit.rs` the encoding of a long string.
+
+**Cost.** `WIRE` is 8. A blob that goes in slices is read twice, the second time usually from the kernel's cache. Repair takes a round trip for each 512 KiB, and a file and an fsync for each shard with
+larger blobs than that; this was not timed. A client waits 20 s instead of 5 for a blob that has stalled, while it asks the other holder. An export of long strings needs a higher limit than it got away with: 128 MiB
+instead of 80 for ids of 8 MiB, and 56 instead of 48 for 100,000 ids of 3 KB. The download above takes 1.4 s instead of 10.

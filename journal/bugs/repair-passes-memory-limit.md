@@ -7,7 +7,7 @@
 **Cause.** A node read each blob that another asked for whole, any number at once, and held it until the link had taken it.
 
 **Fix.** A blob or an excerpt for another node first waits for room in half of the node's slack (`storage/src/sending.rs`). A
-larger one travels alone. Room is given back after 2 s and a second for each 5 MB even if the blob has not left, so that a paused
+larger one travelled alone, and now goes [in slices](one-blob-outgrows-idle-node.md). Room is given back after 2 s and a second for each 5 MB even if the blob has not left, so that a paused
 reader cannot hold up the rest. On a link slower than that the bound is therefore a rate and not a total.
 
 **Test.** `crates/storage/tests/store.rs`, `blobs_for_other_nodes_wait_for_room_but_not_for_a_reader_that_has_stopped`, which
