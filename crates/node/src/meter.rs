@@ -184,6 +184,10 @@ impl File for MeteredFile {
         self.meter.time(|| self.file().write_at(offset, bytes))
     }
 
+    fn drop_cached(&self) {
+        self.meter.watch(|| self.file().drop_cached());
+    }
+
     fn start_write_back(&self) {
         self.file().start_write_back();
     }

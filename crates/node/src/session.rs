@@ -225,6 +225,9 @@ impl Session {
                 }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
             }
+            Order::Discard(packs) => {
+                self.tasks.spawn(upkeep::discard(self.node.store.clone(), packs));
+            }
             Order::Time(millis) => {
                 *self.node.leaders_time.lock() =
                     Some((Duration::from_millis(millis), tokio::time::Instant::now()));

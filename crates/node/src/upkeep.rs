@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use phantom_storage::{Disk, Object, Stock, Store};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
-use tracing::warn;
+use tokio::time::{Instant, sleep};
+use tracing::{debug, warn};
 
 use crate::context::Context;
 
@@ -16,6 +16,10 @@ const SCRUB_REST: Duration = Duration::from_secs(20);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(5);
 /// What could not be read is tried again after this long, and then less often, since a bad sector holds a disk up.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
+/// What seems to be rotten is tried again after a rest that is at least so many times as long as the last try.
+const ROTTEN_REST: u32 = 10;
+/// A try may also be long because the node was paused.
+const LONGEST_ROTTEN_REST: Duration = Duration::from_secs(600);
 const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most orders to delete that are carried out together.
 const DELETIONS_AT_ONCE: usize = 4096;
@@ -47,7 +51,16 @@ pub async fn run(store: &Store) {
             rest = if is_some_left { SCRUB_REST.min(rest * 2) } else { FIRST_RETRY };
         }
     };
-    tokio::select! { biased; () = scrub => {}, () = compact => {}, () = retry => {} }
+    let retry_rotten = async {
+        loop {
+            let start = Instant::now();
+            if let Err(error) = store.retry_rotten().await {
+                debug!(%error, "cannot try damaged blobs again");
+            }
+            sleep(SCRUB_REST.max(start.elapsed() * ROTTEN_REST).min(LONGEST_ROTTEN_REST)).await;
+        }
+    };
+    tokio::select! { biased; () = scrub => {}, () = compact => {}, () = retry => {}, () = retry_rotten => {} }
 }
 
 /// Keeps the node's figure of its free space up to date, for as long as it is polled.
@@ -72,6 +85,13 @@ pub async fn delete(store: Store, mut orders: mpsc::UnboundedReceiver<Vec<Object
         if let Err(error) = store.delete(objects).await {
             warn!(%error, "cannot delete what is no longer needed");
         }
+    }
+}
+
+/// Carries out an order to discard rotten packs. The leader repeats it while any is listed.
+pub async fn discard(store: Store, packs: Vec<u64>) {
+    if let Err(error) = store.discard(packs).await {
+        warn!(%error, "cannot delete a damaged pack");
     }
 }
 

@@ -71,6 +71,8 @@ pub enum Order {
     Avoid(Arc<[Address]>),
     /// The node has been drained, and should exit.
     Retire,
+    /// Delete these [rotten packs](phantom_storage::Stock::rotten_packs), since nothing lacks a copy without them.
+    Discard(Vec<u64>),
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.

@@ -107,6 +107,12 @@ impl PackStore {
         self.packs_where(Summary::is_wasteful).into_iter().try_for_each(|pack| self.replace(&[pack]))
     }
 
+    /// Gives a pack's space back, if it is wasteful. The caller must hold the lock for compacting.
+    pub fn reclaim(&self, pack: PackId) -> Result<()> {
+        let is_wasteful = self.index.lock().summary(pack).is_some_and(Summary::is_wasteful);
+        if is_wasteful { self.replace(&[pack]) } else { Ok(()) }
+    }
+
     /// Copies the live blobs of some packs to one new pack, and removes them.
     fn replace(&self, packs: &[PackId]) -> Result<()> {
         let mut draft = None;
@@ -154,7 +160,7 @@ impl PackStore {
         Ok(())
     }
 
-    fn remove_file(&self, name: &str) -> io::Result<()> {
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
         match self.disk.remove(name) {
             // If it is the whole folder that is away, the file will be back.
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.check_place(),

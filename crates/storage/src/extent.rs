@@ -72,6 +72,33 @@ impl Extent {
     }
 }
 
+/// How many readings must agree before bytes that fail their checks are believed.
+const READINGS: usize = 3;
+
+/// Fills `buffer` from a file that may be torn, and is written over where it is. Bytes that are not sound are believed only if
+/// the device delivers the same again and again. Otherwise this fails, with an error for which [`is_damage`] holds.
+pub(crate) fn read_steadily(
+    file: &dyn File,
+    offset: u64,
+    buffer: &mut [u8],
+    is_sound: impl Fn(&[u8]) -> bool,
+) -> io::Result<()> {
+    let mut checksums = [0; READINGS];
+    for checksum in &mut checksums {
+        file.read_at(offset, buffer)?;
+        if is_sound(buffer) {
+            return Ok(());
+        }
+        *checksum = phantom_runtime::checksum(buffer);
+        file.drop_cached();
+    }
+    if checksums == [checksums[0]; READINGS] {
+        Ok(())
+    } else {
+        Err(damaged("each read delivers other bytes"))
+    }
+}
+
 /// The error number with which the kernel reports a failing device.
 pub(crate) const EIO: i32 = 5;
 
@@ -79,7 +106,7 @@ pub(crate) fn damaged(why: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
-/// Whether the disk has delivered the data, and it is not what was written. Only that is a reason to delete it.
+/// Whether the disk has delivered the data, and it is not what was written. The next read may yet be right.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }

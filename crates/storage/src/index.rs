@@ -3,8 +3,8 @@
 //! Where a blob lies is in its pack's [table](crate::table), which is read from the disk when it is needed. So the
 //! index grows with the number of packs and not with the number of blobs. It does no I/O, and is rebuilt at each start.
 //!
-//! A blob is *dead* once it has been deleted, found damaged, or written again to a later pack. No blob is live in
-//! two packs. One that the disk has failed to read is dead too, but is [withheld](crate::withheld) and may live again.
+//! A blob is *dead* once it has been deleted, or written again to a later pack. No blob is live in two packs.
+//! One that the disk has failed to read or has delivered wrong is dead too, but is [withheld](crate::withheld) and may live again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -51,7 +51,9 @@ impl Summary {
     /// Whether it should be deleted, after its live blobs have been copied.
     pub fn is_wasteful(&self) -> bool {
         let is_sparse = self.live_blobs == 0 || self.live_bytes < self.written_bytes.div_ceil(2);
-        (is_sparse || self.is_condemned) && self.withheld.is_empty()
+        // The file stays while some of it is withheld, but a restart must still find the rest.
+        let is_endangered = self.is_condemned && self.live_blobs > 0;
+        is_endangered || (is_sparse && self.withheld.is_empty())
     }
 
     pub fn holds_outputs(&self) -> bool {
@@ -117,7 +119,6 @@ impl Index {
     pub fn kill_all(&mut self, pack: PackId) {
         if let Some(summary) = self.packs.get_mut(&pack) {
             summary.stock = Arc::default();
-            summary.withheld.blobs.clear();
             summary.live_blobs = 0;
             summary.live_bytes = 0;
         }

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! It is written as `N.draft` and becomes `N.pack` only after its fsync, so a pack is never torn, and a
-//! mismatched checksum always means damage.
+//! mismatched checksum means damage or a wrong read.
 
 use std::io;
 use std::sync::Arc;
@@ -53,6 +53,13 @@ impl PackId {
         match disk.open_to_read(&self.file()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
             opened => opened.map(|_| true),
+        }
+    }
+
+    /// Has the next reads of its file go to the device.
+    pub fn drop_cached(self, disk: &dyn Disk) {
+        if let Ok(file) = disk.open_to_read(&self.file()) {
+            file.drop_cached();
         }
     }
 

@@ -60,7 +60,7 @@ fn group_of(id: BlobId) -> Object {
 }
 
 impl PackStore {
-    /// Indexes the packs on the disk, and deletes unfinished drafts and packs whose tables are damaged.
+    /// Indexes the packs on the disk, and deletes unfinished drafts.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let names = disk.list()?;
         for leftover in names.iter().filter(|name| name.ends_with(".draft")) {
@@ -83,19 +83,11 @@ impl PackStore {
         for &pack in &packs {
             match pack.read_table(&*disk) {
                 Ok(table) => pack_store.add(pack, SortedTable::new(table))?,
-                Err(error) if is_out_of_reach(&error) => {
+                Err(error) if is_out_of_reach(&error) || is_damage(&error) => {
                     warn!(file = pack.file(), %error, "skipping a pack that cannot be read");
                     let mut index = pack_store.index.lock();
                     index.add(pack, &SortedTable::new(Vec::new()));
-                    index.withheld_mut(pack).expect("it was just added").table = true;
-                }
-                // Only a pack that is certainly in this build's format can be known to be damaged.
-                Err(error) if is_damage(&error) && !pack.has_this_format(&*disk) => {
-                    warn!(file = pack.file(), %error, "leaving alone a file that is not a pack of this format");
-                }
-                Err(error) if is_damage(&error) => {
-                    warn!(file = pack.file(), %error, "deleting a pack whose table is damaged");
-                    disk.remove(&pack.file())?;
+                    index.withheld_mut(pack).expect("it was just added").add_table();
                 }
                 Err(error) => return Err(error),
             }
@@ -143,7 +135,7 @@ impl PackStore {
     }
 
     /// Reads up to `most` bytes of a blob. If they are its first, it checks the whole. A blob that is damaged or cannot be read
-    /// ceases to count, so that repair replaces it.
+    /// is [withheld](crate::withheld), so that repair replaces it.
     pub fn read(&self, id: BlobId, offset: u64, most: usize) -> Result<Slice> {
         loop {
             let Place { pack, table, position } = self.locate(id)?.ok_or(Error::Missing(id))?;
@@ -159,15 +151,10 @@ impl PackStore {
             if index.is_live(pack, position) {
                 index.kill(pack, &table, |other| other == id);
                 index.begin(id);
-                if !is_damage(&error) {
-                    index.withheld_mut(pack).expect("the blob was live").blobs.insert(id);
-                }
+                index.withheld_mut(pack).expect("the blob was live").add_blob(id);
                 drop(index);
                 self.changed.notify_one();
-                match is_damage(&error) {
-                    true => warn!(%id, file = pack.file(), %error, "dropping a damaged blob"),
-                    false => warn!(%id, file = pack.file(), %error, "a blob cannot be read"),
-                }
+                warn!(%id, file = pack.file(), %error, "a blob cannot be read");
                 return Err(Error::Damaged(id));
             }
         }
@@ -248,13 +235,14 @@ impl PackStore {
         };
         drop(turn);
         let mut index = self.index.lock();
-        // Otherwise it was deleted while we read.
-        if index.has_live_blobs(pack) {
+        let withholds_blobs = index.summary(pack).is_some_and(|summary| !summary.withheld.blobs.is_empty());
+        // Otherwise it was deleted while we read, or its blobs are withheld already and can wait for the disk.
+        if index.has_live_blobs(pack) || (withholds_blobs && is_damage(&error)) {
             index.kill_all(pack);
-            index.withheld_mut(pack).expect("it had live blobs").table = !is_damage(&error);
+            index.withheld_mut(pack).expect("it had blobs").add_table();
             drop(index);
             self.changed.notify_one();
-            warn!(file = pack.file(), %error, "dropping a pack whose table cannot be read");
+            warn!(file = pack.file(), %error, "a pack's table cannot be read");
         }
         Ok(None)
     }

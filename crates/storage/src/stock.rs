@@ -24,9 +24,13 @@ pub struct ShardCopy {
 pub struct Stock {
     shard_lists: Vec<Vec<ShardCopy>>,
     spans: Vec<Span>,
-    /// Whether the disk has more, which it fails to read at present.
+    /// Whether the disk has more, which it fails to read at present but is expected to.
     #[serde(default)]
     pub is_withholding: bool,
+    /// The packs whose tables keep failing their checksums. Nobody knows what is in them, so they are kept until they are
+    /// [discarded](crate::Store::discard).
+    #[serde(default)]
+    pub rotten_packs: Vec<u64>,
 }
 
 /// Objects of one run that have consecutive numbers and the same shards.

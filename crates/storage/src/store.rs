@@ -14,12 +14,14 @@ use phantom_runtime::Workers;
 use phantom_runtime::memory::room_for_task;
 use tokio::sync::watch;
 
+use crate::pack::PackId;
 use crate::pack_store::PackStore;
 use crate::sending::{Room, SendLimit};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
 use crate::tail::{Note, Tail};
 use crate::values::Values;
+use crate::withheld::Withheld;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Slice, Stock};
 
 const EPOCH: &str = "epoch";
@@ -35,7 +37,7 @@ const LAST_READ: Duration = Duration::from_secs(5);
 /// One node's blobs and small values. Clones share them.
 ///
 /// A blob is [written](Self::write), and exists once it has been [synced](Self::sync): only then can it
-/// be read or does it count in the inventory. A blob that fails its checksum ceases to exist.
+/// be read or does it count in the inventory. A blob that fails its checksum does not count until it passes.
 #[derive(Clone)]
 pub struct Store {
     inner: Arc<Inner>,
@@ -184,10 +186,13 @@ impl Store {
     pub fn stock(&self) -> Stock {
         let index = self.inner.pack_store.index.lock();
         let parts = index.stocks();
-        let is_withholding = index.packs().any(|(_, pack)| !pack.withheld.is_empty());
+        let is_withholding = index.packs().any(|(_, pack)| pack.withheld.is_expected_back());
+        let rotten_packs = index.packs().filter(|(_, pack)| pack.withheld.has_rotten_table());
+        let rotten_packs = rotten_packs.map(|(pack, _)| pack.0).collect();
         drop(index);
         let mut stock = Stock::sum(parts.iter().map(|part| &**part));
         stock.is_withholding = is_withholding;
+        stock.rotten_packs = rotten_packs;
         stock
     }
 
@@ -286,9 +291,20 @@ impl Store {
         damaged
     }
 
-    /// Tries again to read what the disk has failed to, so that it counts again. Says whether some still cannot be read.
+    /// Tries again to read what the disk has failed to, so that it counts again. Says whether some is still expected back.
     pub async fn retry_unreadable(&self) -> Result<bool> {
-        self.blocking(|inner| Ok(inner.pack_store.retry_withheld()?)).await
+        self.blocking(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_expected_back)?)).await
+    }
+
+    /// The same for what has been delivered wrong too often to be expected back.
+    pub async fn retry_rotten(&self) -> Result<()> {
+        self.blocking(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_rotten).map(drop)?)).await
+    }
+
+    /// Deletes [rotten packs](Stock::rotten_packs). The caller must know that all data has its copies without them.
+    pub async fn discard(&self, packs: Vec<u64>) -> Result<()> {
+        let mut packs = packs.into_iter().map(PackId);
+        self.blocking(move |inner| Ok(packs.try_for_each(|pack| inner.pack_store.discard(pack))?)).await
     }
 
     /// While this is set, every call that needs the disk fails, and so do those that are waiting for it. Other nodes

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use crate::disk::{Disk, File};
+use crate::extent::read_steadily;
 
 const FILE: &str = "tail";
 const OLD_PREFIX: &str = "tail.";
@@ -228,15 +229,20 @@ fn notes_in(file: &dyn File) -> io::Result<Vec<Bytes>> {
 
 fn notes_between(file: &dyn File, range: Range<u64>) -> io::Result<Vec<Bytes>> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
-    file.read_at(range.start, &mut bytes)?;
-    let mut rest = Bytes::from(bytes);
-    let next = || {
+    let is_sound =
+        |bytes: &[u8]| split_notes(bytes).map(|note| HEADER_BYTES + note.len()).sum::<usize>() == bytes.len();
+    read_steadily(file, range.start, &mut bytes, is_sound)?;
+    let bytes = Bytes::from(bytes);
+    Ok(split_notes(&bytes).map(|note| bytes.slice_ref(note)).collect())
+}
+
+fn split_notes(mut rest: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
         let length = rest.try_get_u32_le().ok()? as usize;
         let checksum = rest.try_get_u32_le().ok()?;
-        let note = (1..=rest.len()).contains(&length).then(|| rest.split_to(length))?;
-        (phantom_runtime::checksum(&note) == checksum).then_some(note)
-    };
-    Ok(std::iter::from_fn(next).collect())
+        let note = rest.split_off(..length).filter(|note| !note.is_empty())?;
+        (phantom_runtime::checksum(note) == checksum).then_some(note)
+    })
 }
 
 #[cfg(test)]
@@ -287,6 +293,18 @@ mod tests {
             assert!(latest.eq((2..66).map(note)) && notes.last().unwrap() == "last", "{steps}");
             assert!(disk.used() < KEPT_BYTES + 2 * FILE_BYTES, "{steps}");
         }
+    }
+
+    #[test]
+    fn no_note_is_written_over_or_passed_over_because_it_was_read_wrong() {
+        let disk = MemoryDisk::default();
+        Tail::default().append(&disk, &["first".into(), "second".into()]).unwrap();
+        let mut tail = Tail::default();
+        disk.set_fault(Some(Fault::WrongReads(0)));
+        assert!(tail.read(&disk, 0).is_err() && tail.append(&disk, &["refused".into()]).is_err());
+        disk.set_fault(Some(Fault::WrongCache));
+        tail.append(&disk, &["last".into()]).unwrap();
+        assert_eq!(all_notes(&tail, &disk), ["first", "second", "last"]);
     }
 
     #[test]

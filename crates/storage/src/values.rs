@@ -10,6 +10,7 @@ use std::io;
 use bytes::Bytes;
 
 use crate::disk::{Disk, File};
+use crate::extent::{is_damage, read_steadily};
 
 pub(crate) const FILE: &str = "values";
 const SLOT_BYTES: usize = 4096;
@@ -26,8 +27,8 @@ pub(crate) struct Values {
 impl Values {
     /// Reads the newest slot that passes its checksum, and makes the file if there is none.
     ///
-    /// It fails, and changes nothing, if a slot cannot be read and the other is of no use. These values keep the wrong
-    /// catalogue from deleting the node's data, and the disk may yet deliver them.
+    /// It fails, and changes nothing, if a slot cannot be read and the other is of no use, or if one reads differently each
+    /// time. These values keep the wrong catalogue from deleting the node's data, and the disk may yet deliver them.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let file = match disk.open(FILE) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(FILE)?,
@@ -39,9 +40,10 @@ impl Values {
         let mut missing = Vec::new();
         for offset in [0, SLOT_BYTES as u64] {
             let mut bytes = [0; SLOT_BYTES];
-            match file.read_at(offset, &mut bytes) {
+            match read_steadily(&*file, offset, &mut bytes, |bytes| decode(bytes).is_some()) {
                 _ if size < offset + SLOT_BYTES as u64 => missing.push(offset),
                 Ok(()) => newest = newest.max(decode(&bytes)),
+                Err(error) if is_damage(&error) => return Err(error),
                 Err(error) => failure = Some(error),
             }
         }

@@ -6,7 +6,7 @@
 
 use phantom_runtime::version::NODE_FOLDER;
 
-use crate::extent::is_out_of_reach;
+use crate::extent::{is_damage, is_out_of_reach};
 use crate::pack::{self, PackId};
 use crate::values::Values;
 use crate::{Disk, Error, Result};
@@ -18,7 +18,7 @@ const FORMAT: &str = "format";
 pub(crate) fn open_values(disk: &dyn Disk) -> Result<Option<Values>> {
     check_packs(disk)?;
     let mut values = match Values::open(disk) {
-        Err(error) if is_out_of_reach(&error) => return Ok(None),
+        Err(error) if is_out_of_reach(&error) || is_damage(&error) => return Ok(None),
         values => values?,
     };
     // A folder without the number is new, or is from before the number was stored.

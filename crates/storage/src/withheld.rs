@@ -1,13 +1,17 @@
-//! Blobs that the disk has failed to read, and their return.
+//! Blobs that the disk has failed to read, or has delivered wrong, and their return.
 //!
-//! A failed read shows nothing about the data: the device may be away for a moment, and so may the device that has the
-//! other copy. Such a blob is *withheld*. It does not count as a copy, so repair makes another, but its file is kept
-//! until the blob has been read after all, or has been written again, or has been deleted by order.
+//! Neither shows anything about the data: the device may be away for a moment, or a cable or a cached page may be bad,
+//! and the same may go for the other copy. Such a blob is *withheld*. It does not count as a copy, so repair makes
+//! another, but its file is kept until the blob has been read after all, or has been written again, or has been deleted by order.
+//!
+//! What is delivered wrong several times in a row is taken for *rotten*. Nobody waits for that and it is tried less
+//! often, but it is kept all the same. A pack whose table is rotten cannot say what is in it, so it is kept until the
+//! leader, which knows when nothing lacks a copy, has it [discarded](PackStore::discard).
 
 use std::collections::BTreeSet;
 use std::io;
 
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::BlobId;
 use crate::extent::is_damage;
@@ -15,58 +19,141 @@ use crate::pack::PackId;
 use crate::pack_store::PackStore;
 use crate::table::SortedTable;
 
+/// After so many retries that have delivered wrong bytes, what a pack withholds is taken for rotten.
+const MISMATCHES: u32 = 5;
+
 /// What is withheld of one pack.
 #[derive(Clone, Default)]
 pub(crate) struct Withheld {
     /// Whether it is the table that cannot be read, and with it every blob.
     pub table: bool,
     pub blobs: BTreeSet<BlobId>,
+    /// How many retries have delivered all of it wrong, since it last grew.
+    mismatches: u32,
 }
 
 impl Withheld {
+    pub fn add_table(&mut self) {
+        *self = Self { table: true, ..Self::default() };
+    }
+
+    pub fn add_blob(&mut self, id: BlobId) {
+        self.blobs.insert(id);
+        self.mismatches = 0;
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.table && self.blobs.is_empty()
+    }
+
+    pub fn is_expected_back(&self) -> bool {
+        !self.is_empty() && !self.is_rotten()
+    }
+
+    pub fn is_rotten(&self) -> bool {
+        !self.is_empty() && self.mismatches >= MISMATCHES
+    }
+
+    pub fn has_rotten_table(&self) -> bool {
+        self.table && self.is_rotten()
     }
 }
 
 impl PackStore {
-    /// Tries again to read all that is withheld, and says whether some still is.
-    pub fn retry_withheld(&self) -> io::Result<bool> {
-        let packs = || self.packs_where(|pack| !pack.withheld.is_empty());
+    /// Tries again to read the withheld data that `is_due` picks, and says whether it picks some still.
+    pub fn retry_withheld(&self, is_due: fn(&Withheld) -> bool) -> io::Result<bool> {
+        let packs = || self.packs_where(|pack| is_due(&pack.withheld));
         for pack in packs() {
             let _compacting = self.compacting.lock();
-            let withheld = self.index.lock().withheld_mut(pack).cloned().unwrap_or_default();
-            if withheld.table { self.retry_table(pack)? } else { self.retry_blobs(pack, withheld.blobs)? }
+            let withheld = self.withheld(pack);
+            if withheld.is_empty() {
+                continue;
+            }
+            pack.drop_cached(&*self.disk);
+            if withheld.table {
+                self.retry_table(pack)?;
+            } else {
+                self.retry_blobs(pack, withheld.blobs)?;
+            }
+            if self.withheld(pack).is_empty()
+                && let Err(error) = self.reclaim(pack)
+            {
+                warn!(file = pack.file(), %error, "cannot rewrite a pack");
+            }
         }
         Ok(!packs().is_empty())
     }
 
-    /// Takes the pack in as a start would. Blobs that had been deleted reappear, and are deleted again.
-    fn retry_table(&self, pack: PackId) -> io::Result<()> {
-        if let Ok(entries) = pack.read_table(&*self.disk) {
-            self.add(pack, SortedTable::new(entries))?;
-            info!(file = pack.file(), "a pack can be read again");
+    /// Deletes a pack whose table is rotten, on the word that nothing in it is needed. One that can be read after all is taken in.
+    pub fn discard(&self, pack: PackId) -> io::Result<()> {
+        let _compacting = self.compacting.lock();
+        if !self.withheld(pack).has_rotten_table() || !self.retry_table(pack)? {
+            return Ok(());
+        }
+        // Only a pack that is certainly in this build's format can be known to be damaged.
+        if pack.has_this_format(&*self.disk) {
+            warn!(file = pack.file(), "deleting a pack whose table is damaged");
+            self.remove_file(&pack.file())?;
+        } else {
+            warn!(file = pack.file(), "leaving alone a file that is not a pack of this format");
+        }
+        self.index.lock().remove(pack);
+        self.tables.lock().remove(pack);
+        Ok(())
+    }
+
+    fn withheld(&self, pack: PackId) -> Withheld {
+        self.index.lock().withheld_mut(pack).cloned().unwrap_or_default()
+    }
+
+    fn note_mismatch(&self, pack: PackId) {
+        let mut index = self.index.lock();
+        let Some(withheld) = index.withheld_mut(pack).filter(|withheld| withheld.is_expected_back()) else {
+            return;
+        };
+        withheld.mismatches += 1;
+        if withheld.is_rotten() {
+            drop(index);
+            warn!(file = pack.file(), "a pack keeps failing its checksums, and is kept until it is replaced");
             self.changed.notify_one();
         }
-        Ok(())
+    }
+
+    /// Takes the pack in as a start would. Blobs that had been deleted reappear, and are deleted again. Says whether the
+    /// table was delivered wrong.
+    fn retry_table(&self, pack: PackId) -> io::Result<bool> {
+        match pack.read_table(&*self.disk) {
+            Ok(entries) => {
+                self.add(pack, SortedTable::new(entries))?;
+                info!(file = pack.file(), "a pack can be read again");
+                self.changed.notify_one();
+                Ok(false)
+            }
+            Err(error) if is_damage(&error) => {
+                self.note_mismatch(pack);
+                Ok(true)
+            }
+            Err(_) => Ok(false),
+        }
     }
 
     fn retry_blobs(&self, pack: PackId, ids: BTreeSet<BlobId>) -> io::Result<()> {
         let Some(table) = self.table(pack)? else { return Ok(()) };
         let mut sound = Vec::new();
+        let mut wrong = BTreeSet::new();
         for id in ids {
-            let (_, extent) = table.entries[table.position(id).expect("it was withheld from this table")];
-            let is_needless = self.is_stored(id)?
-                || match self.disk.open_to_read(&pack.file()).and_then(|file| extent.check(&*file)) {
-                    Ok(()) => {
-                        sound.push(id);
-                        false
-                    }
-                    Err(error) => is_damage(&error),
-                };
-            if is_needless {
+            if self.is_stored(id)? {
                 self.index.lock().withheld_mut(pack).map(|withheld| withheld.blobs.remove(&id));
+                continue;
             }
+            let (_, extent) = table.entries[table.position(id).expect("it was withheld from this table")];
+            match self.disk.open_to_read(&pack.file()).and_then(|file| extent.check(&*file)) {
+                Ok(()) => sound.push(id),
+                Err(error) => wrong.extend(is_damage(&error).then_some(id)),
+            }
+        }
+        if self.withheld(pack).blobs == wrong {
+            self.note_mismatch(pack);
         }
         // Repair may have written some of them again while the others were read.
         let _adding = self.adding.lock();

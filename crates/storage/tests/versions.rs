@@ -89,6 +89,9 @@ async fn a_flipped_bit_in_the_version_of_a_pack_does_not_stop_the_node_and_what_
         put(&store, blob(1)).await;
         assert!(open(&disk).await.unwrap().get(blob(1)).await.is_ok());
         store.retain(|_, _| false).await.unwrap();
+        while store.retry_unreadable().await.unwrap() {}
+        store.discard(store.stock().rotten_packs).await.unwrap();
+        assert_eq!(store.stock().rotten_packs, []);
         let ends_in_another_digit = matches!(&magic, b"PHP0" | b"PHP3" | b"PHP5" | b"PHP9");
         let may_be_another_format = &magic == b"ZIP!" || (ends_in_another_digit && !has_our_table);
         assert_eq!(files(&disk).get(PACKS[1]), may_be_another_format.then_some(&before), "{magic:?}");

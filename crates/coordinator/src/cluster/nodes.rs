@@ -241,10 +241,23 @@ impl Cluster {
         self.members.note_withholding(node, stock.is_withholding);
         let fault = self.replication.finish_task(node, stock, fault, &mut self.cx);
         self.sweep(node, stock);
+        self.discard_rotten_packs(node, stock);
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
         if let Fault::Disk(address, reason) = fault {
             self.on_disk_fault(&address, &reason);
+        }
+    }
+
+    /// A pack whose table fails its checksum may hold the last copy of anything, and may yet be read. So it is kept while
+    /// anything lacks a copy.
+    fn discard_rotten_packs(&mut self, node: NodeId, stock: &Stock) {
+        if !stock.rotten_packs.is_empty()
+            && self.members.is_assembled()
+            && self.replication.under_replicated(&self.members) == 0
+            && let Some(session) = self.members.roster().session_of(node)
+        {
+            self.cx.send_after_commit(session, Order::Discard(stock.rotten_packs.clone()));
         }
     }
 

@@ -154,6 +154,11 @@ impl File for RealFile {
         self.0.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn drop_cached(&self) {
+        _ = rustix::fs::fadvise(&*self.0, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }

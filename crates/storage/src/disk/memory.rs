@@ -22,6 +22,10 @@ pub enum Fault {
     FailedSync,
     /// Reading a file fails.
     FailedRead,
+    /// Each read has another bit flipped, starting with this one. The files are sound.
+    WrongReads(usize),
+    /// Each read has its first bit flipped, until the cache is dropped.
+    WrongCache,
     /// Nothing can be changed, and no file can be opened for writing.
     ReadOnly,
     /// No file can be found, though all are still there.
@@ -205,14 +209,27 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let state = self.disk.for_reading()?;
+        let mut state = self.disk.for_reading()?;
         if state.fault == Some(Fault::FailedRead) {
             return Err(io::Error::from_raw_os_error(crate::extent::EIO));
         }
         let contents = self.contents.lock();
         let bytes = contents.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        match &mut state.fault {
+            _ if buffer.is_empty() => {}
+            Some(Fault::WrongReads(bit)) => {
+                buffer[*bit / 8 % buffer.len()] ^= 1 << (*bit % 8);
+                *bit += 1;
+            }
+            Some(Fault::WrongCache) => buffer[0] ^= 1,
+            _ => {}
+        }
         Ok(())
+    }
+
+    fn drop_cached(&self) {
+        self.disk.0.lock().fault.take_if(|fault| *fault == Fault::WrongCache);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

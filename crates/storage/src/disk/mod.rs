@@ -52,6 +52,8 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills `buffer` from `offset`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Hints that the cache may hold wrong bytes, so that the next reads go to the device.
+    fn drop_cached(&self) {}
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Hints that a sync will follow, so that the disk can get to work meanwhile.
