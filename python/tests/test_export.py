@@ -48,3 +48,23 @@ def test_a_joined_table_has_every_vertex_and_each_jobs_columns(name_of, tmp_path
     assert max(pq.read_metadata(file).num_row_groups for file in tmp_path.glob("features/*.parquet")) > 1
     assert (tmp_path / "features/_SUCCESS").exists()
     assert pq.read_table(tmp_path / "each/parts").sort_by("id") == downloaded.sort_by("id")
+
+
+def test_long_ids_are_written_in_groups_that_are_small_beside_the_memory_limit(tmp_path):
+    limit, id_bytes = 96 << 20, 50_000
+    ids = [f"v{i:04}" * (id_bytes // 5) for i in range(3000)]
+    edges = pd.DataFrame({"src": ids[0:600:2], "dst": ids[1:600:2]})
+    vertices = pd.DataFrame({"id": ids, "number": range(len(ids)), "note": [it[:5] for it in ids]})
+    with phantom.local(nodes=1, threads=2, dir=tmp_path / "cluster") as cluster:
+        cluster.load("g", edges, vertices).submit([{"name": "parts", "algorithm": "cc"}]).wait()
+    with phantom.local(nodes=1, threads=2, memory=limit, dir=tmp_path / "cluster") as cluster:
+        cluster.job(1).export(tmp_path / "out", with_columns=["number", "note"])
+
+    found = pq.read_table(tmp_path / "out/parts").sort_by("number").to_pydict()
+    components = [ids[i - i % 2 if i < 600 else i] for i in range(len(ids))]
+    is_right = found == {**vertices.to_dict("list"), "component": components}
+    assert is_right
+    files = [pq.read_metadata(file) for file in tmp_path.glob("out/parts/*.parquet")]
+    rows = [file.row_group(group).num_rows for file in files for group in range(file.num_row_groups)]
+    assert len(rows) > len(files)
+    assert (max(rows) - 1) * id_bytes < limit / 64

@@ -26,6 +26,8 @@ use crate::run::Run;
 /// A row group ends at so many rows, or once its properties take so many bytes.
 const GROUP_ROWS: usize = 1 << 19;
 const GROUP_PROPERTY_BYTES: usize = 4 << 20;
+/// It also ends once its string ids take one part in so many of the node's memory, because writing them makes several copies.
+const GROUP_IDS_ONE_IN: u64 = 64;
 
 type Writer = ColumnwiseWriter<Pending>;
 
@@ -125,7 +127,7 @@ impl Rows<'_> {
         if plan.properties.is_empty() {
             let indices: Vec<_> = has_row.iter().map(|index| index as u32).collect();
             for group in indices.chunks(GROUP_ROWS) {
-                self.write_group(writer, group, Vec::new()).await?;
+                self.write_groups(writer, group, Vec::new()).await?;
             }
             return Ok(());
         }
@@ -152,13 +154,44 @@ impl Rows<'_> {
                     })
                 };
                 let columns = pieces.map(concat).collect();
-                self.write_group(writer, &std::mem::take(&mut indices), columns).await?;
+                self.write_groups(writer, &std::mem::take(&mut indices), columns).await?;
             }
         }
         Ok(())
     }
 
-    /// Writes the rows of the vertices at `indices`, which have these `properties`.
+    /// Writes the rows of the vertices at `indices`, which have these `properties`, as one group unless their ids are too long.
+    async fn write_groups(
+        &mut self,
+        writer: &mut Writer,
+        mut indices: &[u32],
+        mut properties: Vec<Column>,
+    ) -> Result<(), Fault> {
+        loop {
+            let (group, rest) = indices.split_at(self.rows_in_group(indices));
+            if rest.is_empty() {
+                return self.write_group(writer, group, properties).await;
+            }
+            let of_group = properties.iter().map(|column| column.slice(0, group.len())).collect();
+            self.write_group(writer, group, of_group).await?;
+            properties = properties.iter().map(|column| column.slice(group.len(), rest.len())).collect();
+            indices = rest;
+        }
+    }
+
+    /// How many of the vertices at `indices` the next group has.
+    fn rows_in_group(&self, indices: &[u32]) -> usize {
+        let Some(((offsets, _), limit)) = self.ids.string_parts().zip(self.shard.node.config.memory) else {
+            return indices.len();
+        };
+        let mut bytes = 0;
+        let fills_it = |&index: &u32| {
+            bytes += offsets[index as usize + 1] - offsets[index as usize];
+            bytes as u64 >= limit / GROUP_IDS_ONE_IN
+        };
+        indices.iter().position(fills_it).map_or(indices.len(), |last| last + 1)
+    }
+
     async fn write_group(
         &mut self,
         writer: &mut Writer,
