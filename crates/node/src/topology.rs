@@ -202,3 +202,55 @@ impl SharedBlocks {
         decoded.into_iter().collect()
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::Command;
+
+    use phantom_protocol::RunId;
+    use phantom_storage::MemoryDisk;
+    use phantom_transport::{Address, Network, Secret};
+
+    use super::*;
+    use crate::Config;
+
+    /// A memory limit is the process's, so the test runs itself again, alone, with this variable set.
+    const ALONE: &str = "PHANTOM_TEST_ALONE";
+
+    #[tokio::test]
+    async fn a_shard_that_does_not_fit_twice_is_not_read_to_be_cut() {
+        const SIZE: usize = 96 << 20;
+        const LIMIT: u64 = 256 << 20;
+        if std::env::var_os(ALONE).is_none() {
+            let mut again = Command::new(std::env::current_exe().unwrap());
+            let run = again.arg("a_shard_that_does_not_fit_twice").env(ALONE, "1").output().unwrap();
+            let said = String::from_utf8_lossy(&run.stdout);
+            return assert!(run.status.success() && said.contains(" 1 passed"), "{said}");
+        }
+
+        let config = Config {
+            process: Default::default(),
+            address: Address::new("127.0.0.1", 1),
+            coordinators: Vec::new(),
+            memory: Some(LIMIT),
+            routing: Default::default(),
+            most_peers: 1,
+            failure_timeout: Duration::from_secs(60),
+            algorithms: phantom_algorithms::Registry::standard(),
+            last_crash: None,
+            build_id: phantom_runtime::version::BuildId([0; 16]),
+        };
+        let network = Network::tcp(Secret::new(b"a secret for these tests"));
+        let disk = Arc::new(MemoryDisk::default());
+        let node = Context::open(config, network, disk, Workers::inline()).await.unwrap();
+        let blob = Snapshot::blob(RunId(1), 0, Piece::TOPOLOGY);
+        node.store.write(0, vec![(blob, vec![0xff; SIZE].into())]).await.unwrap();
+        node.store.sync(0, vec![blob]).await.unwrap();
+        let refusal = async || cut(&node, Excerpt { blob, omitted: Vec::new() }).await.err().unwrap();
+
+        // While there is room it is read, and found not to be a topology.
+        assert!(!refusal().await.contains("MiB of memory"));
+        memory::set_limit(LIMIT);
+        assert!(refusal().await.contains("MiB of memory"));
+    }
+}

@@ -252,3 +252,80 @@ async fn its_slices_follow_it_to_another_pack_and_end_when_it_is_deleted() {
     holder.store.delete([LARGE.object].into()).await.unwrap();
     assert_eq!(holder.store.slice(LARGE, 3 << 20, LITTLE).await, Err(Error::Missing(LARGE)));
 }
+
+/// One shard's pieces, whose sizes lie at and around the ends of slices.
+async fn with_awkward_sizes() -> (Node, Vec<(BlobId, Bytes)>) {
+    let half = LITTLE / 2;
+    let sizes = [0, half / 2, half - 1, half, half + 1, LITTLE, 0, LITTLE + 1];
+    let piece =
+        |(piece, size)| (LARGE.object.blob(0, piece), contents().slice(piece as usize..).split_to(size));
+    let blobs = Vec::from_iter((0..).zip(sizes).map(piece));
+    let node = node().await;
+    node.store.write(0, blobs.clone()).await.unwrap();
+    node.store.write(0, vec![(output(1), vec![0; 2 * SIZE].into())]).await.unwrap();
+    node.store.sync(0, vec![LARGE]).await.unwrap();
+    (node, blobs)
+}
+
+/// How many of the blobs a disk has after a power loss. None of them may be torn.
+async fn survivors(disk: &MemoryDisk, luck: u64, blobs: &[(BlobId, Bytes)]) -> usize {
+    let store = Store::open(Arc::new(disk.after_power_loss(luck)), Workers::inline()).await.unwrap();
+    let mut count = 0;
+    for (id, bytes) in blobs {
+        match store.get(*id).await {
+            Ok(found) => assert!(found == bytes, "{id}"),
+            Err(Error::Missing(_)) => continue,
+            Err(error) => panic!("{error}"),
+        }
+        count += 1;
+    }
+    count
+}
+
+#[tokio::test]
+async fn a_power_loss_at_any_step_of_a_rewrite_loses_no_blob() {
+    for steps in 0.. {
+        let (holder, blobs) = with_awkward_sizes().await;
+        let disk = &holder.disk.disk;
+        disk.set_fault(Some(Fault::StopAfter(steps)));
+        let outcome = holder.rewrite_pack().await;
+        for luck in 0..4 {
+            assert_eq!(survivors(disk, luck, &blobs).await, blobs.len(), "after {steps} steps");
+        }
+        if !disk.has_stopped() {
+            return assert!(outcome.is_ok() && disk.used() < 2 * SIZE as u64);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_cut_short_at_any_step_is_not_called_whole_and_can_be_made_again() {
+    let (holder, blobs) = with_awkward_sizes().await;
+    let wants = at(&[&holder]).map(|want| Want { pieces: blobs.len() as u32, ..want });
+    holder.rewrite_pack().await.unwrap();
+    for is_repair in [true, false] {
+        for steps in 0.. {
+            let fresh = node().await;
+            let copy = async || match is_repair {
+                true => fresh.replicas.repair(0, &wants).await.is_ok(),
+                false => holder.store.copy_to(&fresh.store).await.is_ok(),
+            };
+            let disk = &fresh.disk.disk;
+            disk.set_fault(Some(Fault::StopAfter(steps)));
+            let is_whole = copy().await;
+            for luck in 0..4 {
+                assert!(
+                    survivors(disk, luck, &blobs).await == blobs.len() || !is_whole,
+                    "after {steps} steps"
+                );
+            }
+            if !disk.has_stopped() {
+                assert!(is_whole);
+                break;
+            }
+            disk.set_fault(None);
+            assert!(copy().await, "after {steps} steps");
+            assert_eq!(survivors(disk, 0, &blobs).await, blobs.len(), "after {steps} steps");
+        }
+    }
+}
