@@ -65,6 +65,26 @@ fn a_node_with_an_old_disk_is_credited_only_with_what_it_has() {
 }
 
 #[test]
+fn a_pack_with_a_rotten_table_is_discarded_only_once_nothing_lacks_a_copy() {
+    let mut rig = one_job_done(2);
+    let sound = rig.disks[0].clone();
+    for node in 0..2 {
+        rig.disks[node].retain(|(object, _), _| object.kind != phantom_storage::Kind::Output);
+        rig.rotten_packs.insert(node, vec![7]);
+        rig.tell(node, Report::Damage);
+    }
+    rig.wait(60);
+    assert!(rig.rotten_packs.values().all(|packs| packs == &[7]));
+
+    rig.disks[0] = sound;
+    rig.rotten_packs.remove(&0);
+    rig.tell(0, Report::Damage);
+    rig.wait(30);
+    assert_two_copies(&rig, 0..2);
+    assert!(rig.rotten_packs[&1].is_empty());
+}
+
+#[test]
 fn a_damaged_copy_is_made_whole() {
     let mut rig = one_job_done(4);
     let whole = rig.disks[2].clone();

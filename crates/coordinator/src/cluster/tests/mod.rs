@@ -152,6 +152,8 @@ struct Rig {
     sums: BTreeMap<RunId, BTreeMap<usize, Sum>>,
     /// The passes that have been asked for a checkpoint.
     asked_to_save: Vec<RunId>,
+    /// The packs with rotten tables that nodes list.
+    rotten_packs: BTreeMap<usize, Vec<u64>>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -191,6 +193,7 @@ impl Rig {
             hung: 0..0,
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
+            rotten_packs: BTreeMap::new(),
             versions: BTreeMap::new(),
             passes,
         };

@@ -50,6 +50,7 @@ impl Rig {
                 self.sums.remove(&run);
             }
             Order::Delete(objects) => self.disks[node].retain(|(object, _), _| !objects.contains(object)),
+            Order::Discard(packs) => self.rotten_packs.get_mut(&node)?.retain(|pack| !packs.contains(pack)),
             Order::Repair(task) if !task.fetch.is_empty() && self.held_repairs.is_some() => {
                 self.held_repairs.as_mut()?.push((node, task));
             }
@@ -114,10 +115,12 @@ impl Rig {
     }
 
     pub(super) fn stock(&self, node: usize) -> Stock {
-        self.disks[node]
+        let mut stock: Stock = self.disks[node]
             .iter()
             .map(|(&(object, shard), &pieces)| Holding { object, shard, pieces: pieces.count_ones() })
-            .collect()
+            .collect();
+        stock.rotten_packs = self.rotten_packs.get(&node).cloned().unwrap_or_default();
+        stock
     }
 
     pub(super) fn hello(&self, node: usize) -> NodeHello {
