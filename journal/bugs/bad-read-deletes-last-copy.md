@@ -17,6 +17,7 @@ appended to the tail where the first misread note began.
 - A pack with a rotten table cannot say what it holds. The node lists it, and the leader has it discarded once nothing lacks a copy.
 - `values` and the tail may be torn, so they must be written over in the end. What fails its checksum there is believed only if three
   readings from the device agree. A device that gives the same wrong bytes each time still passes for rot in these two files.
+  The same goes for a pack's version, where wrong readings kept a node from starting.
 
 The embedded catalogue needed no change. It writes back only entries that have passed their checksums, takes each from either copy,
 and refuses to start if an acknowledged one is wrong in both.

@@ -14,6 +14,7 @@ use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each connection")]
 pub enum Hello {
     /// From a node.
     Node(NodeHello),

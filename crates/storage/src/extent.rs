@@ -75,7 +75,7 @@ impl Extent {
 /// How many readings must agree before bytes that fail their checks are believed.
 const READINGS: usize = 3;
 
-/// Fills `buffer` from a file that may be torn, and is written over where it is. Bytes that are not sound are believed only if
+/// Fills `buffer`, for a caller that must act even on bytes that are not sound, as after a torn write. Those are believed only if
 /// the device delivers the same again and again. Otherwise this fails, with an error for which [`is_damage`] holds.
 pub(crate) fn read_steadily(
     file: &dyn File,

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
 
 use crate::disk::{Disk, File};
-use crate::extent::damaged;
+use crate::extent::{damaged, read_steadily};
 use crate::{BlobId, Extent, Slice};
 
 /// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps. No checksum
@@ -83,7 +83,8 @@ impl PackId {
     fn magic(self, disk: &dyn Disk) -> Option<[u8; 4]> {
         let file = disk.open_to_read(&self.file()).ok()?;
         let mut magic = [0; MAGIC.len()];
-        file.read_at(file.size().ok()?.checked_sub(MAGIC.len() as u64)?, &mut magic).ok()?;
+        let offset = file.size().ok()?.checked_sub(MAGIC.len() as u64)?;
+        read_steadily(&*file, offset, &mut magic, |magic| magic == MAGIC).ok()?;
         Some(magic)
     }
 

@@ -188,3 +188,15 @@ async fn a_pack_that_can_be_read_by_the_time_it_is_to_be_discarded_counts_again(
     store.discard(vec![0]).await.unwrap();
     assert_eq!(jobs(&store).await, [0]);
 }
+
+#[tokio::test]
+async fn packs_whose_versions_are_read_wrong_do_not_stop_the_start() {
+    let (disk, before) = holding(&[0]).await;
+    put(&before, &[1]).await;
+    // The version is the last of four bytes.
+    disk.set_fault(Some(Fault::WrongReads(24)));
+    let store = open(&disk).await;
+    disk.set_fault(None);
+    store.retry_unreadable().await.unwrap();
+    assert_eq!(jobs(&store).await, [0, 1]);
+}
