@@ -38,7 +38,7 @@ def run(arguments) -> bool:
     cluster = Cluster(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
     datasets = datasets_in(arguments.out / "inputs", arguments)
-    workload = Workload(CopyFinder(client, cluster.take_stock), datasets, arguments.seed, arguments.habits)
+    workload = Workload(CopyFinder(client, cluster.nodes_with), datasets, arguments.seed, arguments.habits)
     nemesis = Nemesis(cluster, workload, arguments.kinds, arguments.seed)
     try:
         cluster.start()
@@ -69,7 +69,7 @@ def clients(arguments) -> bool:
     client = Client(arguments.binary, arguments.cluster.split(","), arguments.credentials, begin(arguments))
     datasets = datasets_in(arguments.inputs, arguments)
     workload = Workload(
-        CopyFinder(client, take_stock=lambda: None), datasets, arguments.seed, arguments.habits
+        CopyFinder(client, nodes_with=lambda shard: []), datasets, arguments.seed, arguments.habits
     )
     workload.start()
     time.sleep(arguments.seconds)

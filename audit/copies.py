@@ -10,24 +10,27 @@ from random import Random
 
 from .client import Client, until
 from .record import is_hostile
+from .testbed.process import Process
+from .testbed.stock import Shard
 
 SEARCHES_AT_ONCE = 8
 
 
 class CopyFinder:
-    def __init__(self, client: Client, take_stock: Callable[[], None]):
+    def __init__(self, client: Client, nodes_with: Callable[[Shard], list[Process]]):
         self.client = client
-        self._take_stock = take_stock
-        """Has the record brought up to date with the disks, if they can be read."""
+        self._nodes_with = nodes_with
+        """Has the record brought up to date with the disks, if they can be read, and says which have it."""
         self.record = client.record
         self.retired: set[str] = set()
         """The URLs of nodes that have been drained."""
-        self._machine_at: dict[str, str] = {}
+        self._nodes: dict[str, dict] = {}
+        """As `status` last listed each, by its id."""
         self._named: set[str] = set()
 
     def learn_nodes(self, status: dict):
-        known = self._machine_at | machines_by_url(status)
-        self._machine_at = {url: machine for url, machine in known.items() if url not in self.retired}
+        known = self._nodes | nodes_by_id(status)
+        self._nodes = {id: node for id, node in known.items() if node["url"] not in self.retired}
 
     def find_latest(self, jobs: list[dict], random: Random):
         """Looks for one part of the output that was acknowledged last."""
@@ -86,19 +89,30 @@ class CopyFinder:
         return self.client.ask(f"/v1/jobs/{job['id']}/result")
 
     def _search(self, job: dict, blob: dict, start: float, without=()):
-        machine_at = self._machine_at
-        if not machine_at.keys() >= set(blob["holders"]):  # A node has only just joined.
-            machine_at = machine_at | machines_by_url(until("status", lambda: self.client.ask("/v1/status")))
-        answers = []
+        nodes = self._nodes
+        if not {node["url"] for node in nodes.values()} >= set(blob["holders"]):  # One has only just joined.
+            nodes = nodes | nodes_by_id(until("status", lambda: self.client.ask("/v1/status")))
+        search = {"start": start, "job": job["name"], "blob": unsigned(blob), "answers": []}
+        answers = search["answers"]
         # The named holders go first: a copy that is moving arrives before it leaves.
-        for url in sorted(machine_at.keys() - set(without), key=lambda url: url not in blob["holders"]):
-            answer = self.fetch(url, blob, seconds=0.5)
-            answers.append({"machine": machine_at[url], "is_named": url in blob["holders"], **answer})
+        for node in sorted(nodes.values(), key=lambda node: node["url"] not in blob["holders"]):
+            if node["url"] not in without:
+                answers.append(self._ask(node["id"], node["machine"], node["url"], blob, seconds=0.5))
             if len({answer["machine"] for answer in answers if answer["digest"]}) == 2:
-                break
-        else:
-            self._take_stock()
-        self.record.write("copies", start=start, job=job["name"], blob=unsigned(blob), answers=answers)
+                self.record.write("copies", **search)
+                return
+        holders = self._nodes_with(shard_of(unsigned(blob)))
+        end = time.time()
+        # A copy may have moved to a node that had been asked already, or to one that was not known yet.
+        settled = {answer["node"] for answer in answers if answer["status"] != 404}
+        again = [node for node in holders if node.name not in settled and node.url not in without]
+        late_answers = [self._ask(node.name, node.machine, node.url, blob, seconds=5) for node in again]
+        self.record.write("copies", end=end, late_answers=late_answers, **search)
+
+    def _ask(self, node: str, machine: str, url: str, blob: dict, seconds: float) -> dict:
+        answer = self.fetch(url, blob, seconds)
+        is_named = url in blob["holders"]
+        return {"node": node, "machine": machine, "is_named": is_named, "end": time.time(), **answer}
 
 
 def unsigned(blob: dict) -> str:
@@ -109,5 +123,10 @@ def object_of(blob: dict) -> str:
     return unsigned(blob).rsplit("-", 2)[0]
 
 
-def machines_by_url(status: dict) -> dict[str, str]:
-    return {node["url"]: node["machine"] for node in status["nodes"]}
+def shard_of(blob: str) -> Shard:
+    name, shard, _ = blob.rsplit("-", 2)
+    return name, int(shard)
+
+
+def nodes_by_id(status: dict) -> dict[str, dict]:
+    return {node["id"]: node for node in status["nodes"]}

@@ -1,10 +1,15 @@
 """Only evidence about a job's own copies excuses its failure, its lost checkpoint or its lost result."""
 
+import time
+from types import SimpleNamespace
+
 import pytest
 
 from .checker import durability, groups, service
+from .copies import CopyFinder
+from .record import Record, read
 from .test_promises import CHECKPOINTED, breaches, event, seen, status
-from .testbed.stock import FOOTER, MAGIC, shards_in
+from .testbed.stock import FOOTER, MAGIC, Stock, shards_in
 
 MACHINES = ["m0", "m1", "m2", "m3"]
 CLUSTER = event("machines", heads=MACHINES[:3], nodes=[f"{machine}-n0" for machine in MACHINES])
@@ -120,11 +125,11 @@ def test_a_rerun_starts_afresh_and_then_keeps_its_checkpoints(tmp_path):
     assert breaches(rule, [*rerun, CHECKPOINTED, seen(resumed_from=[0])], tmp_path)
 
 
-@pytest.mark.parametrize("answer, loss", [(None, []), (404, [stock("m1", went=OBJECTS, is_destroyed=True)])])
-def test_a_silent_or_wiped_machine_counts_only_if_the_copy_was_on_its_disk(answer, loss, tmp_path):
+@pytest.mark.parametrize("code, loss", [(None, []), (404, [stock("m1", went=OBJECTS, is_destroyed=True)])])
+def test_a_silent_or_wiped_machine_counts_only_if_the_copy_was_on_its_disk(code, loss, tmp_path):
     answers = [
         {"machine": "m0", "status": 200, "digest": "a"},
-        {"machine": "m1", "status": answer, "digest": None},
+        {"machine": "m1", "status": code, "digest": None},
     ]
     search = event("copies", job="b0-0", blob="output-7-0-0-0", answers=answers)
     rule = durability.done_means_on_two_machines
@@ -148,20 +153,66 @@ def test_a_copy_that_a_mount_has_hidden_counts_only_until_none_is_said_to_be_mis
     assert objections(hidden | {"is_hidden": False})
 
 
-def test_a_copy_that_is_first_seen_after_a_power_loss_counts_only_if_its_node_has_not_run_since(tmp_path):
-    def objections(stopped_at, back_at):
-        answers = [
-            {"machine": "m0", "status": 200, "digest": "a"},
-            {"machine": "m1", "status": None, "digest": None},
-        ]
-        search = event("copies", job="b0-0", blob="output-7-0-0-0", answers=answers, start=30, end=31)
-        found = stock("m1", came=OBJECTS) | {"start": 35, "end": 35}
-        events = [*on("m0"), search, found, *away("m1", start=stopped_at, end=back_at)]
+def answer(machine, status, end=31):
+    digest = "a" if status == 200 else None
+    return {"node": f"{machine}-n0", "machine": machine, "status": status, "digest": digest, "end": end}
+
+
+def search(*answers, late=(), start=30, end=31):
+    found = {"answers": list(answers), "late_answers": list(late)}
+    return event("copies", job="b0-0", blob="output-7-0-0-0", start=start, end=end, **found)
+
+
+@pytest.mark.parametrize("before", [[], [stock("m1", came=OBJECTS), stock("m1", went=OBJECTS)]])
+def test_a_copy_that_is_seen_only_after_a_power_loss_counts_from_when_it_was_stored(before, tmp_path):
+    def objections(stored_at):
+        found = stock("m1", came=OBJECTS) | {"start": stored_at, "end": 35}
+        events = [*on("m0"), *before, search(answer("m0", 200), answer("m1", None)), found]
+        return breaches(durability.done_means_on_two_machines, events + away("m1", start=29), tmp_path)
+
+    assert not objections(stored_at=28.9)
+    assert objections(stored_at=34)
+
+
+def test_a_copy_that_moves_during_the_search_counts_only_if_some_disk_had_it_throughout(tmp_path):
+    def objections(*events, giver="m2", first=(("m1", 404, 30.2), ("m2", 404, 30.6)), late=200, at=30.4):
+        answers = [answer("m0", 200, 30.1), *(answer(*each) for each in first)]
+        arrival = stock("m1", came=OBJECTS) | {"start": at, "end": 30.9}
+        events = [*on("m0", giver), *events, arrival, search(*answers, late=[answer("m1", late)])]
         return breaches(durability.done_means_on_two_machines, events, tmp_path)
 
-    assert not objections(29, 40)
-    assert objections(29, 33)
-    assert objections(32, 40)
+    def left(at):
+        return stock("m2", went=OBJECTS) | {"start": at, "end": at}
+
+    assert not objections()
+    assert not objections(left(30.5))
+    assert objections(left(30.3))
+    assert objections(left(29))
+    assert objections(at=30.7)
+    assert objections(late=404)
+    assert objections(first=[("m2", 404, 30.5), ("m1", 404, 30.6)])
+    # A second copy that is written late has no giver but the holder of the first.
+    assert objections(giver="m0")
+    assert objections(giver="m0", first=[("m2", 404, 30.6)])
+    # The node had only just joined, and was not asked.
+    assert not objections(first=[("m2", 404, 30.6)])
+    assert not objections(left(29.5), first=[("m2", 404, 30.6)], at=29)
+
+
+def test_a_search_that_finds_one_copy_asks_again_wherever_a_disk_has_another(tmp_path):
+    nodes = [{"id": f"{machine}-n0", "machine": machine, "url": machine} for machine in MACHINES[:3]]
+    replies = {"m0": [200], "m1": [404, 200], "m2": [404], "m3": [200]}
+    record = Record(tmp_path)
+    client = SimpleNamespace(record=record, request=lambda url, *_, **__: (replies[url].pop(0), b"a"))
+    holders = [SimpleNamespace(name=f"{each}-n0", machine=each, url=each) for each in ("m0", "m1", "m3")]
+    finder = CopyFinder(client, lambda shard: holders)
+    finder.learn_nodes({"nodes": nodes})
+    finder.parts = lambda job: [{"name": "output-7-0-0-0", "holders": ["m0", "m1"]}]
+    finder.find_every_part({"name": "b0-0"}, without=[])
+    (found,) = read(tmp_path)
+    assert [each["status"] for each in found["answers"]] == [200, 404, 404]
+    assert [each["machine"] for each in found["late_answers"] if each["digest"]] == ["m1", "m3"]
+    assert found["end"] <= found["late_answers"][0]["end"]
 
 
 def test_groups_are_counted_in_the_timeline_whatever_the_report_says(tmp_path):
@@ -175,8 +226,61 @@ def test_groups_are_counted_in_the_timeline_whatever_the_report_says(tmp_path):
     assert objections((0, 2), (1, 4))
 
 
+def write_pack(file, run=300):
+    # One blob: an output, of that run and lane 2, shard 4, piece 0, at offset 0, of 3 bytes, and a checksum.
+    table = bytes([1, 1, run & 0x7F | 0x80, run >> 7, 2, 4, 0, 0, 3, 99])
+    file.write_bytes(b"abc" + table + FOOTER.pack(len(table), 0, MAGIC))
+
+
 def test_a_pack_is_read_by_its_table(tmp_path):
-    # One blob: an output, of run 300 and lane 2, shard 4, piece 0, at offset 0, of 3 bytes, and its checksum.
-    table = bytes([1, 1, 0xAC, 0x02, 2, 4, 0, 0, 3, 99])
-    (tmp_path / "pack").write_bytes(b"abc" + table + FOOTER.pack(len(table), 0, MAGIC))
+    write_pack(tmp_path / "pack")
     assert shards_in(tmp_path / "pack") == {("output-300-2", 4)}
+
+
+@pytest.fixture
+def disk(tmp_path):
+    """The stock of a node's folder, which is empty."""
+    (tmp_path / "n0" / "data").mkdir(parents=True)
+    return Stock(SimpleNamespace(name="m1-n0", machine="m1", folder=tmp_path / "n0", record=Record(tmp_path)))
+
+
+def test_a_copy_is_seen_though_its_folder_was_moved_away_before_the_next_look(disk, tmp_path):
+    write_pack(tmp_path / "n0" / "data" / "1.pack")
+    with disk.followed():
+        (tmp_path / "n0").rename(tmp_path / "away")
+        write_pack(tmp_path / "away" / "data" / "2.pack", run=301)
+        disk.look()
+    seen_on_disk = [look | {"start": 10, "end": 10} for look in read(tmp_path)]
+    for blob in "output-300-2-4-0", "output-301-2-4-0":
+        silence = search(answer("m0", 200), answer("m1", None)) | {"blob": blob}
+        events = [CLUSTER, fault("rename_folders", "m1"), silence]
+        assert not breaches(durability.done_means_on_two_machines, events + seen_on_disk, tmp_path)
+        assert breaches(durability.done_means_on_two_machines, events, tmp_path)
+
+
+def test_an_arrival_starts_when_its_pack_was_stored_but_after_the_last_look_without_it(disk, tmp_path):
+    data = tmp_path / "n0" / "data"
+    made_at = time.time()
+    write_pack(data / "1.pack")
+    stored_at = (data / "1.pack").stat().st_ctime
+    disk.look()
+    data.rename(tmp_path / "away")
+    data.mkdir()
+    missed_at = time.time()
+    disk.look()
+    (tmp_path / "away").rename(data)
+    disk.look()
+    came, went, returned = read(tmp_path)
+    assert came["came"] == went["went"] == returned["came"] == {"output-300-2": [4]}
+    assert stored_at <= came["start"] <= max(stored_at, made_at)
+    assert returned["start"] >= missed_at
+
+
+def test_a_copy_stays_while_any_pack_has_it(disk, tmp_path):
+    data = tmp_path / "n0" / "data"
+    write_pack(data / "1.pack")
+    disk.look()
+    write_pack(data / "2.pack")
+    (data / "1.pack").unlink()
+    disk.look()
+    assert len(read(tmp_path)) == 1

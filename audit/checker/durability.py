@@ -20,7 +20,8 @@ def done_means_on_two_machines(history: History):
         holders = _holders(history, search)
         if search["answers"] and len(holders) < 2:
             yield f"{search['job']} is done, but only {holders or 'nobody'} had {search['blob']}"
-        if len({answer["digest"] for answer in search["answers"]} - {None}) > 1:
+        answers = search["answers"] + search.get("late_answers", [])
+        if len({answer["digest"] for answer in answers} - {None}) > 1:
             yield f"the copies of {search['blob']} differ"
 
 
@@ -38,7 +39,30 @@ def _holders(history: History, search: dict) -> set[str]:
     rotten = {machine for fault in faults if fault["kind"] == "rot" for machine in fault["machines"]}
     unable = {answer["machine"] for answer in silent} | rotten
     when = (search["blob"], search["start"], search["end"])
-    return served | (unable & history.evidence.on_disks(*when)) | history.evidence.taken_away(*when)
+    holders = served | (unable & history.evidence.on_disks(*when)) | history.evidence.taken_away(*when)
+    late = [answer for answer in search.get("late_answers", []) if answer["digest"]]
+    return holders | {answer["machine"] for answer in late if _was_missed(history, search, answer, holders)}
+
+
+def _was_missed(history: History, search: dict, late: dict, holders: set[str]) -> bool:
+    """Whether a copy that was handed over only after the search had been on some disk all through it.
+
+    If its node had denied it, it must have come from one that was asked later, and counts for no other.
+    """
+    evidence = history.evidence
+    blob = search["blob"]
+    asked = [answer["node"] for answer in search["answers"]]
+    if late["node"] in asked:
+        givers = search["answers"][asked.index(late["node"]) + 1 :]
+    elif evidence.was_on_node(blob, late["node"], search["start"]):
+        return True
+    else:
+        givers = search["answers"]
+    return any(
+        evidence.was_handed_over(blob, giver["node"], late["node"], search["start"], giver["end"])
+        for giver in givers
+        if giver["machine"] not in holders
+    )
 
 
 def no_job_is_done_before_its_snapshot_is_loaded(history: History):

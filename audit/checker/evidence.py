@@ -9,6 +9,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import combinations, product
 
+from ..copies import shard_of
+
 Interval = tuple[float, float]
 
 LEAVE_COPIES_IN_REACH = {
@@ -30,7 +32,10 @@ class Copy:
 
     process: str
     machine: str
+    stored_at: float
+    """By the file system's own account. A disk without power is read only much later."""
     came: float
+    """When the audit saw it."""
     went: float = math.inf
     is_destroyed: bool = False
     is_hidden: bool = False
@@ -101,15 +106,17 @@ class Evidence:
     def on_disks(self, blob: str, start: float, end: float) -> set[str]:
         """The machines whose disks had that blob's shard at some moment of this time."""
         copies = self._of_blob(blob)
-        first = {copy.process: copy for copy in reversed(copies)}
+        return {copy.machine for copy in copies if copy.stored_at <= end and start <= copy.went}
 
-        def stored_by(copy: Copy) -> float:
-            """A disk without power cannot be read. What is first seen before its node is back is older."""
-            absences = [away for away in self.history.all("away") if away["process"] == copy.process]
-            stops = [away["start"] for away in absences if away["start"] <= copy.came <= away["end"]]
-            return min(stops) if stops and copy is first[copy.process] else copy.came
+    def was_on_node(self, blob: str, node: str, moment: float) -> bool:
+        copies = self._of_blob(blob)
+        return any(copy.process == node and copy.stored_at <= moment <= copy.went for copy in copies)
 
-        return {copy.machine for copy in copies if stored_by(copy) <= end and start <= copy.went}
+    def was_handed_over(self, blob: str, giver: str, taker: str, start: float, end: float) -> bool:
+        """Whether one node's disk had it from the start until another's had it, which was by the end."""
+        given = [copy for copy in self._of_blob(blob) if copy.process == giver and copy.stored_at <= start]
+        moments = [min(copy.went, end) for copy in given if start <= copy.went]
+        return any(self.was_on_node(blob, taker, moment) for moment in moments)
 
     def taken_away(self, blob: str, start: float, end: float) -> set[str]:
         """The machines that had it until the audit emptied or hid it, too lately for it to be rebuilt."""
@@ -129,8 +136,8 @@ class Evidence:
         return was_so
 
     def _of_blob(self, blob: str) -> list[Copy]:
-        name, shard, _ = blob.rsplit("-", 2)
-        return self._copies.get(name, {}).get(int(shard), [])
+        name, shard = shard_of(blob)
+        return self._copies.get(name, {}).get(shard, [])
 
     def _excuses(self, what: str, objects, start: float, end: float) -> bool:
         was_gone = any(self._was_gone(name, (start, end)) for name in objects)
@@ -159,7 +166,8 @@ class Evidence:
     def _note_stock(self, stock: dict):
         for name, shards in stock["came"].items():
             for shard in shards:
-                self._copies[name][shard].append(Copy(stock["process"], stock["machine"], stock["end"]))
+                copy = Copy(stock["process"], stock["machine"], stock["start"], stock["end"])
+                self._copies[name][shard].append(copy)
         for name, shards in stock["went"].items():
             for shard in shards:
                 copy = [copy for copy in self._copies[name][shard] if copy.process == stock["process"]][-1]

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from ..client import until
 from ..testbed import network
-from .fault import Target
+from .fault import Target, together
 from .processes import killed, paused
 
 
@@ -14,7 +14,7 @@ def fill_disk(target: Target):
 
 
 def hide_disk(target: Target):
-    return target.machine.disk.covered()
+    return together(target.machine.following_folders(), target.machine.disk.covered())
 
 
 @contextmanager
@@ -29,11 +29,12 @@ def make_disk_read_only(target: Target):
 def rename_folders(target: Target):
     """The nodes' folders are moved away from under them, and later moved back."""
     folders = [node.folder for node in target.machine.nodes]
-    for folder in folders:
-        folder.rename(folder.with_suffix(".away"))
-    yield
-    for folder in folders:
-        folder.with_suffix(".away").rename(folder)
+    with target.machine.following_folders():
+        for folder in folders:
+            folder.rename(folder.with_suffix(".away"))
+        yield
+        for folder in folders:
+            folder.with_suffix(".away").rename(folder)
 
 
 @contextmanager

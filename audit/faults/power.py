@@ -84,7 +84,7 @@ def powered_off(machines: list[Machine], nodes_only=False):
     for process in processes:
         process.kill()
     for machine in machines:
-        machine.disk.restore_power()
+        machine.remount_disk()
         machine.take_stock()
     yield
     for process in processes:

@@ -13,6 +13,7 @@ from .disk import MemoryDisk
 from .etcd import Etcd, client_urls
 from .machine import Machine
 from .process import Process
+from .stock import Shard
 
 COORDINATORS = 3
 FAILURE_TIMEOUT = 3
@@ -89,6 +90,11 @@ class Cluster:
     def take_stock(self):
         for machine in (*self.machines, self.spare):
             machine.take_stock()
+
+    def nodes_with(self, shard: Shard) -> list[Process]:
+        """The nodes whose disks have it now. The record is brought up to date with all disks."""
+        self.take_stock()
+        return [node for machine in (*self.machines, self.spare) for node in machine.nodes_with(shard)]
 
     def stop(self):
         for process in self.processes:

@@ -75,11 +75,6 @@ class BlockDisk(MemoryDisk):
         fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(folder)
 
-    def restore_power(self):
-        """The processes that used the disk must have ended."""
-        self.unmount()
-        self.mount()
-
     def unmount(self):
         unmount(self.path)
 

@@ -11,7 +11,7 @@ from . import network
 from .clock import Clock
 from .disk import BlockDisk, MemoryDisk, sync
 from .process import Process
-from .stock import Stock
+from .stock import Shard, Stock
 
 
 class Machine:
@@ -49,8 +49,20 @@ class Machine:
         for stock in self._stocks:
             stock.look()
 
+    def nodes_with(self, shard: Shard) -> list[Process]:
+        """As of the last stock."""
+        return [stock.node for stock in self._stocks if stock.has(shard)]
+
+    @contextmanager
+    def following_folders(self):
+        """Stock is still taken of the nodes' folders while their paths lead elsewhere."""
+        with ExitStack() as stack:
+            for stock in self._stocks:
+                stack.enter_context(stock.followed())
+            yield
+
     def remount_disk(self):
-        """The nodes must have been killed."""
+        """The nodes must have been killed. This also brings a disk back that has lost power."""
         with self._unwatched():
             self.disk.unmount()
             self.disk.mount()
@@ -100,5 +112,7 @@ class Machine:
 
     def restore(self):
         self.wipe()
-        network.shell(f"cd '{self._backup.path}'; cp -a disk system ..")
+        # A pack that is half copied has no table yet, and would be taken for empty for good.
+        with self._unwatched():
+            network.shell(f"cd '{self._backup.path}'; cp -a disk system ..")
         sync(self.disk.path)

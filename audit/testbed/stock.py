@@ -7,10 +7,12 @@ dropped stays in its pack's table until the pack is rewritten, and is counted fo
 import os
 import struct
 import threading
-from collections import defaultdict
+import time
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
 from .process import Process
 
@@ -23,25 +25,38 @@ Shard = tuple[str, int]
 """An object, named as at the start of its blobs' names, and the number of one of its shards."""
 
 
+class Pack(NamedTuple):
+    stored_at: float
+    """When the file system last noted a change of it, which is mostly when it got its name."""
+    shards: set[Shard]
+
+
 class Stock:
     def __init__(self, node: Process):
         self.node = node
         self._lock = threading.Lock()
-        self._packs: dict[tuple[str, int], set[Shard]] = {}
-        self._held: set[Shard] = set()
+        self._packs: dict[tuple[str, int], Pack] = {}
+        """By name and inode."""
+        self._held: Counter[Shard] = Counter()
+        """How many packs have each."""
+        self._looked_at = time.time()
+        self._followed: Path | None = None
 
     def look(self):
         """Records what has come and gone. A folder that cannot be listed is taken to be as it was."""
         with self._lock:
             self._look()
 
+    def has(self, shard: Shard) -> bool:
+        with self._lock:
+            return shard in self._held
+
     def lose(self, remove, is_destroyed=True):
         """Has the node's folder removed. It is not destroyed if the cluster has said that it may go."""
         with self._lock:
             self._look()
             remove()
-            self._packs = {}
-            self._record(set(), is_destroyed)
+            self._note({}, time.time(), is_destroyed=is_destroyed)
 
     @contextmanager
     def unwatched(self):
@@ -50,6 +65,17 @@ class Stock:
             self._look()
             yield
 
+    @contextmanager
+    def followed(self):
+        """Keeps the folder open, as its node does, and so still sees it when it is renamed or covered."""
+        folder = os.open(self.node.folder, os.O_RDONLY)
+        with self._lock:
+            self._followed = Path(f"/proc/self/fd/{folder}")
+        yield
+        with self._lock:
+            self._followed = None
+        os.close(folder)
+
     def hide(self, beneath: Path | None = None):
         """Records that a change of mounts, made while unwatched, has hidden all that the node had.
 
@@ -57,44 +83,61 @@ class Stock:
         """
         if beneath:
             self._look(beneath)
-        self._packs = {}
-        self._record(set(), is_hidden=True)
+        self._note({}, time.time(), is_hidden=True)
 
     def _look(self, folder: Path | None = None):
+        start = time.time()
         try:
-            packs = self._read_packs(folder or self.node.folder)
+            packs = self._read_packs(folder or self._followed or self.node.folder)
         except OSError:
             return
-        if packs.keys() != self._packs.keys():
-            self._packs = packs
-            self._record(set().union(*packs.values()))
+        self._note(packs, start)
 
     def _read_packs(self, folder: Path) -> dict:
         """A pack that goes meanwhile may have been merged into a new one, so the folder is listed again."""
         known = dict(self._packs)
         while True:
             with os.scandir(folder / "data") as entries:
-                listed = [(entry.path, entry.inode()) for entry in entries if entry.name.endswith(".pack")]
+                listed = [(entry.name, entry.inode()) for entry in entries if entry.name.endswith(".pack")]
             try:
-                for pack in listed:
-                    if pack not in known:
-                        known[pack] = shards_in(Path(pack[0]))
+                for name, inode in listed:
+                    if (name, inode) not in known:
+                        file = folder / "data" / name
+                        known[name, inode] = Pack(file.stat().st_ctime, shards_in(file))
             except FileNotFoundError:
                 continue
             return {pack: known[pack] for pack in listed}
 
-    def _record(self, held: set[Shard], is_destroyed=False, is_hidden=False):
-        if held != self._held:
-            self.node.record.write(
-                "stock",
-                process=self.node.name,
-                machine=self.node.machine,
-                came=_by_object(held - self._held),
-                went=_by_object(self._held - held),
-                is_destroyed=is_destroyed,
-                is_hidden=is_hidden,
-            )
-            self._held = held
+    def _note(self, packs: dict, looked_at: float, **cause):
+        """An arrival starts when its pack was stored, but never before a look that did not find it."""
+        new = [packs[key] for key in packs.keys() - self._packs.keys()]
+        for pack in sorted(new, key=lambda pack: pack.stored_at):
+            came = {shard for shard in pack.shards if shard not in self._held}
+            self._held.update(pack.shards)
+            if came:
+                self._write(came=came, start=max(pack.stored_at, self._looked_at))
+        went = set()
+        for key in self._packs.keys() - packs.keys():
+            self._held.subtract(self._packs[key].shards)
+            went.update(shard for shard in self._packs[key].shards if not self._held[shard])
+        for shard in went:
+            del self._held[shard]
+        if went:
+            self._write(went=went, **cause)
+        self._packs = packs
+        self._looked_at = looked_at
+
+    def _write(self, came=(), went=(), is_destroyed=False, is_hidden=False, **when):
+        self.node.record.write(
+            "stock",
+            process=self.node.name,
+            machine=self.node.machine,
+            came=_by_object(came),
+            went=_by_object(went),
+            is_destroyed=is_destroyed,
+            is_hidden=is_hidden,
+            **when,
+        )
 
 
 def shards_in(pack: Path) -> set[Shard]:
