@@ -15,11 +15,14 @@ from .nemesis import Nemesis
 from .record import Record
 from .testbed import network
 from .testbed.cluster import Cluster, Settings
+from .testbed.on_ray import RayCluster
 from .workload import MORE_HABITS, Workload
 
 
 def run(arguments) -> bool:
     """Start a cluster in network namespaces, inject faults under load, and check the record."""
+    if others := [kind.name for kind in arguments.kinds if faults.testbed_of(kind) != arguments.testbed]:
+        sys.exit(f"{others[0]} is no fault of --testbed {arguments.testbed}; see docs/promises.md")
     network.isolate()
     record = begin(arguments)
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -34,8 +37,10 @@ def run(arguments) -> bool:
         arguments.restless,
         can_step_clocks=any(kind in faults.FAMILIES["clocks"] for kind in arguments.kinds),
         etcd_mib=arguments.etcd_mib,
+        has_etcd=arguments.testbed == "etcd",
+        package=arguments.package,
     )
-    cluster = Cluster(settings, record)
+    cluster = (RayCluster if arguments.testbed == "ray" else Cluster)(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
     datasets = datasets_in(arguments.out / "inputs", arguments)
     workload = Workload(CopyFinder(client, cluster.nodes_with), datasets, arguments.seed, arguments.habits)
@@ -125,6 +130,12 @@ FLAGS = {
     "routing": {"default": "grid", "help": "the nodes' --routing"},
     "string-ids": {"action": "store_true", "help": "add a graph whose ids are strings"},
     "memory-mib": {"type": counts, "default": "1024", "help": "the nodes' --memory, or that on each machine"},
+    "testbed": {
+        "choices": ["etcd", *faults.TESTBEDS],
+        "default": "etcd",
+        "help": "where the catalogue is, or that Ray starts the cluster; each has its own --kinds",
+    },
+    "package": {"type": path, "default": "python", "help": "the folder with the Python package, for Ray"},
     "etcd-mib": {"type": int, "default": 2048, "help": "etcd's quota"},
     "nodes": {"type": counts, "default": "1,1,2,2,1", "help": "how many on each machine, of five or more"},
     "habits": {"type": habits, "default": "", "help": f"what else users do, of {','.join(MORE_HABITS)}"},
@@ -146,7 +157,7 @@ COMMANDS = {
     "run": (
         run,
         "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib etcd-mib"
-        " nodes restless",
+        " nodes restless testbed package",
     ),
     "campaign": (run_campaign, "out seed runs at-once"),
     "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids habits"),

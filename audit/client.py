@@ -79,7 +79,7 @@ class Client:
     def with_token(self, token: str) -> "Client":
         return Client(self.binary, self.urls, self.credentials, self.record, token)
 
-    def run(self, command: str, *arguments, download=False, **about):
+    def run(self, command: str, *arguments, download=False, event=None, **about):
         """Runs and records a command, again while the cluster is unavailable, and returns its reply."""
 
         def attempt():
@@ -87,7 +87,7 @@ class Client:
             call = self.execute(command, *arguments, *(["--out", out] if download else []))
             if download:
                 call["files"] = self.record.keep(out)
-            self.record.write(command, arguments=words, **call, **about)
+            self.record.write(event or command, arguments=words, **call, **about)
             return error_kind(call["reply"]) not in TRY_AGAIN and call
 
         words = [str(argument) for argument in arguments]

@@ -88,6 +88,8 @@ class Nemesis:
                 at_leader = random.random() < 0.35
                 if kind.has(Trait.AT_COORDINATOR) or at_leader:
                     machines.sort(key=lambda machine: (machine is not leader, machine.coordinator is None))
+                if kind.has(Trait.NOT_AT_COORDINATOR):
+                    machines.sort(key=lambda machine: machine.coordinator is not None)
                 if kind.has(Trait.AT_COORDINATOR) and not machines[0].coordinator:
                     continue
                 self.record.await_next(random.choice(["acknowledged", "loading", "watch"]), seconds=1.5)

@@ -6,6 +6,7 @@ from .history import ENDED, History, jobs_in
 
 COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain", "export"]
 BAD_DISKS = {"fill_disk", "fill_disk_and_kill_leader", "rot", "make_disk_read_only"}
+NO_ROOM = "the catalogue's disk or etcd is too full"
 FIRST_CONTACT = "cannot reach the cluster"
 """What a command says if no coordinator has answered it at all. It has then asked for nothing."""
 
@@ -61,7 +62,7 @@ def a_job_waits_for_those_it_uses(history: History):
 
 def _failed_commands(history: History):
     """The client repeats a command that was `unavailable`, so that the run goes on. Each try is judged."""
-    for call in history.all(*COMMANDS):
+    for call in history.all(*COMMANDS, "asked status"):
         kind = error_kind(call["reply"])
         if not kind:
             continue
@@ -77,9 +78,21 @@ def _failed_commands(history: History):
             continue  # A result cannot be removed while a job that uses it has not ended.
         elif kind == "conflict" and call["event"] == "export" and _has_a_failed_job(history, call["key"]):
             continue  # The other jobs are exported, and the command fails.
+        elif message.startswith(NO_ROOM) and _is_new_work_on_a_full_catalogue(history, call):
+            continue
         elif kind in ("lost", "unavailable") and _subject_was_gone(history, call):
             continue
         yield f"{call['event']} {' '.join(call['arguments'])}: {kind} at {call['end']:.3f}: {message}"
+
+
+def _is_new_work_on_a_full_catalogue(history: History, call: dict) -> bool:
+    """Only that may be refused, and only until a batch has been accepted again."""
+    is_new = call["event"] in ("load", "rerun", "submit")
+    if call["event"] == "submit":
+        sent = history.batches[call["key"]]["jobs"][0]["name"]
+        is_new = not any(seen.end < call["start"] for seen in history.sightings.get(sent, []))
+    times = history.all("catalogue full")
+    return is_new and any(full["start"] <= call["end"] and call["start"] <= full["end"] for full in times)
 
 
 def _subject_was_gone(history: History, call: dict) -> bool:
@@ -118,6 +131,15 @@ def _stopped_as_documented(history: History, exit: dict) -> bool:
         return any(fault["kind"] in BAD_DISKS and exit["machine"] in fault["machines"] for fault in faults)
     put_back = any(fault["kind"] == "old_catalogue" and exit["start"] < fault["end"] + 1 for fault in faults)
     return put_back and "the catalogue has gone back" in exit["said"]
+
+
+def kept_results_depose_no_leader(history: History):
+    for starved in history.all("starved"):
+        looks = [each for each in history.all("status") if starved["start"] < each["end"] < starved["end"]]
+        before, *later = starved["leaders"] + [leader for look in looks for leader in look["leader"]]
+        if others := sorted(set(later) - {before}):
+            host = history.host_between(starved["start"], starved["end"])
+            yield f"{before} led over many results when nodes died, and {others} took over; {host}"
 
 
 def a_job_that_waits_says_why(history: History):

@@ -8,6 +8,7 @@ from . import (
     changes,
     clocks,
     disks,
+    embedded,
     exports,
     groups,
     hoarders,
@@ -20,6 +21,7 @@ from . import (
     pairs,
     power,
     processes,
+    ray_hosts,
     slow,
     stranger,
     widths,
@@ -180,6 +182,25 @@ FAMILIES = {
     ],
 }
 
+ON_REQUEST = {
+    "kept_results": [
+        Fault(hoarders.kill_nodes_under_starved_leader, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
+    ],
+    "full_catalogue": [
+        Fault(embedded.fill_catalogue_disk, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
+        Fault(embedded.fill_catalogue_disk_and_restart, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
+    ],
+    "ray_hosts": [
+        Fault(ray_hosts.restart_ray, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
+        Fault(ray_hosts.kill_ray, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
+        Fault(ray_hosts.kill_ray_under_coordinator, Trait.NEEDS_WHOLE_CLUSTER | ALONE | Trait.AT_COORDINATOR),
+    ],
+}
+"""Families that are dealt only if they are named. They take minutes, or need a testbed of their own."""
+
+TESTBEDS = {"embedded": ON_REQUEST["full_catalogue"], "ray": ON_REQUEST["ray_hosts"]}
+"""The faults of each testbed that has no etcd."""
+
 NEED_BLOCK_DISKS = [
     fault
     for family in (
@@ -196,8 +217,13 @@ NEED_BLOCK_DISKS = [
 
 def choose(names: str) -> list[Fault]:
     """The faults of a list of families and single faults, separated by commas."""
-    known = FAMILIES | {fault.name: [fault] for family in FAMILIES.values() for fault in family}
+    families = FAMILIES | ON_REQUEST
+    known = families | {fault.name: [fault] for family in families.values() for fault in family}
     try:
         return [fault for name in names.split(",") for fault in known[name]]
     except KeyError as unknown:
         raise ValueError(f"no fault or family is called {unknown}") from None
+
+
+def testbed_of(fault: Fault) -> str:
+    return next((testbed for testbed, faults in TESTBEDS.items() if fault in faults), "etcd")

@@ -51,6 +51,8 @@ class Trait(Flag):
     """No other fault overlaps it."""
     AT_COORDINATOR = auto()
     """It strikes a machine with a coordinator, the leader's if it can."""
+    NOT_AT_COORDINATOR = auto()
+    """It strikes a machine that has none."""
     MAY_STALL = auto()
     """No progress is promised while it lasts."""
     LINGERS = auto()

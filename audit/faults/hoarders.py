@@ -1,8 +1,10 @@
 """Users who keep all that they can: beyond their quotas, until etcd is full, or until a leader dies."""
 
 import base64
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 from ..client import until
 from .fault import Target
@@ -15,6 +17,9 @@ MOST_MIB = 48
 """What one user tries to keep in the catalogue. It fills etcd only if `--etcd-mib` is small."""
 RERUNS = 6
 RESULTS = 4000
+STARVED_RESULTS = 10_000
+"""A leader that runs for a 40th of the time takes as long over these as another does over 400,000."""
+STARVED_SECONDS = 20
 
 
 @contextmanager
@@ -68,11 +73,39 @@ def fill_etcd(target: Target):
 def kill_leader_over_kept_results(target: Target):
     """The leader's whole machine goes, so that its successor has a copy of each result to rebuild."""
     with attacker(target) as user:
-        jobs = user.insist_on([line(k, "kcore", k=k + 1) for k in range(RESULTS)])
-        path = f"/v1/batches/{jobs[0]['batch']}"
-        until(f"{user.name}'s results", lambda: not _unended(user.client.insist("GET", path).json()["jobs"]))
+        _keep_results(user, RESULTS)
         with killed(target.machine.processes):
             yield
+
+
+@contextmanager
+def kill_nodes_under_starved_leader(target: Target):
+    """The leader must keep the lead, however long it takes to look at what the dead nodes had."""
+    with attacker(target) as user:
+        _keep_results(user, STARVED_RESULTS)
+        before = until("status", lambda: user.operator.ask("/v1/status"))
+        (leader,) = [each for each in target.cluster.coordinators if each.name == _leader_in(before)]
+        start = time.time()
+        with killed(target.machine.nodes):
+            with leader.starved():
+                time.sleep(STARVED_SECONDS)
+            after = until("status", lambda: user.operator.ask("/v1/status"))
+            user.record.write("starved", start=start, leaders=[_leader_in(before), _leader_in(after)])
+            yield
+
+
+def _keep_results(user: Attacker, count: int):
+    for first in range(0, count, RESULTS):
+        jobs = user.insist_on([line(k, "kcore", k=k + 1) for k in range(first, min(first + RESULTS, count))])
+        until(f"{user.name}'s results", partial(_has_ended, user, jobs[0]["batch"]))
+
+
+def _has_ended(user: Attacker, batch: int) -> bool:
+    return not _unended(user.client.insist("GET", f"/v1/batches/{batch}").json()["jobs"])
+
+
+def _leader_in(status: dict) -> str:
+    return next(each["id"] for each in status["coordinators"] if each["leader"])
 
 
 def _race(request, arguments):

@@ -1,4 +1,7 @@
-"""Machines of real processes, with TLS: their nodes, three coordinators and three members of etcd."""
+"""Machines of real processes, with TLS: their nodes, three coordinators and three members of etcd.
+
+With an embedded catalogue there is one coordinator instead, which shares its disk with its machine's nodes.
+"""
 
 import re
 import stat
@@ -32,27 +35,36 @@ class Settings:
     is_restless: bool
     can_step_clocks: bool
     etcd_mib: int
+    has_etcd: bool
+    package: Path
+    """The folder with the Python package that starts a cluster on Ray."""
 
 
 class Cluster:
     def __init__(self, settings: Settings, record: Record):
         self.settings = settings
         self.record = record
-        self.credentials = record.folder / "credentials"
         (record.folder / "logs").mkdir()
         # Downloads are synced, which on the host's own disk would make them wait for whatever else it writes.
         MemoryDisk(record.folder / "downloads")
         self.shared = record.folder / "downloads" / "shared"
         """The root from which users may load, and to which they may export."""
         self.shared.mkdir()
+        self.etcd: Etcd | None = None
+        self._lay_out()
+
+    def _lay_out(self):
+        settings = self.settings
+        self.credentials = self.record.folder / "credentials"
         self.machines = [self._machine(number) for number in range(len(settings.nodes_by_machine))]
-        self.heads = self.machines[:COORDINATORS]
-        """The machines that also have a coordinator and a member of etcd."""
+        self.heads = self.machines[: COORDINATORS if settings.has_etcd else 1]
+        """The machines that also have a coordinator, and a member of etcd if there is one."""
         self.urls = [f"https://{head.address}:7400" for head in self.heads]
         hosts = [flag for head in self.heads for flag in ("--host", head.address)]
         argv = [settings.binary, "credentials", "--out", self.credentials, *hosts]
         subprocess.run(argv, capture_output=True, check=True)
-        self.etcd = Etcd(self.heads, self.credentials, settings.etcd_mib)
+        if settings.has_etcd:
+            self.etcd = Etcd(self.heads, self.credentials, settings.etcd_mib)
         for head in self.heads:
             head.coordinator = self._coordinator(head)
         for machine, count in zip(self.machines, settings.nodes_by_machine, strict=True):
@@ -80,7 +92,8 @@ class Cluster:
         self.record.write(
             "machines", heads=[head.name for head in self.heads], nodes=[node.name for node in self.nodes]
         )
-        self.etcd.start()
+        if self.etcd:
+            self.etcd.start()
         for process in self.processes:
             process.start()
         threading.Thread(target=self._supervise, daemon=True).start()
@@ -153,8 +166,9 @@ class Cluster:
         return process
 
     def _coordinator(self, head: Machine) -> Process:
-        coordinator = self._phantom(head, "coordinator", f"{head.name}-c", head.system.path, [7401, 7400])
-        coordinator.argv += ["--etcd", client_urls(self.heads)]
+        disk = head.system if self.etcd else head.disk
+        coordinator = self._phantom(head, "coordinator", f"{head.name}-c", disk.path, [7401, 7400])
+        coordinator.argv += ["--etcd", client_urls(self.heads)] if self.etcd else []
         coordinator.argv += ["--load-root", self.shared, "--export-root", self.shared]
         coordinator.argv += ["--restless"] if self.settings.is_restless else []
         return coordinator

@@ -50,10 +50,14 @@ class MemoryDisk:
     def full(self):
         shell(f"""
             used=$(df --output=used -k '{self.path}' | tail -1)
-            mount -o remount,size=$((used + 32768))k '{self.path}'
-            cat /dev/zero > '{self.path}/filler' 2>/dev/null || true""")
+            mount -o remount,size=$((used + 32768))k '{self.path}'""")
+        self.fill_up()
         yield
         shell(f"rm '{self.path}/filler'; mount -o remount,size={SIZE} '{self.path}'")
+
+    def fill_up(self):
+        """Takes whatever room there is. Only while it is `full`, which gives the room back."""
+        shell(f"cat /dev/zero >> '{self.path}/filler' 2>/dev/null || true")
 
 
 class BlockDisk(MemoryDisk):
@@ -87,9 +91,8 @@ class BlockDisk(MemoryDisk):
 
     @contextmanager
     def full(self):
-        shell(f"""
-            fallocate --length {SIZE} '{self.path}/filler' 2>/dev/null || true
-            cat /dev/zero >> '{self.path}/filler' 2>/dev/null || true""")
+        shell(f"fallocate --length {SIZE} '{self.path}/filler' 2>/dev/null || true")
+        self.fill_up()
         yield
         shell(f"rm '{self.path}/filler'")
         sync(self.path)

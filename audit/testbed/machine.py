@@ -15,10 +15,10 @@ from .stock import Shard, Stock
 
 
 class Machine:
-    def __init__(self, number: int, record: Record, can_lose_power: bool):
+    def __init__(self, number: int, record: Record, can_lose_power: bool, is_named_by_address=False):
         self.number = number
-        self.name = f"m{number}"
         self.address = f"10.9.0.{number + 1}"
+        self.name = self.address if is_named_by_address else f"m{number}"
         self.record = record
         self._root = record.folder / "machines" / self.name
         self.disk = (BlockDisk if can_lose_power else MemoryDisk)(self._root / "disk")

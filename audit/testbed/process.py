@@ -6,8 +6,10 @@ So does each time that it was away, which is to say dead or stopped.
 import re
 import signal
 import subprocess
+import sys
 import threading
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 from ..record import Record
@@ -67,6 +69,13 @@ class Process:
                 self._child.send_signal(number)
                 if number == signal.SIGCONT:
                     self.end_absence()
+
+    @contextmanager
+    def starved(self):
+        """It is never stopped for long, and so does not count as away."""
+        argv = [sys.executable, "-m", f"{__package__}.starve", str(self.pid)]
+        with subprocess.Popen(argv, stdin=subprocess.PIPE):
+            yield
 
     def main_thread_seconds(self) -> float:
         """The processor time of the thread that serves the sockets."""
