@@ -118,6 +118,21 @@ def test_a_command_may_give_up_only_while_no_coordinator_can_answer(tmp_path):
     assert objections("m0", "m1")
 
 
+def test_a_full_catalogue_may_refuse_only_new_work_and_only_while_it_is_full(tmp_path):
+    def objections(command, *before, full_until=50, message=service.NO_ROOM):
+        refusal = failed_result("over_quota", message) | {"event": command, "key": "b0"}
+        events = [event("catalogue full", start=0, end=full_until), *before, refusal]
+        return breaches(service.nothing_fails_without_cause, events, tmp_path)
+
+    assert not objections("submit")
+    assert not objections("load")
+    assert objections("submit", full_until=1)
+    assert objections("submit", message="the quota is 0")
+    assert objections("submit", seen(state="queued"))
+    for command in "rm", "result", "asked status":
+        assert objections(command)
+
+
 def test_a_rerun_starts_afresh_and_then_keeps_its_checkpoints(tmp_path):
     rule = durability.jobs_resume_from_their_last_checkpoint
     rerun = [CHECKPOINTED, event("rerun", job="b0-0", reply=None), seen(state="running")]

@@ -72,6 +72,10 @@ def group_lost(*interrupted):
     return event("group lost", elsewhere=["b", "c"], interrupted=interrupted)
 
 
+def starved(later_leader):
+    return event("starved", leaders=["m0-c", later_leader], start=0, end=99)
+
+
 def early(is_loaded, saved=(), done=()):
     return event("early", key="b0", is_loaded=is_loaded, running=["b0-0"], saved=saved, done=done)
 
@@ -240,6 +244,12 @@ FAILED = seen(state="failed", error="too few machines")
             groups.no_sound_machine_is_called_slow,
             [lasting("slow_link", "m0"), status(), CALLED_SLOW],
             [lasting("slow_link", "m1"), status(), CALLED_SLOW],
+        ),
+        (service.kept_results_depose_no_leader, [starved("m0-c"), status()], [starved("m1-c")]),
+        (
+            service.kept_results_depose_no_leader,
+            [status(leader="m1-c")],
+            [starved("m0-c"), status(leader="m1-c")],
         ),
         (service.a_job_waits_for_those_it_uses, chain("done", "running"), chain("running", "done")),
         (service.nothing_fails_without_cause, chain("done", "done"), chain("done", "failed")),

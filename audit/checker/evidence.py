@@ -17,10 +17,18 @@ LEAVE_COPIES_IN_REACH = {
     *("kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"),
     *("kill_leader_during_load", "cut_leader_from_etcd", "cut_leader_from_nodes", "step_clock"),
     *("slow_link", "fill_disk", "make_disk_read_only", "hide_disk", "rename_folders"),
-    *("step_clocks_and_leader", "fill_disk_and_kill_leader"),
+    *("step_clocks_and_leader", "fill_disk_and_kill_leader", "fill_disk_under_long_load"),
+    *("fill_catalogue_disk", "fill_catalogue_disk_and_restart"),
 }
 """Faults of a machine under which its nodes can still be read, for as long as they run."""
-OF_ONE_NODE = {"kill_node", "crash_node", "pause_node", "crash_loop"}
+OF_ONE_NODE = {
+    "kill_node",
+    "crash_node",
+    "pause_node",
+    "crash_loop",
+    "crash_loop_under_long_load",
+    "die_while_drained",
+}
 """The record says which node was away, and when."""
 SLACK_SECONDS = 1
 """How late the audit may see a pack, and the leader a return."""

@@ -186,6 +186,13 @@ ON_REQUEST = {
     "kept_results": [
         Fault(hoarders.kill_nodes_under_starved_leader, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
     ],
+    "long_loads": [
+        Fault(loads.fill_disk_under_long_load, LINGERS | Trait.ALONE),
+        Fault(loads.crash_loop_under_long_load, LINGERS | Trait.ALONE),
+    ],
+    "dead_drains": [
+        Fault(changes.die_while_drained, LINGERS | Trait.ALONE),
+    ],
     "full_catalogue": [
         Fault(embedded.fill_catalogue_disk, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
         Fault(embedded.fill_catalogue_disk_and_restart, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
@@ -196,7 +203,7 @@ ON_REQUEST = {
         Fault(ray_hosts.kill_ray_under_coordinator, Trait.NEEDS_WHOLE_CLUSTER | ALONE | Trait.AT_COORDINATOR),
     ],
 }
-"""Families that are dealt only if they are named. They take minutes, or need a testbed of their own."""
+"""Families that are dealt only if they are named, so that the default seeds keep their faults."""
 
 TESTBEDS = {"embedded": ON_REQUEST["full_catalogue"], "ray": ON_REQUEST["ray_hosts"]}
 """The faults of each testbed that has no etcd."""

@@ -56,6 +56,24 @@ def fail_during_drain(target: Target):
 
 
 @contextmanager
+def die_while_drained(target: Target):
+    """The node dies once its drain has begun. `drain --wait` must return though it stays dead."""
+    workload = target.workload
+    node = target.any_node()
+    witness = workload.witness()
+    with ThreadPoolExecutor(1) as pool:
+        # A node that is stopped cannot finish its drain before it dies.
+        with paused([node]):
+            draining = pool.submit(_drain, workload, target.machine, node, witness, dead=False)
+            until(f"the drain of {node.name} to begin", lambda: target.state_of(node) in ("draining", "down"))
+            node.kill()
+        draining.result()
+    yield
+    workload.copies.retired.discard(node.url)
+    node.start()
+
+
+@contextmanager
 def _replaced(target: Target, dead: bool):
     """Drains a node in the background, and afterwards has it join again as a new one."""
     workload = target.workload

@@ -29,6 +29,12 @@ class Target:
     def any_node(self) -> Process:
         return self.random.choice(self.machine.nodes)
 
+    def state_of(self, node: Process) -> str | None:
+        """What the leader says of the very process that now runs, if anything."""
+        status = self.workload.client.ask("/v1/status") or {"nodes": []}
+        pid = node.pid
+        return next((each["state"] for each in status["nodes"] if each["pid"] == pid), None)
+
 
 class Scope(Enum):
     """Which machines the record counts as struck."""

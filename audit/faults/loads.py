@@ -7,15 +7,19 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from random import Random
 
+from ..client import until
 from ..early import EarlyBatch
+from ..inputs import Dataset
 from ..testbed import network
 from ..testbed.cluster import FAILURE_TIMEOUT
 from ..testbed.machine import Machine
 from . import disks, links, processes
-from .fault import Target
+from .fault import Target, again_and_again
 from .power import look_for_survivors, powered_off
 
 LINK_MBIT = 60
+DENSE = Dataset("dense", ["--model", "chung-lu", "--edges", "3e7", "--vertex-count", "3e5"], night=[])
+"""Its load takes several seconds, and spills on nodes of 160 MiB. No job runs on it."""
 
 
 def kill_during_load(target: Target):
@@ -48,6 +52,50 @@ def stutter_during_load(target: Target):
 
 def stutter_in_turn_during_load(target: Target):
     return _stutter(target, target.cluster.machines)
+
+
+@contextmanager
+def fill_disk_under_long_load(target: Target):
+    """Only once the load has begun, or the users' other work would find the disk out first."""
+    with _long_load(target) as loading, target.machine.disk.full():
+        loading.result()
+        yield
+
+
+@contextmanager
+def crash_loop_under_long_load(target: Target):
+    """One node is killed whenever it is back and a small job has been done, which could clear its name."""
+    workload = target.workload
+    node = target.any_node()
+
+    def restart():
+        until(f"{node.name} to be up", lambda: target.state_of(node) == "up")
+        job = {"algorithm": "degree", "where": f"id <> -{target.random.randrange(10**9)}"}
+        workload.submit(workload.draft(workload.datasets[0].name, [job]), download=True)
+        with processes.killed([node]):
+            time.sleep(0.5)
+
+    with _long_load(target) as loading, again_and_again(restart):
+        loading.result()
+        yield
+
+
+@contextmanager
+def _long_load(target: Target):
+    """Gives the load's future as soon as it has made some progress."""
+    workload = target.workload
+    graph = workload.new_name("g")
+
+    def has_begun() -> bool:
+        loads = workload.client.ask("/v1/loads") or []
+        return loading.done() or any(load["name"] == graph and load["progress"] for load in loads)
+
+    with ThreadPoolExecutor(1) as pool:
+        loading = pool.submit(workload.load, graph, DENSE, "partial")
+        until(f"the load of {graph} to begin", has_begun)
+        yield loading
+    if loading.result():
+        workload.client.run("rm", "--graph", graph, graph=graph)
 
 
 @contextmanager

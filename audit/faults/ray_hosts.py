@@ -24,12 +24,7 @@ def kill_ray_under_coordinator(target: Target):
 def _restarted(target: Target, number: signal.Signals):
     """The node must then return unasked."""
     (node,) = target.machine.nodes
-
-    def is_back() -> bool:
-        status = target.workload.client.ask("/v1/status") or {"nodes": []}
-        return any(each["pid"] == node.pid and each["state"] == "up" for each in status["nodes"])
-
     node.host.stop(number)
     yield
     node.host.start()
-    until(f"the node of {target.machine.name} to return with Ray", is_back)
+    until(f"the node of {target.machine.name} to return with Ray", lambda: target.state_of(node) == "up")

@@ -56,13 +56,24 @@ class RayHost:
             return
         for process in self.machine.processes:
             process.expect_end()
-        os.killpg(self._child.pid, number)
+        for pid in self._processes() - {process.pid for process in self.machine.processes}:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
         self._child.wait()
         self._child = None
         until(
             f"the processes on {self.machine.name} to end with Ray",
             lambda: not any(process.pid for process in self.machine.processes),
         )
+
+    def _processes(self) -> set[int]:
+        """All on this machine's network. Ray's have no process group in common."""
+        found = set()
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if (process / "ns/net").samefile(f"/run/netns/{self.machine.name}"):
+                    found.add(int(process.name))
+        return found
 
 
 class HostedProcess(Process):
