@@ -17,7 +17,7 @@ LEAVE_COPIES_IN_REACH = {
     *("kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"),
     *("kill_leader_during_load", "cut_leader_from_etcd", "cut_leader_from_nodes", "step_clock"),
     *("slow_link", "fill_disk", "make_disk_read_only", "hide_disk", "rename_folders"),
-    *("step_clocks_and_leader", "fill_disk_and_kill_leader", "fill_disk_under_long_load"),
+    *("step_clocks_and_leader", "fill_disk_and_kill_leader", "fill_disk_under_spilling_load"),
     *("fill_catalogue_disk", "fill_catalogue_disk_and_restart"),
 }
 """Faults of a machine under which its nodes can still be read, for as long as they run."""

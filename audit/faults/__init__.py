@@ -186,8 +186,10 @@ ON_REQUEST = {
     "kept_results": [
         Fault(hoarders.kill_nodes_under_starved_leader, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
     ],
+    "spilling_loads": [
+        Fault(loads.fill_disk_under_spilling_load, LINGERS | Trait.ALONE),
+    ],
     "long_loads": [
-        Fault(loads.fill_disk_under_long_load, LINGERS | Trait.ALONE),
         Fault(loads.crash_loop_under_long_load, LINGERS | Trait.ALONE),
     ],
     "dead_drains": [

@@ -18,8 +18,10 @@ from .fault import Target, again_and_again
 from .power import look_for_survivors, powered_off
 
 LINK_MBIT = 60
-DENSE = Dataset("dense", ["--model", "rmat", "--edges", "1e8", "--vertex-count", "2048"], night=[])
-"""Its load takes several seconds, and spills on nodes of 128 MiB before it stores anything. No job runs on it."""
+SPILLING_EDGES = "1e8"
+"""Nodes of 128 MiB spill these before they store anything."""
+LASTING_EDGES = "3e8"
+"""Their load takes far longer than a small job does, even on a busy host."""
 
 
 def kill_during_load(target: Target):
@@ -55,51 +57,48 @@ def stutter_in_turn_during_load(target: Target):
 
 
 @contextmanager
-def fill_disk_under_long_load(target: Target):
+def fill_disk_under_spilling_load(target: Target):
     """Only once the load has begun, or the users' other work would find the disk out first."""
-    with _long_load(target, target.workload.new_name("g")) as loading, target.machine.disk.full():
+    with _dense_load(target, SPILLING_EDGES) as loading, target.machine.disk.full():
         loading.result()
         yield
 
 
 @contextmanager
 def crash_loop_under_long_load(target: Target):
-    """One node is killed once it is back and a small job is done, which could clear its name.
-
-    It does not wait for a job that is slow, or the load could end within one of its lives.
-    """
+    """One node is killed whenever it is back and a small job is done, which could clear its name."""
     workload = target.workload
     node = target.any_node()
-    graph = workload.new_name("g")
 
     def restart():
         until(f"{node.name} to be up", lambda: target.state_of(node) == "up")
         job = {"algorithm": "degree", "where": f"id <> -{target.random.randrange(10**9)}"}
-        workload.submit(batch := workload.draft(workload.datasets[0].name, [job]))
-        until(batch.key, lambda: workload.look(batch)[0]["ended_at"] or _progress(target, graph) > 0.4)
+        workload.submit(workload.draft(workload.datasets[0].name, [job]), download=True)
         with processes.killed([node]):
             time.sleep(0.5)
 
-    with _long_load(target, graph) as loading, again_and_again(restart):
+    with _dense_load(target, LASTING_EDGES) as loading, again_and_again(restart):
         loading.result()
         yield
 
 
 @contextmanager
-def _long_load(target: Target, graph: str):
-    """Gives the load's future as soon as it has made some progress."""
+def _dense_load(target: Target, edges: str):
+    """Gives the future of a load that has begun. Most of its edges are repeated, so it stores little."""
     workload = target.workload
+    graph = workload.new_name("g")
+    dataset = Dataset(f"dense {edges}", ["--model", "rmat", "--edges", edges, "--vertex-count", "2048"], [])
+
+    def has_begun() -> bool:
+        loads = workload.client.ask("/v1/loads") or []
+        return loading.done() or any(load["name"] == graph and load["progress"] for load in loads)
+
     with ThreadPoolExecutor(1) as pool:
-        loading = pool.submit(workload.load, graph, DENSE, "partial")
-        until(f"the load of {graph} to begin", lambda: loading.done() or _progress(target, graph))
+        loading = pool.submit(workload.load, graph, dataset, "partial")
+        until(f"the load of {graph} to begin", has_begun)
         yield loading
     if loading.result():
         workload.client.run("rm", "--graph", graph, graph=graph)
-
-
-def _progress(target: Target, graph: str) -> float:
-    loads = target.workload.client.ask("/v1/loads") or []
-    return next((load["progress"] for load in loads if load["name"] == graph), 0)
 
 
 @contextmanager
