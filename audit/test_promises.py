@@ -251,6 +251,11 @@ FAILED = seen(state="failed", error="too few machines")
             [status(leader="m1-c")],
             [starved("m0-c"), status(leader="m1-c")],
         ),
+        (
+            service.one_machine_sets_a_load_back_only_a_few_times,
+            [event("load set back", graph="g", count=3)],
+            [event("load set back", graph="g", count=9)],
+        ),
         (service.a_job_waits_for_those_it_uses, chain("done", "running"), chain("running", "done")),
         (service.nothing_fails_without_cause, chain("done", "done"), chain("done", "failed")),
         (

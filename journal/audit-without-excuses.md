@@ -58,6 +58,16 @@ until `status` says that no copy is missing.
 And once a machine lost power 90 ms after a job was done, before the audit had looked at its disk. The copy was there when the disk could be read again, while its node was still dead. Such a copy
 now counts from the moment that the node stopped, and the audit looks at a disk as soon as its power is back.
 
+A reading then found three more ways in which `done_means_on_two_machines` could blame a sound cluster. Each is closed by evidence, and has a record in `audit/test_excuses.py`.
+
+| the false alarm | the evidence now |
+|---|---|
+| A copy is stored after the last look, `hide_disk` or `rename_folders` hides it, and its node is slow to answer | The audit keeps the folder open, as the node does, and goes on reading it. One more look before the fault would still have left a gap |
+| A shard leaves a disk, returns, and the power fails before the next look. Only a node's first copy counted from when it stopped | That rule is gone. Every copy counts from its pack's `ctime`, but never from before a look that did not find it. Nobody looks while a disk is remounted or an old one is copied back, when half a pack could be taken for an empty one |
+| A copy moves from a node that is yet to be asked to one that has been, or that has only just joined | A search that finds too few asks again wherever a disk has the shard. A late answer counts only if a node that was asked afterwards, on a machine that counts for nothing else, had the shard on its disk from the search's start until the new one did. A node that was never asked may have had it from the start itself. So a second copy that is written late is still a breach |
+
+The last rests on packs' tables, which list a dropped copy until they are rewritten. A repair that lands during the search, beside such a table, would pass for a move.
+
 **One fault was wrong, too.** `stutter` gave a node 10 ms in each 760, by the clock. On a host with over 200 runnable threads that node sent nothing for 3 s and was evicted, in two strikes of three,
 which `a_slow_machine_stays_up` forbids. We read the kernel's account of the thread that sends heartbeats. It spent most of such gaps in a run queue, and in the four of 81 in which it sent nothing it had run for
 0, 0.1, 2.4 and 4.8 ms. After three of those in a row a node has been silent for the failure timeout, and evicting it is what is promised. So a gap now lasts until that thread has run for 10 ms or has nothing to do. On a quiet
@@ -67,18 +77,33 @@ host that is the same fault, and the rule is unchanged. In six strikes, with up 
 
 - `race_quotas` sends batches, reruns and loads that each fit a small quota, eight at once, and `nobody_passes_their_quota` counts what the user then holds.
 - `fill_etcd` has two users keep megabytes until they are refused, and rerun them six times. With `--etcd-mib 128` they kept 29 MiB and wrote 174 more. Each member of etcd took up to 1.6 GiB of memory. Against `9fc7536` etcd fills, and nobody leads again.
-- `kill_leader_over_kept_results` kills the leader's machine while 4,000 results are kept. That shows progress, but is far too few to bring [the old bug](bugs/kept-results-depose-leaders.md) back.
+- `kill_leader_over_kept_results` kills the leader's machine while 4,000 results are kept. That shows progress, but is far too few to bring [the old bug](bugs/kept-results-depose-leaders.md) back. The next section has a fault that does.
 - `restart_beside_memory_kills` restarts five nodes in turn under a job with no checkpoint, and raises the count of out-of-memory kills each time. It lays a copy over the kernel's counters, since a real kill would show on the whole host. Against `9fc7536` the job fails.
 
 Each was run once, and every promise was kept. None is in `scripts/test`.
 
-## What the audit cannot do
+## The faults that it lacked
 
-| fault | why not | where it is tested |
-|---|---|---|
-| a full disk under the embedded catalogue | The audit's three coordinators share etcd, and its faults and rules count on that. An embedded catalogue has one coordinator | on real processes, `a_cluster_whose_disk_is_full_starts_and_removes_its_results` in `tests/cluster/disks.rs` |
-| Ray restarts on a host | The audit starts and watches every process itself, and under Ray the actors do | on real processes, `tests/known_issues/test_ray_host_never_returns.py` |
-| 120,000 kept results | They take over 20 minutes to make, and the audit lists all jobs several times a second | only in the state machine, by `no_event_looks_at_every_shard_of_every_kept_result`. No test on real processes keeps so many |
+Three needed another testbed or a starved leader. Three more bugs had a fault of their kind that could not show them: the load under `fill_disk` and `crash_loop` is too small to spill or to
+outlast a node's life, and no drain was awaited while its node stayed dead. [promises.md](../docs/promises.md#running-it) has the flags. None is in `scripts/test` or among the default kinds.
+
+Each fault was run once against release builds of both commits, on a host with 200 to 400 runnable threads. At `bd6c504` every promise was kept.
+
+| fault | at `9fc7536` |
+|---|---|
+| `fill_catalogue_disk`, `fill_catalogue_disk_and_restart` | Nobody leads again, and `rm` and `status` get no answer |
+| `restart_ray`, `kill_ray`, with that commit's Python package | The work goes on, but the node has not returned after five minutes |
+| `kill_ray_under_coordinator` | The coordinator never returns |
+| `kill_nodes_under_starved_leader` | One event makes 2.1 million allocations, and the leader falls 4 s later. With one result instead of 10,000 it stood in two strikes of two |
+| `fill_disk_under_spilling_load` | The load is refused: "a scratch file failed" |
+| `crash_loop_under_long_load` | LOOP |
+| `die_while_drained` | `drain --wait` has not returned after five minutes |
+
+- **The full catalogue** has the only new excuse. A new batch, load or rerun may be refused for want of room, as [backup.md](../docs/backup.md) says, from when the disk is filled until a batch is accepted again.
+  Whatever is freed is filled at once for over 10 s. Then the filler stays, and only the removal of three snapshots makes room.
+- **Under Ray** the audit starts only Ray, in each machine's namespace, and finds Phantom's processes by their arguments. It cannot learn their exit statuses, so it allows no exit.
+- **The leader is starved** by stopping it for about 98 ms in each 100, which needs no busy core. Time in a run queue does not count as running. No test on real processes keeps 120,000 results.
+- **Wrong guesses.** A load of 3e7 edges on 3e5 vertices met the full disk with a shard, not a scratch file. And `9fc7536` got its load past a crash loop if kills did not wait for a job to be done, or if the load left the jobs no memory.
 
 ## A second reading
 

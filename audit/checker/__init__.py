@@ -41,6 +41,7 @@ PROMISES = [
     service.nothing_fails_without_cause,
     service.a_job_waits_for_those_it_uses,
     service.no_process_panics_or_exits_unasked,
+    service.one_machine_sets_a_load_back_only_a_few_times,
     service.kept_results_depose_no_leader,
     service.a_job_that_waits_says_why,
     service.nothing_is_stuck,

@@ -6,6 +6,8 @@ from .history import ENDED, History, jobs_in
 
 COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain", "export"]
 BAD_DISKS = {"fill_disk", "fill_disk_and_kill_leader", "rot", "make_disk_read_only"}
+MOST_SETBACKS = 8
+"""A node that keeps failing is left out after three. The rest is slack."""
 NO_ROOM = "the catalogue's disk or etcd is too full"
 FIRST_CONTACT = "cannot reach the cluster"
 """What a command says if no coordinator has answered it at all. It has then asked for nothing."""
@@ -131,6 +133,13 @@ def _stopped_as_documented(history: History, exit: dict) -> bool:
         return any(fault["kind"] in BAD_DISKS and exit["machine"] in fault["machines"] for fault in faults)
     put_back = any(fault["kind"] == "old_catalogue" and exit["start"] < fault["end"] + 1 for fault in faults)
     return put_back and "the catalogue has gone back" in exit["said"]
+
+
+def one_machine_sets_a_load_back_only_a_few_times(history: History):
+    """A load that starts again at every failure may still end by luck, so its end proves too little."""
+    for load in history.all("load set back"):
+        if load["count"] > MOST_SETBACKS:
+            yield f"the load of {load['graph']} lost ground {load['count']} times"
 
 
 def kept_results_depose_no_leader(history: History):

@@ -1,7 +1,8 @@
 """Everything that the audit does to a cluster, in families that `--kinds` chooses from.
 
 A new fault is a function in one of these modules, and a line here. A seed's faults are dealt from the chosen
-families in this order, so a new line changes what the seeds of its family do.
+families in this order, so a new line changes what the seeds of its family do. The default is all of
+`FAMILIES`, so a new family goes into `ON_REQUEST`.
 """
 
 from . import (

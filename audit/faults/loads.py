@@ -89,14 +89,25 @@ def _dense_load(target: Target, edges: str):
     graph = workload.new_name("g")
     dataset = Dataset(f"dense {edges}", ["--model", "rmat", "--edges", edges, "--vertex-count", "2048"], [])
 
-    def has_begun() -> bool:
+    def progress() -> float | None:
         loads = workload.client.ask("/v1/loads") or []
-        return loading.done() or any(load["name"] == graph and load["progress"] for load in loads)
+        return next((load["progress"] for load in loads if load["name"] == graph), None)
 
-    with ThreadPoolExecutor(1) as pool:
+    def count_setbacks():
+        seen = []
+        while not loading.done():
+            time.sleep(0.1)
+            if (now := progress()) is not None:
+                seen.append(now)
+        count = sum(after < before for before, after in itertools.pairwise(seen))
+        workload.record.write("load set back", graph=graph, count=count)
+
+    with ThreadPoolExecutor(2) as pool:
         loading = pool.submit(workload.load, graph, dataset, "partial")
-        until(f"the load of {graph} to begin", has_begun)
+        counting = pool.submit(count_setbacks)
+        until(f"the load of {graph} to begin", lambda: loading.done() or progress())
         yield loading
+        counting.result()
     if loading.result():
         workload.client.run("rm", "--graph", graph, graph=graph)
 
