@@ -87,7 +87,7 @@ Each was run once, and every promise was kept. None is in `scripts/test`.
 Three needed another testbed or a starved leader. Three more bugs had a fault of their kind that could not show them: the load under `fill_disk` and `crash_loop` is too small to spill or to
 outlast a node's life, and no drain was awaited while its node stayed dead. [promises.md](../docs/promises.md#running-it) has the flags. None is in `scripts/test` or among the default kinds.
 
-Each fault was run once against release builds of both commits, on a host with 200 to 400 runnable threads. At `bd6c504` every promise was kept.
+Each fault was run against release builds of both commits, on a host with 200 to 400 runnable threads. At `bd6c504` every promise was kept.
 
 | fault | at `9fc7536` |
 |---|---|
@@ -96,7 +96,7 @@ Each fault was run once against release builds of both commits, on a host with 2
 | `kill_ray_under_coordinator` | The coordinator never returns |
 | `kill_nodes_under_starved_leader` | One event makes 2.1 million allocations, and the leader falls 4 s later. With one result instead of 10,000 it stood in two strikes of two |
 | `fill_disk_under_spilling_load` | The load is refused: "a scratch file failed" |
-| `crash_loop_under_long_load` | LOOP |
+| `crash_loop_under_long_load` | The load loses ground 53 times and has not ended after five minutes. In another run it ended by luck at its 35th attempt, so a new rule counts the setbacks |
 | `die_while_drained` | `drain --wait` has not returned after five minutes |
 
 - **The full catalogue** has the only new excuse. A new batch, load or rerun may be refused for want of room, as [backup.md](../docs/backup.md) says, from when the disk is filled until a batch is accepted again.
