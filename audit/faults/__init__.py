@@ -1,13 +1,15 @@
 """Everything that the audit does to a cluster, in families that `--kinds` chooses from.
 
 A new fault is a function in one of these modules, and a line here. A seed's faults are dealt from the chosen
-families in this order, so a new line changes what the seeds of its family do.
+families in this order, so a new line changes what the seeds of its family do. The default is all of
+`FAMILIES`, so a new family goes into `ON_REQUEST`.
 """
 
 from . import (
     changes,
     clocks,
     disks,
+    embedded,
     exports,
     groups,
     hoarders,
@@ -20,6 +22,7 @@ from . import (
     pairs,
     power,
     processes,
+    ray_hosts,
     slow,
     stranger,
     widths,
@@ -180,6 +183,34 @@ FAMILIES = {
     ],
 }
 
+ON_REQUEST = {
+    "kept_results": [
+        Fault(hoarders.kill_nodes_under_starved_leader, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
+    ],
+    "spilling_loads": [
+        Fault(loads.fill_disk_under_spilling_load, LINGERS | Trait.ALONE),
+    ],
+    "long_loads": [
+        Fault(loads.crash_loop_under_long_load, LINGERS | Trait.ALONE),
+    ],
+    "dead_drains": [
+        Fault(changes.die_while_drained, LINGERS | Trait.ALONE),
+    ],
+    "full_catalogue": [
+        Fault(embedded.fill_catalogue_disk, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
+        Fault(embedded.fill_catalogue_disk_and_restart, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
+    ],
+    "ray_hosts": [
+        Fault(ray_hosts.restart_ray, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
+        Fault(ray_hosts.kill_ray, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
+        Fault(ray_hosts.kill_ray_under_coordinator, Trait.NEEDS_WHOLE_CLUSTER | ALONE | Trait.AT_COORDINATOR),
+    ],
+}
+"""Families that are dealt only if they are named, so that the default seeds keep their faults."""
+
+TESTBEDS = {"embedded": ON_REQUEST["full_catalogue"], "ray": ON_REQUEST["ray_hosts"]}
+"""The faults of each testbed that has no etcd."""
+
 NEED_BLOCK_DISKS = [
     fault
     for family in (
@@ -196,8 +227,13 @@ NEED_BLOCK_DISKS = [
 
 def choose(names: str) -> list[Fault]:
     """The faults of a list of families and single faults, separated by commas."""
-    known = FAMILIES | {fault.name: [fault] for family in FAMILIES.values() for fault in family}
+    families = FAMILIES | ON_REQUEST
+    known = families | {fault.name: [fault] for family in families.values() for fault in family}
     try:
         return [fault for name in names.split(",") for fault in known[name]]
     except KeyError as unknown:
         raise ValueError(f"no fault or family is called {unknown}") from None
+
+
+def testbed_of(fault: Fault) -> str:
+    return next((testbed for testbed, faults in TESTBEDS.items() if fault in faults), "etcd")

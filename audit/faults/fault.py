@@ -29,6 +29,12 @@ class Target:
     def any_node(self) -> Process:
         return self.random.choice(self.machine.nodes)
 
+    def state_of(self, node: Process) -> str | None:
+        """What the leader says of the very process that now runs, if anything."""
+        status = self.workload.client.ask("/v1/status") or {"nodes": []}
+        pid = node.pid
+        return next((each["state"] for each in status["nodes"] if each["pid"] == pid), None)
+
 
 class Scope(Enum):
     """Which machines the record counts as struck."""
@@ -51,6 +57,8 @@ class Trait(Flag):
     """No other fault overlaps it."""
     AT_COORDINATOR = auto()
     """It strikes a machine with a coordinator, the leader's if it can."""
+    NOT_AT_COORDINATOR = auto()
+    """It strikes a machine that has none."""
     MAY_STALL = auto()
     """No progress is promised while it lasts."""
     LINGERS = auto()

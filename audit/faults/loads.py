@@ -7,15 +7,21 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from random import Random
 
+from ..client import until
 from ..early import EarlyBatch
+from ..inputs import Dataset
 from ..testbed import network
 from ..testbed.cluster import FAILURE_TIMEOUT
 from ..testbed.machine import Machine
 from . import disks, links, processes
-from .fault import Target
+from .fault import Target, again_and_again
 from .power import look_for_survivors, powered_off
 
 LINK_MBIT = 60
+SPILLING_EDGES = "1e8"
+"""Nodes of 128 MiB spill these before they store anything."""
+LASTING_EDGES = "3e8"
+"""Their load takes far longer than a small job does, even on a busy host."""
 
 
 def kill_during_load(target: Target):
@@ -48,6 +54,62 @@ def stutter_during_load(target: Target):
 
 def stutter_in_turn_during_load(target: Target):
     return _stutter(target, target.cluster.machines)
+
+
+@contextmanager
+def fill_disk_under_spilling_load(target: Target):
+    """Only once the load has begun, or the users' other work would find the disk out first."""
+    with _dense_load(target, SPILLING_EDGES) as loading, target.machine.disk.full():
+        loading.result()
+        yield
+
+
+@contextmanager
+def crash_loop_under_long_load(target: Target):
+    """One node is killed whenever it is back and a small job is done, which could clear its name."""
+    workload = target.workload
+    node = target.any_node()
+
+    def restart():
+        until(f"{node.name} to be up", lambda: target.state_of(node) == "up")
+        job = {"algorithm": "degree", "where": f"id <> -{target.random.randrange(10**9)}"}
+        workload.submit(workload.draft(workload.datasets[0].name, [job]), download=True)
+        with processes.killed([node]):
+            time.sleep(0.5)
+
+    with _dense_load(target, LASTING_EDGES) as loading, again_and_again(restart):
+        loading.result()
+        yield
+
+
+@contextmanager
+def _dense_load(target: Target, edges: str):
+    """Gives the future of a load that has begun. Most of its edges are repeated, so it stores little."""
+    workload = target.workload
+    graph = workload.new_name("g")
+    dataset = Dataset(f"dense {edges}", ["--model", "rmat", "--edges", edges, "--vertex-count", "2048"], [])
+
+    def progress() -> float | None:
+        loads = workload.client.ask("/v1/loads") or []
+        return next((load["progress"] for load in loads if load["name"] == graph), None)
+
+    def count_setbacks():
+        seen = []
+        while not loading.done():
+            time.sleep(0.1)
+            if (now := progress()) is not None:
+                seen.append(now)
+        count = sum(after < before for before, after in itertools.pairwise(seen))
+        workload.record.write("load set back", graph=graph, count=count)
+
+    with ThreadPoolExecutor(2) as pool:
+        loading = pool.submit(workload.load, graph, dataset, "partial")
+        counting = pool.submit(count_setbacks)
+        until(f"the load of {graph} to begin", lambda: loading.done() or progress())
+        yield loading
+        counting.result()
+    if loading.result():
+        workload.client.run("rm", "--graph", graph, graph=graph)
 
 
 @contextmanager
