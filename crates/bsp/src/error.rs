@@ -1,6 +1,6 @@
 //! Why a series of rounds fails. An error travels through a barrier, so that every node returns the same one.
 
-use phantom_transport::Broken;
+use phantom_transport::{Address, Broken};
 use serde::{Deserialize, Serialize};
 
 /// The outcome of a round, or of a part of one.
@@ -9,9 +9,12 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Why a series of rounds failed. The kinds differ in what could be done about them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
-    /// The input is wrong or unreadable. Trying again will not help.
+    /// The input is wrong. Trying again will not help.
     #[error("{0}")]
     Input(String),
+    /// The node at this address cannot get at the input. Another machine might.
+    #[error("{1}")]
+    Inaccessible(Address, String),
     /// A node's share is more than its memory or its numbering can hold. More nodes would help.
     #[error("{0}")]
     Memory(String),

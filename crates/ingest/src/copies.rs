@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Gathered, Outbox, Result};
-use phantom_io::tables::{self, Digest, Original};
+use phantom_io::tables::{self, Digest, Original, watching_access};
 
 use crate::loader::{Loader, Rounds};
+use crate::reader::classify;
 
 /// How many files one node puts in doubt at a time. All nodes hear of them.
 const FILES_AT_ONCE: usize = 128;
@@ -60,8 +61,11 @@ pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
 /// The first rank that has the planned `file` itself, or failing that a copy of it.
 async fn choose_witness(loader: &Loader, rounds: &mut Rounds, file: &Original) -> Result<usize> {
     let look = async { loader.input.call(file.path(), || file.is_here(&loader.notes)) };
-    let found = loader.input.in_turns(vec![file.path().into()], look).await;
-    let offer = found.ok().map(|is_here| (!is_here, loader.rank));
+    let found = match loader.may_read {
+        true => loader.input.in_turns(vec![file.path().into()], look).await.ok(),
+        false => None,
+    };
+    let offer = found.map(|is_here| (!is_here, loader.rank));
     let Gathered(offers) = rounds.reduce(Gathered(Vec::from_iter(offer))).await?;
     offers.into_iter().min().map(|(_, rank)| rank).ok_or_else(Error::malformed)
 }
@@ -96,7 +100,8 @@ async fn for_each<'a, T: Copy + Sync>(
 ) -> Result<()> {
     let task = |item: usize, _: &Outbox| {
         let (file, part) = items[item];
-        loader.input.call(file.path(), || work(file, part)).map_err(|error| Error::Input(error.to_string()))
+        let (outcome, has_failed) = loader.input.call(file.path(), || watching_access(|| work(file, part)));
+        outcome.map_err(|error| classify(error, has_failed, &loader.address))
     };
     let mut paths = Vec::from_iter(items.iter().map(|(file, _)| file.path().to_owned()));
     paths.dedup();

@@ -7,7 +7,7 @@ use phantom_format::graph::MAX_SHARD_VERTICES;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Reader;
 use phantom_storage::Scratch;
-use phantom_transport::Exchange;
+use phantom_transport::{Address, Exchange};
 
 use crate::budget::{Budget, Portion};
 use crate::loader::Loader;
@@ -21,6 +21,10 @@ pub struct Load {
     pub source: Arc<Source>,
     /// The splits that this node reads, ascending. Every split is read by one node.
     pub splits: Vec<usize>,
+    /// Whether it may touch the input at all. If not, it has no splits.
+    pub may_read: bool,
+    /// Names this node if it cannot get at the input. Its rank may be another in the next attempt.
+    pub address: Address,
     /// For each shard, the rank that builds it. A rank that has none still reads its share of the input.
     pub ranks: Vec<u32>,
     /// For each shard that this node builds, a rank on another machine, if there is one.
@@ -56,7 +60,20 @@ impl Load {
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load { source, splits, ranks, backups, saved, exchange, workers, input, memory, scratch } = load;
+        let Load {
+            source,
+            splits,
+            may_read,
+            address,
+            ranks,
+            backups,
+            saved,
+            exchange,
+            workers,
+            input,
+            memory,
+            scratch,
+        } = load;
         let nodes = exchange.size();
         assert!(
             ranks.iter().all(|&rank| (rank as usize) < nodes),
@@ -72,6 +89,8 @@ impl Loader {
         Self {
             source,
             splits,
+            may_read,
+            address,
             notes: saved.notes,
             workers,
             input: input.clone(),

@@ -7,6 +7,7 @@ use phantom_format::graph::shard_of;
 use phantom_io::tables::Notes;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Reader;
+use phantom_transport::Address;
 
 use crate::budget::Budget;
 use crate::output::Output;
@@ -19,6 +20,8 @@ pub type Rounds = phantom_bsp::Rounds<Arc<Output>>;
 pub struct Loader {
     pub source: Arc<Source>,
     pub splits: Vec<usize>,
+    pub may_read: bool,
+    pub address: Address,
     pub notes: Notes,
     pub workers: Workers,
     pub input: Reader,
@@ -39,6 +42,8 @@ impl Loader {
         Self {
             source: self.source.clone(),
             splits: Vec::new(),
+            may_read: false,
+            address: self.address.clone(),
             notes: self.notes.clone(),
             workers: self.workers.clone(),
             input: self.input.clone(),

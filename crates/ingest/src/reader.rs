@@ -4,8 +4,9 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Result};
-use phantom_io::tables::{self, Chunk};
+use phantom_io::tables::{self, Chunk, watching_access};
 use phantom_runtime::mounts::Reader;
+use phantom_transport::Address;
 
 use crate::loader::Loader;
 use crate::source::Columns;
@@ -38,14 +39,21 @@ pub type Chunks = Box<dyn Iterator<Item = Result<Chunk>> + Send>;
 /// Opens one of this node's splits, with one thread's share of the memory for decoding.
 pub fn open(loader: &Loader, split: usize, columns: Columns) -> Chunks {
     let allowance = loader.budget.for_decoding(loader.workers.threads());
-    let convert = |error| match error {
-        tables::Error::Memory(reason) => Error::Memory(reason),
-        other => Error::Input(other.to_string()),
-    };
     let path = loader.source.path(split).unwrap_or_default().to_owned();
-    let chunks = loader.input.call(&path, || loader.source.read(split, columns, allowance, &loader.notes));
-    let open = OpenSplit { chunks: Some(chunks), path, input: loader.input.clone() };
-    Box::new(open.map(move |chunk| chunk.map_err(convert)))
+    let read = || loader.source.read(split, columns, allowance, &loader.notes);
+    let (chunks, is_inaccessible) = loader.input.call(&path, || watching_access(read));
+    let input = loader.input.clone();
+    let address = loader.address.clone();
+    Box::new(OpenSplit { chunks: Some(chunks), path, input, address, is_inaccessible })
+}
+
+/// What to make of an error that the node at `address` has met in a file.
+pub fn classify(error: tables::Error, is_inaccessible: bool, address: &Address) -> Error {
+    match error {
+        tables::Error::Memory(reason) => Error::Memory(reason),
+        other if is_inaccessible => Error::Inaccessible(address.clone(), other.to_string()),
+        other => Error::Input(other.to_string()),
+    }
 }
 
 /// A split whose file may be open. It can outlast its attempt, and be dropped by any thread.
@@ -54,18 +62,24 @@ struct OpenSplit {
     chunks: Option<tables::Chunks>,
     path: String,
     input: Reader,
+    address: Address,
+    /// Whether a call on the file has failed. Its error may come only after the chunks that were read before it.
+    is_inaccessible: bool,
 }
 
 impl Iterator for OpenSplit {
-    type Item = std::result::Result<Chunk, tables::Error>;
+    type Item = Result<Chunk>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.input.call(&self.path, || {
+        let next = || {
             let mut chunks = self.chunks.take()?;
             let chunk = chunks.next()?;
             self.chunks = Some(chunks);
             Some(chunk)
-        })
+        };
+        let (chunk, has_failed) = self.input.call(&self.path, || watching_access(next));
+        self.is_inaccessible |= has_failed;
+        Some(chunk?.map_err(|error| classify(error, self.is_inaccessible, &self.address)))
     }
 }
 

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, NumberedRows, PropertyLoad, Sink, Source, StoredProperties, Summary};
+use phantom_ingest::{Error, NumberedRows, PropertyLoad, Saved, Sink, Source, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, SilentMount, Snapshot};
@@ -108,12 +108,21 @@ impl Attempt<'_> {
         let Self { run, order, open, .. } = self;
         let Load { mirroring, peers, routes, .. } = order;
         let for_properties = LazyLock::new(|| run.exchange(peers, Channel::Properties));
+        let saved = if order.may_read {
+            open.saved.clone()
+        } else {
+            // Others read its splits now, and an earlier attempt that hangs in a read never lets go of its work.
+            open.saved.discard();
+            Saved::default()
+        };
         let load = phantom_ingest::Load {
             source: order.source.clone(),
             splits: order.splits.clone(),
+            may_read: order.may_read,
+            address: run.node.config.address.clone(),
             ranks: peers.ranks.to_vec(),
             backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
-            saved: open.saved.clone(),
+            saved,
             exchange: run.exchange(peers, Channel::Work),
             workers: run.node.workers.clone(),
             input: self.input.clone(),
@@ -270,6 +279,7 @@ fn backup_rank(peers: &Peers, route: &Route) -> Option<usize> {
 fn fault_of(error: Error) -> Fault {
     match error {
         Error::Input(reason) => Fault::Input(reason),
+        Error::Inaccessible(node, reason) => Fault::Inaccessible(node, reason),
         Error::Memory(reason) => Fault::NoRoom(reason),
         // Every member is given this error. The one whose disk it is reports that instead, and is left out.
         Error::Disk(reason) => Fault::Network(None, reason),

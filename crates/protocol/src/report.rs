@@ -192,6 +192,8 @@ pub enum Fault {
     Unreadable(String),
     /// The input is bad. Another attempt would fare no better.
     Input(String),
+    /// This node, which may be another, cannot get at a load's input. Another machine might.
+    Inaccessible(Address, String),
     /// A load has stored more than its user's quotas allow.
     OverQuota(String),
     /// The work does not fit in the node's memory.
@@ -226,6 +228,7 @@ impl std::fmt::Display for Fault {
             Self::Network(_, reason)
             | Self::Unreadable(reason)
             | Self::Input(reason)
+            | Self::Inaccessible(_, reason)
             | Self::OverQuota(reason)
             | Self::OutOfMemory(reason)
             | Self::NoRoom(reason) => f.write_str(reason),

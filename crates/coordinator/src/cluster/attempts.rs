@@ -90,9 +90,10 @@ impl Cluster {
     fn start_load(&mut self, key: LoadKey, replicas: ByShard, memory: Option<u64>) {
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
-        let nodes = group.nodes().len();
+        let nodes_by_rank = group.nodes().to_vec();
+        let nodes = nodes_by_rank.len();
         let load = self.loads.get_mut(&key);
-        let splits = load.divide(replicas.len(), group.nodes());
+        let splits = load.divide(replicas.len(), &load.cut_off.usable(group.nodes(), &self.members));
         let has_ample_memory =
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
@@ -100,7 +101,9 @@ impl Cluster {
         let allowance =
             load.user.as_ref().map(|user| users::allowance(self.view(), user, load.source.bytes()));
         let order = |run, peers: protocol::Peers, routes| {
-            let splits = splits[peers.rank].clone();
+            let splits = splits.get(&nodes_by_rank[peers.rank]);
+            let may_read = splits.is_some();
+            let splits = splits.cloned().unwrap_or_default();
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
             Order::Load(
@@ -110,6 +113,7 @@ impl Cluster {
                     source,
                     has_ample_memory,
                     splits,
+                    may_read,
                     mirroring,
                     peers,
                     routes,

@@ -35,7 +35,7 @@ impl Cluster {
                 is_ring_stale = self.judge_link(&work, node, fault);
             }
             match (work, milestone) {
-                (Work::Export(key), milestone) => self.on_export_milestone(run, &key, milestone),
+                (Work::Export(key), milestone) => self.on_export_milestone(run, &key, node, milestone),
                 (Work::Sum(id), Milestone::Failed(fault)) => self.on_sum_fault(run, id, &fault),
                 (Work::Sum(id), Milestone::Complete) => self.commit_sum(run, id),
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
@@ -43,6 +43,7 @@ impl Cluster {
                 (Work::Load(_), Milestone::Topology(bytes)) => {
                     self.runs.lower_promise(run, bytes, &mut self.cx)
                 }
+                (Work::Load(key), Milestone::Hung) => self.on_hung_input(run, &key),
                 (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
                 (Work::Pass(id), Milestone::Complete) => self.commit_stored(run, id, true),

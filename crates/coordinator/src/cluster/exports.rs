@@ -150,7 +150,13 @@ impl Cluster {
     }
 
     /// A fault stops this attempt and no other work, and what it has staged stays.
-    pub(super) fn on_export_milestone(&mut self, run: RunId, key: &ExportKey, milestone: Milestone) {
+    pub(super) fn on_export_milestone(
+        &mut self,
+        run: RunId,
+        key: &ExportKey,
+        node: NodeId,
+        milestone: Milestone,
+    ) {
         let export = self.exports.get_mut(key).expect("an export has attempts only while it is open");
         match milestone {
             Milestone::Staged(file) => {
@@ -164,8 +170,10 @@ impl Cluster {
             Milestone::Failed(fault) => {
                 warn!(%run, %fault, "an export has met a fault");
                 export.note_fault(&fault, self.cx.now());
-                if let Fault::Unreadable(_) = fault {
-                    self.replication.request_all_listings();
+                match fault {
+                    Fault::Unreadable(_) => self.replication.request_all_listings(),
+                    Fault::Input(_) | Fault::Network(None, _) => export.note_cut_off(node, &self.members),
+                    _ => {}
                 }
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }

@@ -16,6 +16,13 @@ impl Cluster {
         let group = attempt.group.clone();
         let limit = memory::limit(group.nodes(), self.members.roster());
         match (&work, fault) {
+            (Work::Load(key), Fault::Inaccessible(reader, _)) => {
+                let mut failed = attempt.held_up();
+                failed.extend(self.members.roster().at(reader));
+                if !self.change_readers(run, key, &failed, &fault.to_string()) {
+                    self.give_up(work, fault);
+                }
+            }
             (Work::Load(key), Fault::Input(reason)) if self.loads.get_mut(key).uncut() => {
                 warn!(%run, reason, "a load is tried again with each text file in one piece, in case one was cut inside quotes");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
@@ -64,6 +71,29 @@ impl Cluster {
             }
             _ => self.recover_from(fault, node, &group),
         }
+    }
+
+    /// A mount that hangs on most machines is waited for. One that hangs on a few is left to the others.
+    pub(super) fn on_hung_input(&mut self, run: RunId, key: &LoadKey) {
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let mount = attempt.hung_mount().expect("a member has said so").to_owned();
+        if self.change_readers(run, key, &attempt.held_up(), &format!("{mount} does not answer")) {
+            // It may hang on the next machine too, so the work that waits for its memory goes first.
+            self.loads.get_mut(key).hung_on = Some((mount, self.cx.now()));
+        }
+    }
+
+    /// Stops an attempt at a load if other machines may read what these nodes have `failed` to, and says whether so.
+    fn change_readers(&mut self, run: RunId, key: &LoadKey, failed: &[NodeId], reason: &str) -> bool {
+        let group = &self.runs.get(run).expect("it has just reported").group;
+        let load = self.loads.get_mut(key);
+        if !load.change_readers(failed, group.nodes(), &self.members) {
+            return false;
+        }
+        let machines = Vec::from_iter(load.cut_off.machines());
+        warn!(%run, ?machines, reason, "some machines cannot read a load's input, so the others will");
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
+        true
     }
 
     /// Whether a fault is not counted against its work, because waiting for a machine or a disk may end it.
@@ -166,7 +196,7 @@ impl Cluster {
         match work {
             Work::Load(key) => {
                 let kind = match fault {
-                    Fault::Input(_) => ErrorKind::Invalid,
+                    Fault::Input(_) | Fault::Inaccessible(..) => ErrorKind::Invalid,
                     Fault::OverQuota(_) => ErrorKind::OverQuota,
                     _ => ErrorKind::Refused,
                 };

@@ -167,9 +167,14 @@ fn graph(view: View, snapshot: &SnapshotRecord) -> Graph {
     Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() }
 }
 
-/// Why a load that is running does not get on.
+/// Why a load that is running does not get on, or is slower than it might be.
 fn hindrance(view: View, load: &Load) -> Option<String> {
-    let (node, mount) = view.attempt_at_load(load)?.silent_mount()?;
+    let attempt = view.attempt_at_load(load)?;
+    let Some((node, mount)) = attempt.silent_mount() else {
+        let machines = Vec::from_iter(load.cut_off.machines()).join(", ");
+        let is_spared = !machines.is_empty() && !load.cut_off.is_most_of(attempt.group.nodes(), view.members);
+        return is_spared.then(|| format!("{machines} could not read the input, so the other machines do"));
+    };
     let node = &view.members.roster().process(node).id;
     Some(format!("it waits for {}, from which {node} gets no answer", mount.name))
 }

@@ -133,6 +133,8 @@ pub enum Milestone {
     Topology(u64),
     /// Every member of a load has stored its first columns.
     Columns,
+    /// A member of a load has found that a mount hangs.
+    Hung,
     /// A pass has reached this superstep.
     Superstep(u64),
     /// Every member of a pass has stored some lane's answer, or a checkpoint.
@@ -175,6 +177,12 @@ impl Attempt {
     pub fn silent_mount(&self) -> Option<(NodeId, &SilentMount)> {
         let Progress::Load(load) = &self.progress else { return None };
         load.held_up.iter().map(|(&node, mount)| (node, mount)).min_by_key(|(_, mount)| !mount.hangs)
+    }
+
+    /// The members that wait for a mount, if this is an attempt at a load.
+    pub fn held_up(&self) -> Vec<NodeId> {
+        let Progress::Load(load) = &self.progress else { return Vec::new() };
+        load.held_up.keys().copied().collect()
     }
 
     /// The mount that hangs, if this is an attempt at a load that waits for one. Such an attempt may never end.
@@ -242,9 +250,10 @@ impl Attempt {
                 return None;
             }
             (Progress::Load(load), Event::HeldUp(mount)) => {
+                let hangs = mount.as_ref().is_some_and(|mount| mount.hangs);
                 load.held_up.remove(&node);
                 load.held_up.extend(mount.map(|mount| (node, mount)));
-                return None;
+                return hangs.then_some(Milestone::Hung);
             }
             (Progress::Load(load), Event::ColumnsStored(columns)) => {
                 load.with_columns += 1;

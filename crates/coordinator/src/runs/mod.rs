@@ -266,7 +266,7 @@ impl Runs {
         let attempt = &self.attempts[&run];
         match fault {
             Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
-            Fault::Input(_) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
+            Fault::Input(_) | Fault::Inaccessible(..) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
             Fault::OutOfMemory(_) if attempt.has_run_alone => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
                 let (count, counted_at) = self.faults.entry(attempt.work.clone()).or_default();

@@ -2,7 +2,7 @@
 //!
 //! An export needs no layout and little memory, so it runs beside the passes and takes no slot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_api::{Error, ErrorKind};
@@ -106,7 +106,7 @@ fn try_to_start(view: View, export: &Export) -> Step {
             false => Step::Wait(reason.into(), None),
         };
     }
-    let Some(assignment) = assign(view, &export.plan) else {
+    let Some(assignment) = assign(view, export) else {
         return Step::Wait("no node takes work".into(), None);
     };
 
@@ -130,18 +130,19 @@ fn try_to_start(view: View, export: &Export) -> Step {
     }
 }
 
-/// Gives each shard to the less busy of the nodes that hold it, or to any node if neither takes work.
-fn assign(view: View, plan: &ExportPlan) -> Option<Vec<NodeId>> {
-    let ring = view.members.ring();
+/// Gives each shard to the less busy of the nodes that hold it, or to any node if neither takes work and can write there.
+fn assign(view: View, export: &Export) -> Option<Vec<NodeId>> {
+    let writers = export.cut_off.usable(view.members.ring().nodes(), view.members);
+    let is_writer = BTreeSet::from_iter(&writers);
     let mut shards_of = BTreeMap::<NodeId, usize>::new();
     let choose = |mut holders: Vec<NodeId>| {
-        holders.retain(|&node| ring.contains(node));
-        let candidates = if holders.is_empty() { ring.nodes() } else { &holders };
+        holders.retain(|node| is_writer.contains(node));
+        let candidates = if holders.is_empty() { &writers } else { &holders };
         let node = *candidates.iter().min_by_key(|node| shards_of.get(node))?;
         *shards_of.entry(node).or_default() += 1;
         Some(node)
     };
-    view.replication.holders(plan.snapshot.id.ids())?.into_iter().map(choose).collect()
+    view.replication.holders(export.plan.snapshot.id.ids())?.into_iter().map(choose).collect()
 }
 
 /// About the most that writing one file takes: a shard's ids, one result, one encoded column, and buffers.

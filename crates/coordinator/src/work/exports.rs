@@ -11,7 +11,9 @@ use phantom_api::{JobId, Result};
 use phantom_protocol::{ExportFile, ExportPlan, Fault};
 use phantom_storage::Object;
 
-use crate::ids::ExportKey;
+use super::cut_off::CutOff;
+use crate::ids::{ExportKey, NodeId};
+use crate::membership::Membership;
 
 /// How long an outcome is kept for its client. One that asks later has the export checked and finished again.
 const REMEMBERED: Duration = Duration::from_secs(60);
@@ -33,6 +35,8 @@ pub struct Export {
     /// When the first of them met a fault.
     pub faulty_since: Option<Duration>,
     pub last_fault: Option<Fault>,
+    /// The machines that could not write to its destination.
+    pub cut_off: CutOff,
     /// When its next attempt may start.
     pub not_before: Duration,
     /// When its client last asked about it.
@@ -54,6 +58,7 @@ impl Export {
             fruitless_attempts: 0,
             faulty_since: None,
             last_fault: None,
+            cut_off: CutOff::default(),
             not_before: now,
             asked_at: now,
             waiting: None,
@@ -84,6 +89,14 @@ impl Export {
     pub fn note_suspension(&mut self) {
         self.was_suspended = true;
         self.fruitless_attempts = self.fruitless_attempts.saturating_sub(1);
+    }
+
+    /// Leaves the files of a node's machine to the others. If most have failed, it was the destination, and all are forgiven.
+    pub fn note_cut_off(&mut self, node: NodeId, members: &Membership) {
+        self.cut_off.insert(node, members);
+        if self.cut_off.is_most_of(members.ring().nodes(), members) {
+            self.cut_off = CutOff::default();
+        }
     }
 
     pub fn note_fault(&mut self, fault: &Fault, now: Duration) {

@@ -15,8 +15,10 @@ use phantom_layout::Mirroring;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
+use super::cut_off::CutOff;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
+use crate::membership::Membership;
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::records::{BatchRecord, SnapshotRecord};
@@ -25,6 +27,9 @@ use crate::tables::records::{BatchRecord, SnapshotRecord};
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
 /// How many failures are remembered for one user.
 const REMEMBERED_FAILURES: usize = 32;
+/// How often a load is tried again without further machines. If it has few splits, few machines try them at a time, and a
+/// store that nobody reaches would otherwise be waited for by half of the cluster in turn.
+const CHANGES_OF_READERS: u32 = 2;
 
 pub struct Load {
     pub key: LoadKey,
@@ -53,6 +58,9 @@ pub struct Load {
     pub was_suspended: bool,
     /// The mount that hung when it was last stopped for that, and when that was.
     pub hung_on: Option<(String, Duration)>,
+    /// The machines that could not get at its input, and how many attempts have been stopped for that.
+    pub cut_off: CutOff,
+    pub changes_of_readers: u32,
     /// Whether one has not fitted in a part of the memory.
     pub needs_all_memory: bool,
     /// Whether one has not fitted in what is ample for its number of rows, as with long ids.
@@ -122,16 +130,28 @@ impl Load {
             preview: None,
             was_suspended: false,
             hung_on: None,
+            cut_off: CutOff::default(),
+            changes_of_readers: 0,
             needs_all_memory: false,
             has_outgrown_estimate: false,
         }
     }
 
-    /// Divides it for an attempt with so many `shards` on `nodes`. Returns the splits that each reads.
-    pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> Vec<Vec<usize>> {
+    /// Divides it for an attempt with so many `shards` in which these `nodes` read. Returns the splits of each.
+    pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Vec<usize>> {
         let readers =
             self.division.take().map_or_else(|| vec![None; self.source.split_count()], |last| last.readers);
-        self.division.insert(Division { shards, readers }).deal(nodes)
+        nodes.iter().copied().zip(self.division.insert(Division { shards, readers }).deal(nodes)).collect()
+    }
+
+    /// Notes that the `failed` ones of an attempt's `nodes` cannot get at the input. Returns whether another attempt is to be
+    /// made, in which their machines read nothing.
+    pub fn change_readers(&mut self, failed: &[NodeId], nodes: &[NodeId], members: &Membership) -> bool {
+        failed.iter().for_each(|&node| self.cut_off.insert(node, members));
+        let may_help =
+            self.changes_of_readers < CHANGES_OF_READERS && !self.cut_off.is_most_of(nodes, members);
+        self.changes_of_readers += u32::from(may_help);
+        may_help
     }
 
     /// Makes each of its text files one split from now on. Returns false if that changes nothing.

@@ -4,6 +4,7 @@
 //! [`Runs`](crate::runs::Runs) has an attempt at it. So a failure only takes attempts away, and the scheduler then
 //! finds the work waiting.
 
+mod cut_off;
 mod dependants;
 mod exports;
 mod loads;

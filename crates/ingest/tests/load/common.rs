@@ -137,6 +137,8 @@ impl Cluster {
                     source: Arc::new(source.clone()).share(&splits),
                     splits,
                     saved,
+                    may_read: true,
+                    address: format!("node{}:1", exchange.rank()).into(),
                     backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
                     ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
                     exchange,

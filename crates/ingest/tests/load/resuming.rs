@@ -1,6 +1,6 @@
 //! An attempt that follows the loss of a node goes on from what the others have saved.
 
-use phantom_ingest::{Saved, Source};
+use phantom_ingest::{Error, Saved, Source};
 use phantom_io::tables::Input;
 
 use crate::common::{Cluster, SMALL};
@@ -83,6 +83,24 @@ async fn a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced
     let draft = folder.path().join("draft");
     std::fs::write(&draft, std::fs::read_to_string(&path).unwrap().replace('1', "2")).unwrap();
     std::fs::rename(draft, path).unwrap();
-    let error = SURVIVORS.attempt(&source, &after).await.unwrap_err().to_string();
+    let Err(Error::Input(error)) = SURVIVORS.attempt(&source, &after).await else { panic!() };
     assert!(error.contains("2.csv: it changed during the load"), "{error}");
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_open_a_file_is_named_and_the_others_make_the_same_snapshot() {
+    let (folder, source) = edge_files(&towns());
+    let undisturbed = SMALL.load(&source).await.unwrap();
+    let [before, mut after] = attempts();
+    let path = folder.path().join("edges");
+    let aside = folder.path().join("aside");
+    // The first two nodes have read their files before the folder goes, and so do not miss it.
+    after.push((Vec::new(), Saved::default()));
+    SMALL.attempt(&source, &[before[0].clone(), before[1].clone(), after[2].clone()]).await.unwrap();
+    std::fs::rename(&path, &aside).unwrap();
+    let Err(Error::Inaccessible(node, _)) = SMALL.attempt(&source, &before).await else { panic!() };
+    assert_eq!(node, "node2:1".to_owned().into());
+
+    std::fs::rename(aside, path).unwrap();
+    assert!(SMALL.attempt(&source, &after).await.unwrap().pieces == undisturbed.pieces);
 }

@@ -17,6 +17,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::tables::access::note_failure;
 use crate::tables::stamp::{self, Stamp};
 use crate::tables::{Digest, Error, s3};
 
@@ -69,7 +70,7 @@ impl File {
             self.check(&file.metadata()?)?;
             Ok(Handle::Disk(Arc::new(file), Arc::new(self.clone())))
         };
-        open().map_err(|error: io::Error| Error::at(self, error))
+        open().inspect_err(note_failure).map_err(|error| Error::at(self, error))
     }
 
     /// Its stamp on this machine, if it has one. It fails if the file can be told from the one that the plan found.
@@ -77,7 +78,7 @@ impl File {
         let Some(planned) = self.stamp else { return Ok(None) };
         // Opening a file makes a network file system ask its server, where a look at the path may not.
         let metadata = self.open_on_disk().and_then(|file| file.metadata());
-        let metadata = metadata.map_err(|error| Error::at(self, error))?;
+        let metadata = metadata.inspect_err(note_failure).map_err(|error| Error::at(self, error))?;
         let here = Stamp::of(&self.path, &metadata);
         if planned.is_comparable(&here) {
             return Ok(Some(planned));
@@ -185,6 +186,10 @@ pub enum Handle {
 impl Handle {
     /// Exactly the bytes in `range`.
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        self.try_to_read(range).inspect_err(note_failure)
+    }
+
+    fn try_to_read(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             _ if range.is_empty() => Ok(Bytes::new()),
             _ if is_overdue() => Err(io::Error::other(STOPPED)),

@@ -14,6 +14,7 @@
 //! Downloads reach a user's folder through [`output`], and exports through [`staging`]. Both `publish` in the same way, and
 //! [`owners`] says which user may export where.
 
+mod access;
 mod csv;
 mod error;
 mod file;
@@ -44,6 +45,7 @@ use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, ParquetWriter, RowGroup};
+pub use access::watching_access;
 pub use error::Error;
 pub use notes::Notes;
 pub use original::{Digest, Original};

@@ -11,6 +11,7 @@ mod commits;
 mod copies;
 mod crashes;
 mod crowd;
+mod cut_off;
 mod dealing;
 mod dividing;
 mod early_jobs;

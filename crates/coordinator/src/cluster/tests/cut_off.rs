@@ -1,0 +1,171 @@
+//! Machines that reach the cluster, but not a load's input or an export's destination.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use api::{ErrorKind, ExportRequest};
+use phantom_protocol::{ExportFile, SilentMount};
+
+use super::*;
+use crate::ids::ExportKey;
+use crate::queries::snapshots;
+use crate::runs::Work;
+
+/// A cluster in which a load of thirty files is running.
+fn loading(nodes: usize) -> (Rig, Request) {
+    let mut rig = Rig::new(nodes, None);
+    rig.loads_hang = true;
+    let request = begin_load(&mut rig, "night");
+    (rig, request)
+}
+
+fn begin_load(rig: &mut Rig, name: &str) -> Request {
+    let folder = tempfile::tempdir().unwrap();
+    for file in 0..30 {
+        std::fs::write(folder.path().join(format!("{file}.csv")), "src,dst\n1,2\n").unwrap();
+    }
+    let source = serde_json::from_value(json!({"files": {"edges": [folder.path()]}})).unwrap();
+    let request = Request::new(LoadRequest { source, ..load_request(name, name, 1000, None).load });
+    rig.begin(&request).unwrap();
+    request
+}
+
+fn latest_attempt(rig: &Rig) -> RunId {
+    *rig.loads.last_key_value().unwrap().0
+}
+
+/// The nodes that read in the latest attempt, which must read every file once.
+fn readers(rig: &Rig) -> Vec<usize> {
+    let orders = &rig.loads[&latest_attempt(rig)];
+    let mut splits = Vec::from_iter(orders.values().flat_map(|order| order.splits.clone()));
+    splits.sort();
+    assert!(splits.into_iter().eq(0..30));
+    assert!(orders.values().all(|order| order.may_read != order.splits.is_empty()));
+    orders.iter().filter(|(_, order)| order.may_read).map(|(&node, _)| node).collect()
+}
+
+/// The last node is the first to pass on the error of this one.
+fn fail_to_read(rig: &mut Rig, node: usize) {
+    let fault = Fault::Inaccessible(address(node), "S3 gave no answer".into());
+    rig.tell(rig.sessions.len() - 1, Report::Run(latest_attempt(rig), Event::Failed(fault)));
+    rig.wait(1);
+}
+
+fn hold_up(rig: &mut Rig, node: usize, hangs: bool) {
+    let mount = SilentMount { name: "s3://lake".into(), hangs };
+    rig.tell(node, Report::Run(latest_attempt(rig), Event::HeldUp(Some(mount))));
+}
+
+fn status(rig: &Rig, request: &Request) -> api::Result<api::Load> {
+    snapshots::load_status(rig.cluster.view(), request).map(Option::unwrap)
+}
+
+#[test]
+fn a_machine_that_cannot_get_at_the_input_stores_its_shards_and_the_others_read() {
+    for nodes in [2, 3, 5] {
+        let (mut rig, request) = loading(nodes);
+        let first = rig.loads[&latest_attempt(&rig)].clone();
+        fail_to_read(&mut rig, 0);
+        assert_eq!(readers(&rig), Vec::from_iter(1..nodes));
+        let Ok(api::Load::Loading { waiting: Some(why), .. }) = status(&rig, &request) else { panic!() };
+        assert!(why.starts_with("m0 could not read"), "{why}");
+
+        let run = latest_attempt(&rig);
+        for (node, order) in rig.loads[&run].clone() {
+            let replicas = |order: &Load| Vec::from_iter(order.routes.iter().map(|it| it.replicas.clone()));
+            assert_eq!(replicas(&order), replicas(&first[&node]));
+            let report = rig.finish_load(run, &order);
+            rig.tell(node, report);
+        }
+        assert!(matches!(status(&rig, &request), Ok(api::Load::Done { .. })));
+    }
+}
+
+#[test]
+fn input_that_hangs_on_one_machine_is_read_by_the_others() {
+    let (mut rig, _) = loading(3);
+    hold_up(&mut rig, 1, false);
+    rig.wait(50);
+    assert_eq!(readers(&rig), [0, 1, 2]);
+    hold_up(&mut rig, 1, true);
+    rig.wait(31);
+    assert_eq!(readers(&rig), [0, 2]);
+}
+
+#[test]
+fn input_that_most_machines_wait_for_gets_no_second_attempt() {
+    let (mut rig, request) = loading(5);
+    (0..3).for_each(|node| hold_up(&mut rig, node, false));
+    hold_up(&mut rig, 0, true);
+    rig.wait(60);
+    assert!(rig.cluster.runs.get(latest_attempt(&rig)).is_some());
+    fail_to_read(&mut rig, 0);
+    assert_eq!((status(&rig, &request).unwrap_err().kind, rig.loads.len()), (ErrorKind::Invalid, 1));
+}
+
+#[test]
+fn input_that_nobody_can_read_fails_its_load_in_three_attempts_and_costs_other_work_no_machine() {
+    let (mut rig, request) = loading(10);
+    (0..3).for_each(|node| fail_to_read(&mut rig, node));
+    assert_eq!((status(&rig, &request).unwrap_err().kind, rig.loads.len()), (ErrorKind::Invalid, 3));
+    begin_load(&mut rig, "other");
+    assert_eq!(readers(&rig).len(), 10);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.wait(1);
+    assert_eq!(rig.pass().1.len(), 10);
+}
+
+fn exporting(nodes: usize) -> (Rig, ExportKey) {
+    let mut rig = Rig::new(nodes, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.finish();
+    let key = ExportKey("key".into());
+    let request = ExportRequest { jobs: vec![JobId(1)], to: "/out".into(), ..Default::default() };
+    let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
+    let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
+    let files = (0..plan.tables[0].folder.shards).map(|shard| ExportFile { table: 0, shard }).collect();
+    rig.act(|cluster| cluster.begin_export(&key, &request, plan)).unwrap();
+    rig.act(|cluster| cluster.note_export_prepared(&key, files));
+    (rig, key)
+}
+
+/// The nodes that write in the attempt that is running, if one is.
+fn writers(rig: &Rig, key: &ExportKey) -> BTreeSet<usize> {
+    let Some(attempt) = rig.cluster.runs.attempt_at(&Work::Export(key.clone())) else { return [].into() };
+    let id_of = |node| rig.cluster.members.roster().at(&address(node)).unwrap();
+    (0..rig.sessions.len()).filter(|&node| attempt.group.overlaps(&[id_of(node)])).collect()
+}
+
+fn fail_to_write(rig: &mut Rig, key: &ExportKey, node: usize, fault: &Fault) {
+    let run = rig.cluster.runs.attempt_at(&Work::Export(key.clone())).unwrap().run;
+    rig.tell(node, Report::Run(run, Event::Failed(fault.clone())));
+    rig.act(|cluster| cluster.follow_export(key));
+    rig.wait(5);
+}
+
+#[test]
+fn the_files_of_a_machine_that_cannot_write_to_the_destination_are_written_by_the_others() {
+    for fault in [Fault::Input("it is not there".into()), Fault::Network(None, "S3 gave no answer".into())] {
+        let (mut rig, key) = exporting(3);
+        assert_eq!(writers(&rig, &key), [0, 1, 2].into());
+        fail_to_write(&mut rig, &key, 1, &fault);
+        assert_eq!(writers(&rig, &key), [0, 2].into());
+    }
+}
+
+#[test]
+fn a_machine_that_stays_cut_off_after_an_outage_of_the_destination_is_still_found() {
+    let (mut rig, key) = exporting(3);
+    let fault = Fault::Network(None, "S3 gave no answer".into());
+    for node in [0, 1, 2] {
+        fail_to_write(&mut rig, &key, node, &fault);
+    }
+    assert_eq!(writers(&rig, &key), [0, 1].into());
+}
+
+#[test]
+fn a_destination_that_refuses_every_machine_still_fails_its_export() {
+    let (mut rig, key) = exporting(10);
+    (0..3).for_each(|node| fail_to_write(&mut rig, &key, node, &Fault::Input("it is not there".into())));
+    assert_eq!(rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err().kind, ErrorKind::Invalid);
+}
