@@ -10,6 +10,6 @@
 
 **Test.** `test_a_load_outlasts_a_busy_server` in `python/tests/test_s3.py`, which failed before.
 
-**Cost.** A node whose own `AWS_ENDPOINT_URL` is wrong fails a load after two minutes instead of 4 s. So does a node that [stays cut from S3](node-cut-from-s3-for-good.md), although the others could read its share.
+**Cost.** A node whose own `AWS_ENDPOINT_URL` is wrong failed a load after two minutes instead of 4 s. So did a node that [stays cut from S3](node-cut-from-s3-for-good.md), until the others were made to read its share.
 
 **Attempt to break it.** By reading only. A load that is stopped ends its repeated request, and each try checks the object's version again. Nothing was found.

@@ -88,9 +88,9 @@ async fn a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced
 }
 
 #[tokio::test]
-async fn a_node_that_cannot_open_a_file_is_named_and_the_others_make_the_same_snapshot() {
-    let (folder, source) = edge_files(&towns());
-    let undisturbed = SMALL.load(&source).await.unwrap();
+async fn a_node_that_cannot_open_a_file_is_named_and_the_others_can_read_its_share() {
+    let edges = skewed(1000, 300);
+    let (folder, source) = edge_files(&edges);
     let [before, mut after] = attempts();
     let path = folder.path().join("edges");
     let aside = folder.path().join("aside");
@@ -102,5 +102,5 @@ async fn a_node_that_cannot_open_a_file_is_named_and_the_others_make_the_same_sn
     assert_eq!(node, "node2:1".to_owned().into());
 
     std::fs::rename(aside, path).unwrap();
-    assert!(SMALL.attempt(&source, &after).await.unwrap().pieces == undisturbed.pieces);
+    SMALL.attempt(&source, &after).await.unwrap().assert_is(&[], &edges);
 }
