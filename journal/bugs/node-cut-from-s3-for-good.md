@@ -16,7 +16,8 @@ name the machines. `status` does not, since they are left out of nothing else.
 **Test.** `coordinator/src/cluster/tests/cut_off.rs`, `a_node_that_cannot_open_a_file_is_named_and_the_others_can_read_its_share` in `ingest/tests/load/resuming.rs`, and on real
 processes `tests/known_issues/test_node_cut_from_s3_for_good.py`, whose three cases failed before.
 
-**Cost.** `WIRE` is 8. While a machine is cut from S3 or its mount hangs, every load from there takes 90 s longer. A load of so few splits that most machines read none may take
+**Cost.** `WIRE` is 8. While a machine is cut from S3 or its mount hangs, every load from there takes 90 s longer, and every export to a mount that hangs five minutes.
+With all three machines cut off, a load of text files failed after 246 s, in one attempt. A load of so few splits that most machines read none may take
 three minutes longer to fail when S3 is down. A machine that lacks the shared folder by mistake is no longer shown by a failure.
 
 **What is left.** [The leader](leader-cut-from-input.md) must reach the store itself. A load that has once seen most machines wait for a minute leaves none out afterwards. Machines that
