@@ -23,6 +23,7 @@ use phantom_runtime::mounts::{MountTable, Reader, SILENCE};
 use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tracing::debug;
 
 use crate::build;
@@ -56,7 +57,7 @@ pub async fn load(
         biased;
         Some(fault) = fault.recv() => Err(fault),
         fault = &mut scratch_fault => Err(fault),
-        never = report_hung_mounts(run, &input), if reads_files => never,
+        never = report_hung_mounts(|time| input.obstacle(time), |event| run.report(event)), if reads_files => never,
         loaded = Attempt { run, order: &order, open: &open, input: &input, writer }.store_and_lay_out() => {
             loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))
         }
@@ -64,16 +65,21 @@ pub async fn load(
     Ok((graph, is_first.then_some(summary)))
 }
 
-/// Tells the leader whenever a mount begins or ceases to hold the attempt up.
-async fn report_hung_mounts(run: &Run, input: &Reader) -> ! {
+/// Tells the leader whenever a mount begins or ceases to hold the attempt up. That one hangs is said again and again, since
+/// it may have come back for the other machines.
+async fn report_hung_mounts(obstacle: impl Fn(Duration) -> Option<String>, report: impl Fn(Event)) -> ! {
     let mut reported = None;
+    let mut reported_at = Instant::now();
     loop {
         tokio::time::sleep(SILENCE / 10).await;
-        let silent = |time| Some(SilentMount { name: input.obstacle(time)?, hangs: time == HANG });
-        let mount = silent(HANG).or_else(|| silent(SILENCE));
-        if mount != reported {
-            run.report(Event::HeldUp(mount.clone()));
+        let silent = |time| Some(SilentMount { name: obstacle(time)?, hangs: time == HANG });
+        // One that hung before the attempt began is first called silent, so the leader knows by then who else waits for it.
+        let mount = silent(HANG).filter(|_| reported.is_some()).or_else(|| silent(SILENCE));
+        let is_due = mount.as_ref().is_some_and(|mount| mount.hangs) && reported_at.elapsed() >= HANG;
+        if mount != reported || is_due {
+            report(Event::HeldUp(mount.clone()));
             reported = mount;
+            reported_at = Instant::now();
         }
     }
 }
@@ -408,5 +414,22 @@ impl Sink for SharedWriter {
         if self.0.percent.as_ref().is_some_and(|reported| reported.fetch_max(percent, Relaxed) < percent) {
             self.0.run.report(Event::Loading(fraction));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_mount_that_hung_before_the_attempt_is_first_said_to_be_silent_and_then_to_hang_every_minute() {
+        let began = Instant::now();
+        let reports = Mutex::new(Vec::new());
+        let report = |event| {
+            let Event::HeldUp(Some(mount)) = event else { panic!() };
+            reports.lock().push((began.elapsed().as_secs(), mount.hangs));
+        };
+        let _ = tokio::time::timeout(3 * HANG, report_hung_mounts(|_| Some("/mnt".into()), report)).await;
+        assert_eq!(reports.into_inner(), [(1, false), (2, true), (62, true), (122, true)]);
     }
 }

@@ -131,7 +131,7 @@ pub enum Event {
     Exported,
     /// The node has given up its part.
     Failed(Fault),
-    /// The node's part in a load waits for a mount that does not answer, or no longer does.
+    /// The node's part in a load waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
     HeldUp(Option<SilentMount>),
 }
 

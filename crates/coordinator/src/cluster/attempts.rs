@@ -74,6 +74,7 @@ impl Cluster {
                 let load = self.loads.get_mut(&key);
                 load.was_suspended = true;
                 load.hung_on = hung_on;
+                load.has_other_readers = false;
                 for &node in group.nodes() {
                     self.members.roster().send(node, Order::SpillLoad(load.id), &mut self.cx);
                 }

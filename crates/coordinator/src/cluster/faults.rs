@@ -79,15 +79,18 @@ impl Cluster {
         let mount = attempt.hung_mount().expect("a member has said so").to_owned();
         if self.change_readers(run, key, &attempt.held_up(), &format!("{mount} does not answer")) {
             // It may hang on the next machine too, so the work that waits for its memory goes first.
-            self.loads.get_mut(key).hung_on = Some((mount, self.cx.now()));
+            let load = self.loads.get_mut(key);
+            load.hung_on = Some((mount, self.cx.now()));
+            load.has_other_readers = true;
         }
     }
 
     /// Stops an attempt at a load if other machines may read what these nodes have `failed` to, and says whether so.
     fn change_readers(&mut self, run: RunId, key: &LoadKey, failed: &[NodeId], reason: &str) -> bool {
-        let group = &self.runs.get(run).expect("it has just reported").group;
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let age = self.cx.now() - attempt.started_at;
         let load = self.loads.get_mut(key);
-        if !load.change_readers(failed, group.nodes(), &self.members) {
+        if !load.change_readers(failed, attempt.group.nodes(), age, &self.members) {
             return false;
         }
         let machines = Vec::from_iter(load.cut_off.machines());

@@ -78,7 +78,9 @@ fn try_to_start(view: View, export: &Export) -> Step {
     let members = view.members;
     let may_heal = members.expects_nodes() || members.is_forming();
     let fault = export.last_fault.as_ref().map_or("its nodes failed".into(), Fault::to_string);
-    if matches!(export.last_fault, Some(Fault::Input(_))) && export.fruitless_attempts >= REFUSED_ATTEMPTS {
+    let is_refused = matches!(export.last_fault, Some(Fault::Input(_)));
+    let patience = if export.is_searching(view.cx.now()) { FRUITLESS_ATTEMPTS } else { REFUSED_ATTEMPTS };
+    if is_refused && export.fruitless_attempts >= patience {
         return Step::Fail(ErrorKind::Invalid.because(fault));
     }
     // A fault of the network that names no node is the destination's.

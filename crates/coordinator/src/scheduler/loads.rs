@@ -55,7 +55,9 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
     }
-    let mut hangs = view.loads.iter().filter_map(|other| other.hung_on.as_ref());
+    // One that has other readers may well get through, so a stream of later loads must not put it off.
+    let delaying = view.loads.iter().filter(|other| !load.has_other_readers || other.key == load.key);
+    let mut hangs = delaying.filter_map(|other| other.hung_on.as_ref());
     if let Some((mount, _)) = &load.hung_on
         && hangs.any(|(other, at)| other == mount && view.cx.now() < *at + RETRY)
     {

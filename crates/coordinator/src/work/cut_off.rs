@@ -4,19 +4,24 @@
 //! machine, and one that is back is used again by the next.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::ids::NodeId;
 use crate::membership::Membership;
 
-#[derive(Default)]
+/// An attempt often finds only one such machine. Those that find another are not counted until they have taken so long.
+pub const QUICK_SEARCH: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct CutOff {
     machines: BTreeSet<String>,
 }
 
 impl CutOff {
-    /// Adds a node's machine.
-    pub fn insert(&mut self, node: NodeId, members: &Membership) {
-        self.machines.insert(members.roster().process(node).machine.clone());
+    /// These, and the machines of some more `nodes`.
+    pub fn with(&self, nodes: &[NodeId], members: &Membership) -> Self {
+        let more = nodes.iter().map(|&node| &members.roster().process(node).machine);
+        Self { machines: self.machines.iter().chain(more).cloned().collect() }
     }
 
     /// The names of the machines.

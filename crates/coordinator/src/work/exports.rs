@@ -11,7 +11,7 @@ use phantom_api::{JobId, Result};
 use phantom_protocol::{ExportFile, ExportPlan, Fault};
 use phantom_storage::Object;
 
-use super::cut_off::CutOff;
+use super::cut_off::{CutOff, QUICK_SEARCH};
 use crate::ids::{ExportKey, NodeId};
 use crate::membership::Membership;
 
@@ -37,6 +37,8 @@ pub struct Export {
     pub last_fault: Option<Fault>,
     /// The machines that could not write to its destination.
     pub cut_off: CutOff,
+    /// Whether those have ever been most of the machines.
+    has_failed_most: bool,
     /// When its next attempt may start.
     pub not_before: Duration,
     /// When its client last asked about it.
@@ -59,6 +61,7 @@ impl Export {
             faulty_since: None,
             last_fault: None,
             cut_off: CutOff::default(),
+            has_failed_most: false,
             not_before: now,
             asked_at: now,
             waiting: None,
@@ -91,12 +94,18 @@ impl Export {
         self.fruitless_attempts = self.fruitless_attempts.saturating_sub(1);
     }
 
-    /// Leaves the files of a node's machine to the others. If most have failed, it was the destination, and all are forgiven.
+    /// Leaves the files of a node's machine to the others. If most have failed, the earlier ones are forgiven.
     pub fn note_cut_off(&mut self, node: NodeId, members: &Membership) {
-        self.cut_off.insert(node, members);
+        self.cut_off = self.cut_off.with(&[node], members);
         if self.cut_off.is_most_of(members.ring().nodes(), members) {
-            self.cut_off = CutOff::default();
+            self.cut_off = CutOff::default().with(&[node], members);
+            self.has_failed_most = true;
         }
+    }
+
+    /// Whether its latest faults may be those of a few machines, and it has not been long in finding them.
+    pub fn is_searching(&self, now: Duration) -> bool {
+        !self.has_failed_most && self.faulty_since.is_some_and(|since| now < since + QUICK_SEARCH)
     }
 
     pub fn note_fault(&mut self, fault: &Fault, now: Duration) {

@@ -15,7 +15,7 @@ use phantom_layout::Mirroring;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
-use super::cut_off::CutOff;
+use super::cut_off::{CutOff, QUICK_SEARCH};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Membership;
@@ -27,8 +27,8 @@ use crate::tables::records::{BatchRecord, SnapshotRecord};
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
 /// How many failures are remembered for one user.
 const REMEMBERED_FAILURES: usize = 32;
-/// How often a load is tried again without further machines. If it has few splits, few machines try them at a time, and a
-/// store that nobody reaches would otherwise be waited for by half of the cluster in turn.
+/// How often a load is tried again with other readers, beyond the quick search. If it has few splits, few machines try them
+/// at a time, and a store that nobody reaches would otherwise be waited for by half of the cluster in turn.
 const CHANGES_OF_READERS: u32 = 2;
 
 pub struct Load {
@@ -58,8 +58,12 @@ pub struct Load {
     pub was_suspended: bool,
     /// The mount that hung when it was last stopped for that, and when that was.
     pub hung_on: Option<(String, Duration)>,
-    /// The machines that could not get at its input, and how many attempts have been stopped for that.
+    /// Whether the attempt that hung there has left its reading to other machines.
+    pub has_other_readers: bool,
+    /// The machines that could not get at its input.
     pub cut_off: CutOff,
+    /// How long the attempts that were stopped for that have taken, and how many of them count.
+    pub search_time: Duration,
     pub changes_of_readers: u32,
     /// Whether one has not fitted in a part of the memory.
     pub needs_all_memory: bool,
@@ -130,7 +134,9 @@ impl Load {
             preview: None,
             was_suspended: false,
             hung_on: None,
+            has_other_readers: false,
             cut_off: CutOff::default(),
+            search_time: Duration::ZERO,
             changes_of_readers: 0,
             needs_all_memory: false,
             has_outgrown_estimate: false,
@@ -144,14 +150,29 @@ impl Load {
         nodes.iter().copied().zip(self.division.insert(Division { shards, readers }).deal(nodes)).collect()
     }
 
-    /// Notes that the `failed` ones of an attempt's `nodes` cannot get at the input. Returns whether another attempt is to be
-    /// made, in which their machines read nothing.
-    pub fn change_readers(&mut self, failed: &[NodeId], nodes: &[NodeId], members: &Membership) -> bool {
-        failed.iter().for_each(|&node| self.cut_off.insert(node, members));
-        let may_help =
-            self.changes_of_readers < CHANGES_OF_READERS && !self.cut_off.is_most_of(nodes, members);
-        self.changes_of_readers += u32::from(may_help);
-        may_help
+    /// Returns whether an attempt of this `age` is to be followed by one in which the machines of the `failed` ones of its
+    /// `nodes` read nothing. If not, nothing is held against them.
+    pub fn change_readers(
+        &mut self,
+        failed: &[NodeId],
+        nodes: &[NodeId],
+        age: Duration,
+        members: &Membership,
+    ) -> bool {
+        let mut cut_off = self.cut_off.with(failed, members);
+        let is_quick = self.search_time + age < QUICK_SEARCH && cut_off != self.cut_off;
+        if !is_quick && cut_off.is_most_of(nodes, members) {
+            // The machines that were left out earlier may have recovered since.
+            cut_off = CutOff::default().with(failed, members);
+        }
+        if cut_off.is_most_of(nodes, members) || (!is_quick && self.changes_of_readers >= CHANGES_OF_READERS)
+        {
+            return false;
+        }
+        self.cut_off = cut_off;
+        self.search_time += age;
+        self.changes_of_readers += u32::from(!is_quick);
+        true
     }
 
     /// Makes each of its text files one split from now on. Returns false if that changes nothing.

@@ -104,9 +104,57 @@ fn input_that_most_machines_wait_for_gets_no_second_attempt() {
 }
 
 #[test]
-fn input_that_nobody_can_read_fails_its_load_in_three_attempts_and_costs_other_work_no_machine() {
+fn a_machine_on_which_the_input_still_hangs_after_an_outage_is_left_out() {
+    let (mut rig, _) = loading(3);
+    for hangs in [false, true] {
+        (0..3).for_each(|node| hold_up(&mut rig, node, hangs));
+    }
+    let run = latest_attempt(&rig);
+    (0..2).for_each(|node| rig.tell(node, Report::Run(run, Event::HeldUp(None))));
+    hold_up(&mut rig, 2, true);
+    rig.wait(31);
+    assert_eq!(readers(&rig), [0, 1]);
+}
+
+#[test]
+fn a_machine_that_was_left_out_is_tried_again_if_the_others_fail() {
+    let (mut rig, request) = loading(2);
+    rig.wait(60);
+    hold_up(&mut rig, 0, true);
+    rig.wait(31);
+    fail_to_read(&mut rig, 1);
+    assert_eq!(readers(&rig), [0]);
+    fail_to_read(&mut rig, 0);
+    assert_eq!((status(&rig, &request).unwrap_err().kind, rig.loads.len()), (ErrorKind::Invalid, 3));
+}
+
+#[test]
+fn a_load_with_other_readers_is_not_put_off_by_each_later_load_that_hangs() {
+    let (mut rig, request) = loading(3);
+    hold_up(&mut rig, 1, true);
+    rig.wait(20);
+    begin_load(&mut rig, "later");
+    hold_up(&mut rig, 1, true);
+    rig.wait(11);
+    assert!(rig.cluster.runs.attempt_at(&Work::Load(request.load.key.as_str().into())).is_some());
+}
+
+#[test]
+fn machines_that_fail_at_once_are_all_left_out_unless_they_are_most() {
     let (mut rig, request) = loading(10);
-    (0..3).for_each(|node| fail_to_read(&mut rig, node));
+    (0..5).for_each(|node| fail_to_read(&mut rig, node));
+    assert_eq!(readers(&rig), [5, 6, 7, 8, 9]);
+    fail_to_read(&mut rig, 5);
+    assert_eq!(status(&rig, &request).unwrap_err().kind, ErrorKind::Invalid);
+}
+
+#[test]
+fn input_that_nobody_can_read_fails_its_load_in_three_long_attempts_and_costs_other_work_no_machine() {
+    let (mut rig, request) = loading(10);
+    for node in 0..3 {
+        rig.wait(120);
+        fail_to_read(&mut rig, node);
+    }
     assert_eq!((status(&rig, &request).unwrap_err().kind, rig.loads.len()), (ErrorKind::Invalid, 3));
     begin_load(&mut rig, "other");
     assert_eq!(readers(&rig).len(), 10);
@@ -164,8 +212,29 @@ fn a_machine_that_stays_cut_off_after_an_outage_of_the_destination_is_still_foun
 }
 
 #[test]
-fn a_destination_that_refuses_every_machine_still_fails_its_export() {
+fn a_machine_that_cannot_write_is_left_out_although_another_has_failed_before() {
+    let (mut rig, key) = exporting(3);
+    fail_to_write(&mut rig, &key, 0, &Fault::Network(None, "S3 is busy".into()));
+    fail_to_write(&mut rig, &key, 1, &Fault::Input("S3 refused the credentials".into()));
+    assert_eq!(writers(&rig, &key), [0, 2].into());
+}
+
+#[test]
+fn machines_that_cannot_write_are_all_left_out_unless_they_are_most() {
+    let (mut rig, key) = exporting(7);
+    let fault = Fault::Input("it is not there".into());
+    (0..3).for_each(|node| fail_to_write(&mut rig, &key, node, &fault));
+    assert_eq!(writers(&rig, &key), [3, 4, 5, 6].into());
+    fail_to_write(&mut rig, &key, 3, &fault);
+    assert_eq!(rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err().kind, ErrorKind::Invalid);
+}
+
+#[test]
+fn a_destination_that_is_slow_to_refuse_every_machine_fails_its_export_in_three_attempts() {
     let (mut rig, key) = exporting(10);
-    (0..3).for_each(|node| fail_to_write(&mut rig, &key, node, &Fault::Input("it is not there".into())));
+    for node in 0..3 {
+        rig.wait(30);
+        fail_to_write(&mut rig, &key, node, &Fault::Input("it is not there".into()));
+    }
     assert_eq!(rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err().kind, ErrorKind::Invalid);
 }
