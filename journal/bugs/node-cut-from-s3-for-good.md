@@ -10,7 +10,7 @@ also failed exports to S3. One on which a shared folder was missing or gave erro
 **Fix.** A failure to open or read a file is a fault of its own, which names the node (`io/src/tables/access.rs`). After that, or after a minute with no answer, the leader tries
 the load again and deals that machine no splits. It still builds and stores its shards, so they lie where they would have. An export gives the machine's files to the other
 holder of each shard. Each load and export keeps its own list of such machines (`coordinator/src/work/cut_off.rs`), so no bucket that a user names costs other work a machine.
-If most machines are on the list, the store is at fault, and the work fails or waits as before. A load changes its readers twice at most. `phantom loads` and the leader's log
+If most machines are on the list, the store is at fault, and the work fails or waits as before. Once its failed attempts have taken 30 s, a load changes its readers twice at most. `phantom loads` and the leader's log
 name the machines. `status` does not, since they are left out of nothing else.
 
 **Test.** `coordinator/src/cluster/tests/cut_off.rs`, `a_node_that_cannot_open_a_file_is_named_and_the_others_can_read_its_share` in `ingest/tests/load/resuming.rs`, and on real
@@ -18,7 +18,19 @@ processes `tests/known_issues/test_node_cut_from_s3_for_good.py`, whose three ca
 
 **Cost.** `WIRE` is 8. While a machine is cut from S3 or its mount hangs, every load from there takes 90 s longer, and every export to a mount that hangs five minutes.
 With all three machines cut off, a load of text files failed after 246 s, in one attempt. A load of so few splits that most machines read none may take
-three minutes longer to fail when S3 is down. A machine that lacks the shared folder by mistake is no longer shown by a failure.
+three minutes longer to fail when S3 is down. A file that has gone, or credentials that S3 refuses on every node, take up to 30 s and two attempts longer to fail a load, and 30 s longer to
+fail an export. A machine that lacks the shared folder by mistake is no longer shown by a failure.
 
-**What is left.** [The leader](leader-cut-from-input.md) must reach the store itself. A load that has once seen most machines wait for a minute leaves none out afterwards. Machines that
-fail at once are found one in each attempt, so three of them can still fail a load or an export.
+**Attempt to break it.** It found no wrong snapshot or export. On real processes, reads were made to fail at random points on one or two machines in over 600 loads, some with a node killed
+or the leader restarted as well. They had both kinds of id, Parquet and CSV, properties, and machines of two nodes, and each one's counts and exported rows were those of an undisturbed load.
+Copies that differed among the readers were refused whichever machine was left out. So were files that were deleted, truncated or replaced between attempts. One reader in place of two
+stayed within 96 MiB. A writer that woke after its export had ended changed nothing that readers see. It did find these, each now mended with a test in `cut_off.rs` or `node/src/load.rs`:
+
+- After a mount had hung on all machines and come back on all but one, loads waited for good. Machines are now listed only when they are left out, and a node repeats every minute that its
+  mount hangs. It first calls a mount silent even if that hung long ago, so that the first node to report is not taken for the only one.
+- The 30 s pause after a hang began again whenever another load hung there. With a new load every 20 s, none ever started. A load with other readers now waits for its own pause only.
+- Three machines of seven that failed at once still failed a load or an export. Attempts that find another machine are not counted for the first 30 s.
+- A machine that had recovered stayed on the list. So a load on two machines failed if one hung for a minute and the other lacked the folder, where it used to wait. If the list would hold most
+  machines, the earlier ones are now tried again, in exports too.
+
+**What is left.** [The leader](leader-cut-from-input.md) must reach the store itself. Machines that take long to fail, and do so one after another, can still fail a load or an export if there are three.
