@@ -2,8 +2,10 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::Child;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Result, ensure};
@@ -15,16 +17,16 @@ use crate::samples::Sample;
 /// More than a node with one compute thread has threads for its drivers.
 const EXPORTS: usize = 6;
 
-/// Answers as an empty bucket would, except that it never answers an upload.
-fn serve(mut connection: TcpStream, uploads: &AtomicUsize) -> io::Result<()> {
+/// Answers as an empty bucket would, except that it never answers a request that `hangs`. Those are counted.
+fn serve(mut connection: TcpStream, hangs: fn(&str) -> bool, hung: &AtomicUsize) -> io::Result<()> {
     let mut reader = BufReader::new(connection.try_clone()?);
     let request: Vec<_> =
         (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+    if request.first().is_some_and(|line| hangs(line)) {
+        hung.fetch_add(1, Relaxed);
+        return io::copy(&mut reader, &mut io::sink()).map(drop);
+    }
     let (status, body) = match request.first().and_then(|line| line.split(' ').next()) {
-        Some("PUT") => {
-            uploads.fetch_add(1, Relaxed);
-            return io::copy(&mut reader, &mut io::sink()).map(drop);
-        }
         Some("GET") => ("200 OK", "<ListBucketResult></ListBucketResult>"),
         _ => ("404 Not Found", ""),
     };
@@ -35,16 +37,16 @@ fn serve(mut connection: TcpStream, uploads: &AtomicUsize) -> io::Result<()> {
     )
 }
 
-#[test]
-fn jobs_and_other_exports_go_on_while_a_destination_hangs() -> Result<()> {
+/// A cluster with the snapshot `g`, and the count of its requests that S3 has left unanswered.
+fn start(hangs: fn(&str) -> bool) -> Result<(Fixture, Arc<AtomicUsize>)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let endpoint = format!("http://{}", listener.local_addr()?);
-    let uploads = Arc::new(AtomicUsize::new(0));
-    let counted = uploads.clone();
+    let hung = Arc::new(AtomicUsize::new(0));
+    let counted = hung.clone();
     thread::spawn(move || {
         for connection in listener.incoming().flatten() {
             let counted = counted.clone();
-            thread::spawn(move || serve(connection, &counted));
+            thread::spawn(move || serve(connection, hangs, &counted));
         }
     });
 
@@ -56,18 +58,17 @@ fn jobs_and_other_exports_go_on_while_a_destination_hangs() -> Result<()> {
         .env("AWS_TIMEOUT", "1h")
         .succeed()?;
     fixture.load("g", &Sample::grid(10), "")?;
-    let jobs =
-        Vec::from_iter((0..EXPORTS).map(|number| json!({"name": format!("j{number}"), "algorithm": "cc"})));
-    fixture.submit("g", &jobs)?.arg("--wait").succeed()?;
+    Ok((fixture, hung))
+}
 
-    let export = |job: usize| fixture.command(&format!("export {job} --to s3://lake/night")).spawn();
-    let mut commands = (1..=EXPORTS).map(export).collect::<Result<Vec<_>>>()?;
+/// Once the exports of some `commands` have come to hang, runs a job and exports it to a disk.
+fn work_beside(
+    fixture: &Fixture,
+    mut commands: Vec<Child>,
+    await_hang: impl Fn() -> Result<()>,
+) -> Result<()> {
     let mut meanwhile = || {
-        eventually(|| {
-            let log = fs::read_to_string(fixture.cluster.dir().join("logs/coordinator-0.log"))?;
-            ensure!(log.matches("an export starts").count() >= EXPORTS && uploads.load(Relaxed) >= 2);
-            Ok(())
-        })?;
+        await_hang()?;
         fixture.submit("g", &[json!({"name": "ranks", "algorithm": "pagerank"})])?.succeed()?;
         let ranks = fixture.await_job("ranks", |job| job.state == "done")?;
         commands.push(
@@ -84,4 +85,43 @@ fn jobs_and_other_exports_go_on_while_a_destination_hangs() -> Result<()> {
         command.wait()?;
     }
     outcome
+}
+
+#[test]
+fn jobs_and_other_exports_go_on_while_a_destination_hangs() -> Result<()> {
+    let (fixture, uploads) = start(|request| request.starts_with("PUT"))?;
+    let jobs =
+        Vec::from_iter((0..EXPORTS).map(|number| json!({"name": format!("j{number}"), "algorithm": "cc"})));
+    fixture.submit("g", &jobs)?.arg("--wait").succeed()?;
+
+    let export = |job: usize| fixture.command(&format!("export {job} --to s3://lake/night")).spawn();
+    let commands = (1..=EXPORTS).map(export).collect::<Result<Vec<_>>>()?;
+    work_beside(&fixture, commands, || {
+        eventually(|| {
+            let log = fs::read_to_string(fixture.cluster.dir().join("logs/coordinator-0.log"))?;
+            ensure!(log.matches("an export starts").count() >= EXPORTS && uploads.load(Relaxed) >= 2);
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn exports_whose_folders_hang_leave_the_coordinator_its_threads() -> Result<()> {
+    let (fixture, listings) = start(|request| request.contains("stuck"))?;
+    let jobs =
+        Vec::from_iter((0..16).map(|number| json!({"name": format!("stuck{number}"), "algorithm": "cc"})));
+    fixture.submit("g", &jobs)?.arg("--wait").succeed()?;
+
+    // Each prepares 16 folders at once, and the coordinator has 512 threads to block on.
+    let export = |night: usize| fixture.command(&format!("export --batch 1 --to s3://lake/{night}")).spawn();
+    let commands = (0..33).map(export).collect::<Result<Vec<_>>>()?;
+    work_beside(&fixture, commands, || {
+        eventually(|| {
+            ensure!(listings.load(Relaxed) >= 64);
+            Ok(())
+        })?;
+        // The others have time to hang too, if they are let.
+        thread::sleep(Duration::from_secs(3));
+        Ok(())
+    })
 }

@@ -12,6 +12,7 @@ use phantom_io::tables::staging::{self, Folder, Outcome, Publishing};
 use phantom_io::tables::{self, Outage, owners};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_runtime::Workers;
+use phantom_runtime::mounts::{MountTable, Mounts};
 use tokio::time::Instant;
 use tracing::{info, warn};
 
@@ -24,10 +25,14 @@ use crate::queries::results;
 /// How many folders are worked on between two proofs that this coordinator still leads.
 const FOLDERS_AT_ONCE: usize = 16;
 
+/// How many calls on destinations may be under way. Each holds one of the 512 threads that all requests block on.
+pub const CALLS: usize = 128;
+
 /// Starts an export or follows it, and waits at most `patience` for its end.
 pub async fn export(
     leadership: Arc<Leadership>,
     workers: &Workers,
+    turns: &Mounts,
     request: ExportRequest,
     patience: Duration,
 ) -> Result<Export> {
@@ -40,8 +45,14 @@ pub async fn export(
         let plan = Arc::new(plan.await?);
         match leadership.act(|cluster| cluster.begin_export(&key, &request, plan.clone())) {
             Ok(true) => {
-                let workers = workers.clone();
-                let exporter = Exporter { leadership: leadership.clone(), workers, key: key.clone(), plan };
+                let exporter = Exporter {
+                    leadership: leadership.clone(),
+                    workers: workers.clone(),
+                    turns: turns.clone(),
+                    mount: MountTable::read().mount_of(&request.to),
+                    key: key.clone(),
+                    plan,
+                };
                 tokio::spawn(exporter.run(request));
             }
             Ok(false) => {}
@@ -70,6 +81,9 @@ struct Tries {
 struct Exporter {
     leadership: Arc<Leadership>,
     workers: Workers,
+    turns: Mounts,
+    /// The mount or bucket of the destination.
+    mount: String,
     key: ExportKey,
     plan: Arc<ExportPlan>,
 }
@@ -129,16 +143,16 @@ impl Exporter {
     async fn take_turns(&self, folders: &[&Folder], attempt: u32) -> Result<Vec<Called<Outcome>>> {
         let begin = |&folder: &&Folder| {
             let folder = folder.clone();
-            self.workers.blocking(move || folder.begin_publishing())
+            self.call(move || folder.begin_publishing())
         };
         let begun = join_all(folders.iter().map(begin)).await;
         // A leader that is frozen after this proof has its turns ended by whoever publishes there next.
         if let Err(error) = self.leadership.confirm().await {
-            self.workers.blocking(move || drop(begun)).await;
+            self.call(move || drop(begun)).await;
             return Err(error);
         }
         let finish = |begun: Called<Option<Publishing>>| {
-            self.workers.blocking(move || begun?.map_or(Ok(Outcome::Done), |it| it.finish(attempt > 0)))
+            self.call(move || begun?.map_or(Ok(Outcome::Done), |it| it.finish(attempt > 0)))
         };
         Ok(join_all(begun.into_iter().map(finish)).await)
     }
@@ -199,12 +213,16 @@ impl Exporter {
         let mut tries = Tries::default();
         loop {
             self.leadership.confirm().await?;
-            let calls = Vec::from_iter(calls.iter().map(|call| self.workers.blocking(call.clone())));
+            let calls = Vec::from_iter(calls.iter().map(|call| self.call(call.clone())));
             let tried = join_all(calls).await;
             if !self.waits_out(&tried, &mut tries).await? {
                 return tried.into_iter().collect::<Called<_>>().map_err(invalid);
             }
         }
+    }
+
+    async fn call<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
+        self.turns.call(&self.workers, &self.mount, call).await
     }
 
     /// Whether a step has met an outage, and must be tried again now. It fails if that has lasted too long.

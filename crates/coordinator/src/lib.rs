@@ -102,6 +102,8 @@ pub struct Coordinator {
     plans: Arc<SingleFlight<Result<source::Planned, String>>>,
     /// The turns that those surveys take.
     survey_turns: Mounts,
+    /// The turns in which exports' folders are prepared and published.
+    export_turns: Mounts,
     /// Held while a large job is checked and written again.
     large_rerun: Arc<tokio::sync::Mutex<()>>,
     /// For asking nodes for a few rows.
@@ -134,6 +136,7 @@ pub fn start(
         leader_url: Arc::default(),
         plans: SingleFlight::new().into(),
         survey_turns: Mounts::new(service::SURVEYS),
+        export_turns: Mounts::new(exporter::CALLS),
         large_rerun: Arc::default(),
         nodes: Client::new(network.clone()),
         algorithms: config.algorithms,

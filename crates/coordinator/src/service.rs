@@ -221,7 +221,7 @@ impl Service for Coordinator {
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {
-        exporter::export(self.leadership()?, &self.workers, request, patience).await
+        exporter::export(self.leadership()?, &self.workers, &self.export_turns, request, patience).await
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {

@@ -106,14 +106,13 @@ impl Context {
             most_peers: config.most_peers,
             routing: config.routing,
         };
-        let input_turns = workers.input_turns();
         Ok(Self {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
             open_loads: OpenLoads::default(),
-            destinations: Destinations::new(workers.clone(), input_turns.clone()),
-            input_turns,
+            destinations: Destinations::new(workers.clone()),
+            input_turns: workers.mount_turns(),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
             longest_stall: LongestStall::default(),

@@ -1,25 +1,18 @@
 //! Carries an export's bytes to its destination, which may hang as a network file system does.
 //!
-//! A driver encodes into memory, and every call on the destination is made on a thread that waits for disks. Exports get
-//! only some of those threads, and over half of theirs are kept for destinations that have no call under way. So a destination
-//! that hangs holds up its own exports, and neither jobs, the node's own disk nor other destinations. The folders of one mount
-//! or bucket hang together, so they count as one destination.
-//!
-//! While other destinations hold all of those threads, a destination's one call is made on a driver instead. It takes one of
-//! the turns that loads read in, so jobs keep their driver, and it leaves loads a turn too.
+//! A driver encodes into memory, and every call on the destination is made on another thread, in a
+//! [turn](phantom_runtime::mounts) at its mount or bucket. So a destination that hangs holds up its own exports, and neither jobs,
+//! the node's own disk nor other destinations. Loads have turns of their own, since a file system that is frozen can still be read.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use phantom_io::tables::staging::{Folder, StagedFile};
 use phantom_runtime::Workers;
-use phantom_runtime::mounts::{MountTable, Mounts, Turn};
+use phantom_runtime::mounts::{MountTable, Mounts};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Bytes are passed on once there are so many.
 const PIECE_BYTES: usize = 1 << 20;
@@ -30,29 +23,12 @@ const PATIENCE: Duration = Duration::from_secs(300);
 /// The calls that all of a node's exports may have under way.
 pub struct Destinations {
     workers: Workers,
-    turns: Arc<Semaphore>,
-    /// Leave to make a call on a destination that already has one under way.
-    further: Arc<Semaphore>,
-    /// Leave to take one of the `input_turns`.
-    borrowing: Arc<Semaphore>,
-    input_turns: Mounts,
-    /// Leave to make the first call, for each destination that is in use.
-    firsts: Mutex<BTreeMap<String, Weak<Semaphore>>>,
+    turns: Mounts,
 }
 
 impl Destinations {
-    pub fn new(workers: Workers, input_turns: Mounts) -> Self {
-        let turns = workers.threads() + 1;
-        let further = Semaphore::new(turns / 2 - 1).into();
-        let borrowing = Semaphore::new(input_turns.count() - 1).into();
-        Self {
-            workers,
-            turns: Semaphore::new(turns).into(),
-            further,
-            borrowing,
-            input_turns,
-            firsts: Mutex::default(),
-        }
+    pub fn new(workers: Workers) -> Self {
+        Self { turns: workers.mount_turns(), workers }
     }
 
     /// Begins the file of one shard, as [`Folder::stage`] does.
@@ -67,22 +43,11 @@ impl Destinations {
     }
 
     fn caller_of(&self, folder: &str, mounts: &MountTable) -> Caller {
-        let destination = mounts.mount_of(folder);
-        let mut firsts = self.firsts.lock();
-        firsts.retain(|_, first| first.strong_count() > 0);
-        let first =
-            firsts.get(&destination).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(1).into());
-        firsts.insert(destination.clone(), Arc::downgrade(&first));
         Caller {
             workers: self.workers.clone(),
             runtime: Handle::current(),
             turns: self.turns.clone(),
-            further: self.further.clone(),
-            first,
-            borrowing: self.borrowing.clone(),
-            input_turns: self.input_turns.clone(),
-            // A file system that is frozen can still be read, so loads from it are counted apart.
-            place: format!("writes to {destination}"),
+            mount: mounts.mount_of(folder),
         }
     }
 }
@@ -92,19 +57,8 @@ impl Destinations {
 struct Caller {
     workers: Workers,
     runtime: Handle,
-    turns: Arc<Semaphore>,
-    further: Arc<Semaphore>,
-    first: Arc<Semaphore>,
-    borrowing: Arc<Semaphore>,
-    input_turns: Mounts,
-    place: String,
-}
-
-/// What a call holds until it returns.
-struct Turns {
-    _permits: [OwnedSemaphorePermit; 2],
-    /// Present if it is made on a driver.
-    borrowed: Option<Turn>,
+    turns: Mounts,
+    mount: String,
 }
 
 impl Caller {
@@ -116,38 +70,8 @@ impl Caller {
         tokio::time::timeout(PATIENCE, self.in_turn(call)).await.map_err(|_| silence())?
     }
 
-    /// A call keeps its turns until it returns, even if nobody waits for it any more.
     async fn in_turn<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        let turns = self.take_turn().await;
-        let is_borrowed = turns.borrowed.is_some();
-        let call = move || {
-            let _turns = turns;
-            call()
-        };
-        if is_borrowed {
-            self.workers.blocking_a_driver(call).await
-        } else {
-            self.workers.blocking(call).await
-        }
-    }
-
-    async fn take_turn(&self) -> Turns {
-        let take = |permits: &Arc<Semaphore>| {
-            permits.clone().acquire_owned().map(|it| it.expect("it is never closed"))
-        };
-        let (leave, is_first) = tokio::select! {
-            biased;
-            leave = take(&self.first) => (leave, true),
-            leave = take(&self.further) => (leave, false),
-        };
-        let borrow =
-            async { (take(&self.borrowing).await, Some(self.input_turns.turn_at(&self.place).await)) };
-        let (permit, borrowed) = tokio::select! {
-            biased;
-            turn = take(&self.turns) => (turn, None),
-            borrowed = borrow, if is_first => borrowed,
-        };
-        Turns { _permits: [leave, permit], borrowed }
+        self.turns.call(&self.workers, &self.mount, call).await
     }
 }
 
@@ -220,6 +144,11 @@ impl Write for Pending {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use phantom_runtime::mounts::SILENCE;
+    use tokio::sync::mpsc::unbounded_channel;
+    use tokio::time::{advance, pause, resume, timeout};
+
     use super::*;
 
     /// Whether a call on a sound folder gets a turn at once, on a node of so many `threads`, while calls on the `hung` folders
@@ -227,10 +156,11 @@ mod tests {
     fn goes_on_beside(threads: usize, hung: &[&str]) -> bool {
         let mounts =
             "disk / ext4 rw 0 0\na:/ /mnt/a\\040b nfs rw 0 0\nc:/ /mnt/c nfs rw 0 0\nd:/ /mnt/d nfs rw 0 0";
-        let workers = Workers::new(threads);
-        let destinations = Destinations::new(workers.clone(), workers.input_turns());
-        let turn_at =
-            |folder| destinations.caller_of(folder, &MountTable::parse(mounts)).take_turn().now_or_never();
+        let destinations = Destinations::new(Workers::new(threads));
+        let turn_at = |folder| {
+            let caller = destinations.caller_of(folder, &MountTable::parse(mounts));
+            caller.turns.turn_at(&caller.mount).now_or_never()
+        };
         let _held = Vec::from_iter(hung.iter().flat_map(|folder| std::iter::from_fn(|| turn_at(*folder))));
         turn_at("/mnt/cold").is_some()
     }
@@ -254,33 +184,26 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn more_hung_mounts_than_threads_hold_up_no_export_elsewhere() {
-        assert!(goes_on_beside(1, &["/mnt/a b/monday", "/mnt/c/monday"]), "they hold every turn");
-    }
-
-    #[tokio::test]
-    async fn however_many_destinations_hang_jobs_have_a_driver_and_loads_a_turn() {
-        let workers = Workers::new(1);
-        let input_turns = workers.input_turns();
-        let destinations = Destinations::new(workers.clone(), input_turns.clone());
+    async fn any_number_of_hung_mounts_hold_up_no_export_elsewhere_nor_jobs_or_the_disk() {
+        const MINUTE: Duration = Duration::from_secs(60);
+        let workers = Workers::of_node(1);
+        let destinations = Destinations::new(workers.clone());
         let caller = |bucket| destinations.caller_of(&format!("s3://{bucket}"), &MountTable::default());
         let mut hangs = Vec::new();
-        for bucket in 0..10 {
-            if bucket == 2 {
-                assert_eq!(caller(10).call(|| Ok(7)).await.unwrap(), 7);
-            }
+        for bucket in 1..30 {
             let (hang, answer) = std::sync::mpsc::channel::<()>();
             hangs.push(hang);
-            assert!(caller(bucket).in_turn(move || answer.recv()).now_or_never().is_none());
-        }
-        workers.drive(async {}).await;
-        assert!(input_turns.turn_at("/").now_or_never().is_some());
-    }
+            let (begun, mut has_begun) = unbounded_channel();
+            let hung = caller(bucket);
+            tokio::spawn(async move { hung.in_turn(move || begun.send(()).map(|()| answer.recv())).await });
+            has_begun.recv().await;
+            pause();
+            advance(SILENCE).await;
+            resume();
 
-    /// An open bug: see `journal/bugs/two-hung-mounts-stall-exports.md`.
-    #[tokio::test]
-    #[should_panic = "they hold every turn"]
-    async fn any_number_of_hung_mounts_hold_up_no_export_elsewhere() {
-        assert!(goes_on_beside(1, &["/mnt/a b/monday", "/mnt/c/monday", "/mnt/d"]), "they hold every turn");
+            assert!(timeout(MINUTE, caller(0).in_turn(|| ())).await.is_ok(), "they hold every turn");
+            assert!(timeout(MINUTE, workers.drive(async {})).await.is_ok(), "they hold every driver");
+            assert!(timeout(MINUTE, workers.blocking(|| ())).await.is_ok(), "they hold every disk thread");
+        }
     }
 }

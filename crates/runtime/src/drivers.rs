@@ -3,7 +3,8 @@
 //! A future has a thread only while it is polled, so one that waits at a barrier or for a disk has none. A thread is
 //! started when a future is ready and all the others are busy, up to a fixed number. Beyond that, futures take turns.
 //! No poll may therefore block until another future has been polled. The one exception is the wait for
-//! [spare memory](spare), during which every future that is ready has a thread.
+//! [spare memory](spare), during which every future that is ready has a thread. The number is also [raised](Drivers::extra)
+//! while [mounts](crate::mounts) hang.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,6 +29,17 @@ struct State {
     ready: VecDeque<Runnable>,
     sleepers: Sleepers,
     threads: usize,
+    /// How many [`ExtraThread`]s there are.
+    extra: usize,
+}
+
+/// Leave for one thread beyond the fixed number. Once this is dropped, the next thread that finds no work ends.
+pub struct ExtraThread(Arc<Drivers>);
+
+impl Drop for ExtraThread {
+    fn drop(&mut self) {
+        self.0.state.lock().extra -= 1;
+    }
 }
 
 impl Drivers {
@@ -56,9 +68,19 @@ impl Drivers {
         if let Some(thread) = state.sleepers.take() {
             drop(state);
             thread.unpark();
-        } else if state.threads < self.most_threads || spare::is_awaited() {
+        } else if state.threads < self.most_threads + state.extra || spare::is_awaited() {
             self.add_thread(&mut state);
         }
+    }
+
+    /// Allows one more thread, for a poll that may never return.
+    pub fn extra(self: &Arc<Self>) -> ExtraThread {
+        let mut state = self.state.lock();
+        state.extra += 1;
+        if !state.ready.is_empty() && state.threads < self.most_threads + state.extra {
+            self.add_thread(&mut state);
+        }
+        ExtraThread(self.clone())
     }
 
     /// Starts a thread for each future that is waiting for its turn.
@@ -81,7 +103,7 @@ impl Drivers {
         loop {
             if let Some(runnable) = state.ready.pop_front() {
                 parking_lot::MutexGuard::unlocked(&mut state, || runnable.run());
-            } else if state.threads > self.most_threads
+            } else if state.threads > self.most_threads + state.extra
                 || !Sleepers::sleep(&mut state, |state| &mut state.sleepers, 0, Some(IDLE_LIFE))
             {
                 state.threads -= 1;

@@ -4,7 +4,8 @@
 //! [`drivers`](crate::drivers)' threads and not by the one that serves sockets. For parallel work a driver
 //! [borrows](crate::fork) helpers from one pool that all drivers share, and works beside them.
 //!
-//! Each kind of thread has a fixed limit, however many peers, passes and requests there are.
+//! Each kind of thread has a fixed limit, however many peers, passes and requests there are. Only
+//! [mounts](crate::mounts) that hang can add to them.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -104,9 +105,10 @@ impl Workers {
         self.drivers.is_none()
     }
 
-    /// The turns in which loads read their input on drivers. One driver is left to other work, whatever hangs.
-    pub fn input_turns(&self) -> Mounts {
-        Mounts::new(self.threads + SPARE_THREADS - 1)
+    /// A new set of turns, either for the loads that read on drivers or for the exports that make blocking calls. One thread
+    /// of that kind is left to other work, whatever hangs.
+    pub fn mount_turns(&self) -> Mounts {
+        Mounts::with_extra_turns(self.threads + SPARE_THREADS - 1, self.drivers.clone())
     }
 
     /// How many tasks can run at once.
@@ -296,9 +298,11 @@ impl Workers {
         outcome_of(tokio::spawn(in_turn)).await
     }
 
-    /// As [`blocking`](Self::blocking), on a driver's thread. The caller must hold one of the
-    /// [`input_turns`](Self::input_turns) until the call returns.
-    pub async fn blocking_a_driver<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
+    /// As [`blocking`](Self::blocking), on a driver's thread. The caller must have added one until the call returns.
+    pub(crate) async fn blocking_a_driver<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         // In a task of its own it is no part of the caller's work, which can then be stopped without it.
         let workers = self.clone();
         outcome_of(tokio::spawn(async move { workers.drive(async { call() }).await })).await

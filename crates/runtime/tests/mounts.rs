@@ -33,7 +33,7 @@ impl Drop for HangsOnClose {
 impl Node {
     fn new(threads: usize) -> Self {
         let workers = Workers::new(threads);
-        Self { turns: workers.input_turns(), workers, hangs: Vec::new() }
+        Self { turns: workers.mount_turns(), workers, hangs: Vec::new() }
     }
 
     fn reader(&self) -> Reader {
@@ -117,6 +117,71 @@ async fn loads_that_hang_on_one_mount_or_bucket_hold_up_no_load_from_another() {
     }
 }
 
+/// A node of one thread, with a load that has hung for a while on each of so many mounts.
+async fn beside_hung_mounts(count: usize) -> Node {
+    let mut node = Node::new(1);
+    for mount in ('a'..'z').take(count) {
+        node.begin_hung_load(&[&format!("/{mount}/edges")], false).await;
+        skip(SILENCE).await;
+    }
+    node
+}
+
+#[tokio::test]
+async fn any_number_of_hung_mounts_hold_up_no_load_from_another() {
+    for count in [2, 3, 25] {
+        let node = beside_hung_mounts(count).await;
+        assert!(node.loads("/z/edges").await && node.runs_a_job().await);
+    }
+}
+
+#[tokio::test]
+async fn only_a_mount_without_a_turn_gets_an_extra_one_and_only_while_all_others_hang() {
+    let mut node = beside_hung_mounts(3).await;
+    let turns = node.turns.clone();
+    let turn_at = |mount| turns.turn_at(mount).now_or_never();
+    assert!(["/a", "/b", "/c"].into_iter().all(|mount| turn_at(mount).is_none()));
+    let extra = turn_at("/y").unwrap();
+    skip(SILENCE).await;
+    assert!(turn_at("/z").is_none(), "a turn that is only long does not hang");
+    drop(extra);
+
+    node.hangs.clear();
+    for mount in ["/a", "/b", "/c"] {
+        drop(turns.turn_at(mount).await);
+    }
+    let _busy = [turn_at("/a").unwrap(), turn_at("/b").unwrap()];
+    skip(SILENCE).await;
+    assert!(turn_at("/z").is_none(), "the extra turns have ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_are_only_slow_earn_no_extra_turn() {
+    let node = Node::new(1);
+    let reader = node.reader();
+    let has_turn_after = |time| {
+        let _ = advance(time).now_or_never();
+        node.turns.turn_at("/z").now_or_never().is_some()
+    };
+    let _other = node.turns.turn_at("/b").await;
+    let waits = || [has_turn_after(SILENCE * 9 / 10), has_turn_after(SILENCE / 10)];
+    let reads = async { reader.call("/a/edges", || reader.call("/b/edges", waits)) };
+    assert_eq!(reader.in_turns(vec!["/a/edges".into()], reads).await, [false, true]);
+}
+
+/// An open bug: see `journal/bugs/hung-mounts-add-threads.md`.
+#[tokio::test]
+#[should_panic = "more than 3T + 8 threads"]
+async fn mounts_that_hang_keep_a_node_within_its_threads() {
+    let node = beside_hung_mounts(12).await;
+    let is_in_a_call = |mount: &char| {
+        let reader = node.reader();
+        let mut load = Box::pin(reader.in_turns(vec![format!("/{mount}/edges")], async {}));
+        (&mut load).now_or_never().is_none() && reader.obstacle(SILENCE).is_some()
+    };
+    assert!(('a'..'z').filter(is_in_a_call).count() <= 3 + 8, "it has more than 3T + 8 threads");
+}
+
 #[tokio::test]
 async fn a_load_that_hangs_on_one_of_its_mounts_leaves_the_other_to_others() {
     let mut node = Node::new(1);
@@ -130,12 +195,12 @@ async fn a_load_that_hangs_on_one_of_its_mounts_leaves_the_other_to_others() {
 async fn loads_that_wait_know_which_mount_is_silent() {
     let mut node = Node::new(1);
     let mut readers = Vec::new();
-    for path in ["/a/monday", "/a/tuesday", "/b/monday", "/c/monday"] {
+    for path in ["/a/monday", "/a/tuesday", "/b/monday"] {
         readers.push(node.begin_hung_load(&[path], false).await);
     }
     skip(SILENCE).await;
     let obstacles = Vec::from_iter(readers.iter().filter_map(|reader| reader.obstacle(SILENCE)));
-    assert_eq!(obstacles, ["/a", "/a", "/b", "/a"]);
+    assert_eq!(obstacles, ["/a", "/a", "/b"]);
     assert_eq!(node.reader().obstacle(SILENCE), None);
 }
 

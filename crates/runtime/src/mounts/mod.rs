@@ -4,9 +4,13 @@
 //! call therefore takes a *turn* at the mounts that it names, and keeps it until the call returns. Over half of the turns
 //! are kept for mounts that have none taken. A bucket counts as a mount.
 //!
+//! Enough mounts that hang still hold every turn. A node then gives an *extra* turn, with a thread beyond its limit, to a
+//! mount that has none taken. It gives another only if that one hangs too, so each mount that hangs adds at most one thread.
+//!
 //! `table` finds the mount of a path, and a load's `reader` takes a turn for each poll in which it may read. `roots` keeps
 //! a request from calling on mounts that it does not name.
 
+mod call;
 mod reader;
 mod roots;
 mod table;
@@ -21,12 +25,19 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
-pub use self::reader::{Reader, note_answer};
+use self::call::Call;
+pub use self::call::note_answer;
+pub use self::reader::Reader;
 pub use self::roots::LazyRoots;
 pub use self::table::MountTable;
+use crate::Workers;
+use crate::drivers::{Drivers, ExtraThread};
 
 /// A mount is *silent* once it has left a call unanswered for so long.
 pub const SILENCE: Duration = Duration::from_secs(10);
+
+/// An extra turn is taken to hang sooner, because the mounts that wait for one are tried one after another.
+const EXTRA_SILENCE: Duration = Duration::from_secs(2);
 
 /// Mount points and buckets.
 type Names = BTreeSet<String>;
@@ -35,6 +46,8 @@ type Names = BTreeSet<String>;
 #[derive(Clone)]
 pub struct Mounts {
     turns: usize,
+    /// Where the threads of extra turns are added. Without it there are no such turns.
+    drivers: Option<Arc<Drivers>>,
     state: Arc<Mutex<State>>,
     has_changed: Arc<Notify>,
 }
@@ -53,18 +66,44 @@ struct State {
 pub struct Turn {
     mounts: Mounts,
     number: u64,
+    /// Present if it is an extra turn.
+    extra: Option<ExtraThread>,
+}
+
+/// Which kind of turn a claim has been given.
+#[derive(PartialEq)]
+enum Grant {
+    Ordinary,
+    Extra,
 }
 
 impl Mounts {
     /// So many threads may call on mounts at once, of which one mount gets half.
     pub fn new(turns: usize) -> Self {
-        assert!(turns >= 2, "one turn is kept from a mount that hangs");
-        Self { turns, state: Arc::default(), has_changed: Arc::default() }
+        Self::with_extra_turns(turns, None)
     }
 
-    /// How many turns there are.
-    pub fn count(&self) -> usize {
-        self.turns
+    pub(crate) fn with_extra_turns(turns: usize, drivers: Option<Arc<Drivers>>) -> Self {
+        assert!(turns >= 2, "one turn is kept from a mount that hangs");
+        Self { turns, drivers, state: Arc::default(), has_changed: Arc::default() }
+    }
+
+    /// Makes a blocking `call` on one `mount`, in a turn. It keeps that until it returns, even if nobody waits for it any more.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        workers: &Workers,
+        mount: &str,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let turn = self.turn_at(mount).await;
+        let is_extra = turn.extra.is_some();
+        let mount = mount.to_owned();
+        let call = move || {
+            let turn = turn;
+            let _call = Call::begin(&turn.mounts, mount);
+            call()
+        };
+        if is_extra { workers.blocking_a_driver(call).await } else { workers.blocking(call).await }
     }
 
     /// Waits for a turn for one long call on some `paths`, or says why there was none within `patience`. Their mounts count
@@ -96,13 +135,15 @@ impl Mounts {
     async fn turn(&self, names: Arc<Names>) -> Turn {
         let number = self.state.lock().fresh_number();
         self.state.lock().waiting.insert(number, names.clone());
-        let turn = Turn { mounts: self.clone(), number };
+        let mut turn = Turn { mounts: self.clone(), number, extra: None };
         loop {
             let change = pin!(self.has_changed.notified());
-            if self.state.lock().grant(number, self.turns) {
+            let grant = self.state.lock().grant(number, self.turns, self.drivers.is_some());
+            if let Some(grant) = grant {
+                turn.extra = self.drivers.as_ref().filter(|_| grant == Grant::Extra).map(Drivers::extra);
                 return turn;
             }
-            // A mount may fall silent meanwhile, which frees the others that share a turn with it.
+            // A mount may fall silent meanwhile, which frees the others that share a turn with it, or allows an extra one.
             let _ = timeout(SILENCE / 10, change).await;
         }
     }
@@ -119,8 +160,22 @@ impl State {
         self.calls.values().filter(|(_, since)| since.elapsed() >= time).map(|(mount, _)| mount).collect()
     }
 
+    /// How many turns are held at mounts that have left a call unanswered for so long.
+    fn stuck_for(&self, time: Duration) -> usize {
+        let silent = self.silent_for(time);
+        self.holding.values().filter(|names| names.iter().any(|name| silent.contains(name))).count()
+    }
+
     /// Gives a claim its turn, if there is one after the earlier claims have had theirs.
-    fn grant(&mut self, number: u64, turns: usize) -> bool {
+    fn grant(&mut self, number: u64, turns: usize, may_add: bool) -> Option<Grant> {
+        let held = self.holding.len();
+        let all_hang = may_add && self.stuck_for(SILENCE) >= turns && self.stuck_for(EXTRA_SILENCE) == held;
+        let room = if all_hang {
+            Room { all: held + 1, further: 0 }
+        } else {
+            Room { all: turns, further: turns / 2 - 1 }
+        };
+
         let silent = self.silent_for(SILENCE);
         let mut taken = Taken::default();
         for names in self.holding.values() {
@@ -128,17 +183,26 @@ impl State {
             let is_stuck = names.iter().any(|name| silent.contains(name));
             taken.add(names.iter().filter(|name| !is_stuck || silent.contains(name)));
         }
-        for (_, names) in self.waiting.range(..number) {
-            if taken.leaves_room_for(names, turns) {
+        let own = &self.waiting[&number];
+        let mut earlier = self.waiting.range(..number);
+        while taken.leaves_room_for(own, room) {
+            let Some((_, names)) = earlier.next() else {
+                self.holding.extend(self.waiting.remove_entry(&number));
+                return Some(if all_hang { Grant::Extra } else { Grant::Ordinary });
+            };
+            if taken.leaves_room_for(names, room) {
                 taken.add(names.iter());
             }
         }
-        if !taken.leaves_room_for(&self.waiting[&number], turns) {
-            return false;
-        }
-        self.holding.extend(self.waiting.remove_entry(&number));
-        true
+        None
     }
+}
+
+/// How many turns may be [`Taken`].
+#[derive(Clone, Copy)]
+struct Room {
+    all: usize,
+    further: usize,
 }
 
 /// A count of turns.
@@ -157,9 +221,9 @@ impl<'a> Taken<'a> {
         self.further += repeated.min(1);
     }
 
-    fn leaves_room_for(&self, names: &Names, turns: usize) -> bool {
+    fn leaves_room_for(&self, names: &Names, room: Room) -> bool {
         let is_first = names.iter().all(|name| !self.mounts.contains(name));
-        self.all < turns && (is_first || self.further < turns / 2 - 1)
+        self.all < room.all && (is_first || self.further < room.further)
     }
 }
 

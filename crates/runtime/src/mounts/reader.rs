@@ -3,7 +3,6 @@
 //! A load reads on its driver's thread, so it is polled only with a turn, and there are fewer turns than drivers. No turn is
 //! kept across an await. So none is held while another node is waited for, and nodes need not agree on which load is next.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -15,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use super::call::Call;
 use super::{MountTable, Mounts, Names};
 use crate::Workers;
 
@@ -39,7 +39,7 @@ struct Reading {
 }
 
 impl Reader {
-    /// A reader that takes its turns from a node's [`input_turns`](Workers::input_turns).
+    /// A reader that takes its turns from a node's [`mount_turns`](Workers::mount_turns).
     pub fn new(mounts: Mounts, workers: Workers, table: MountTable) -> Self {
         let runtime = Handle::current();
         let reading = Reading {
@@ -93,16 +93,12 @@ impl Reader {
             && reading.mounts.state.lock().waiting.values().any(|names| !names.is_disjoint(&needed))
     }
 
-    /// A mount that holds up this attempt, and has been silent for at least some `time`.
+    /// A mount that this attempt needs, and that has been silent for at least some `time`.
     pub fn obstacle(&self, time: Duration) -> Option<String> {
         let reading = self.0.as_ref()?;
         let needed = reading.needed.lock().clone();
         let state = reading.mounts.state.lock();
-        let silent = state.silent_for(time);
-        let is_in_line = state.waiting.values().any(|names| Arc::ptr_eq(names, &needed));
-        let has_every_turn = is_in_line && state.holding.len() == reading.mounts.turns;
-        let own = silent.iter().find(|&&mount| needed.contains(mount));
-        own.or(silent.first().filter(|_| has_every_turn)).map(|&mount| mount.clone())
+        state.silent_for(time).into_iter().find(|&mount| needed.contains(mount)).cloned()
     }
 }
 
@@ -139,37 +135,5 @@ impl Reading {
             poll_fn(|_| if std::mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending })
                 .await;
         }
-    }
-}
-
-thread_local! {
-    /// The call that this thread is in.
-    static CALL: RefCell<Option<(Mounts, u64)>> = const { RefCell::new(None) };
-}
-
-/// Notes that this thread has had an answer from a mount, so that a call of many reads is not taken for one that hangs.
-pub fn note_answer() {
-    if let Some((mounts, number)) = CALL.with_borrow(Clone::clone) {
-        mounts.state.lock().calls.entry(number).and_modify(|(_, since)| *since = Instant::now());
-    }
-}
-
-/// A call that is under way.
-struct Call<'a>(&'a Mounts, u64);
-
-impl<'a> Call<'a> {
-    fn begin(mounts: &'a Mounts, mount: String) -> Self {
-        let mut state = mounts.state.lock();
-        let number = state.fresh_number();
-        state.calls.insert(number, (mount, Instant::now()));
-        CALL.set(Some((mounts.clone(), number)));
-        Self(mounts, number)
-    }
-}
-
-impl Drop for Call<'_> {
-    fn drop(&mut self) {
-        CALL.set(None);
-        self.0.state.lock().calls.remove(&self.1);
     }
 }
