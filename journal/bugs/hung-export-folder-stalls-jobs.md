@@ -9,7 +9,7 @@ was thawed, and every node showed as up.
 
 **Fix.** They encode into memory, and every call on the destination is made on a thread that waits for disks
 (`crates/node/src/outlet.rs`). Exports get at most T of the T + 2 such turns, and one destination T − 1; with one thread they get
-two and one. A call that has no answer in five minutes fails its attempt, which frees its memory. Two destinations that hang can
+two and one. A call that has no answer in five minutes fails its attempt, which frees its memory. Two destinations that hang could
 [still hold up other exports](two-hung-mounts-stall-exports.md).
 
 **Test.** `tests/cluster/hung_destination.rs`, `jobs_and_other_exports_go_on_while_a_destination_hangs`. With 9fc7536 the job

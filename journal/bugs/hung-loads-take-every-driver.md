@@ -37,7 +37,7 @@ What a mount that hangs still holds up:
 
 - The loads that are inside a read keep their helpers and the memory that they have taken. Jobs may then have one thread each, and work that needs that memory is stopped at the limit.
 - Work that needs a hung load's grant waits for up to 80 s, once for each hang.
-- Loads of sound input wait, and say why, while several mounts hang: two on a node of one thread, three on one of two, ten on one of sixteen. Jobs and exports do not.
+- Loads of sound input wait for some seconds when several mounts hang, until they get [an extra turn](two-hung-mounts-stall-exports.md). Jobs and exports do not.
 - The coordinator knows a survey's mounts by the paths that the request names. If 32 surveys hang behind links *inside* a folder, loads from that folder's own mount wait too.
 
 **Attempt to break it.** It found two faults of the mend, which a user could bring about, and both are mended. Following the links of a path of 1 MB took the coordinator hours

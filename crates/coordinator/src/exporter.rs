@@ -47,7 +47,6 @@ pub async fn export(
             Ok(true) => {
                 let exporter = Exporter {
                     leadership: leadership.clone(),
-                    workers: workers.clone(),
                     turns: turns.clone(),
                     mount: MountTable::read().mount_of(&request.to),
                     key: key.clone(),
@@ -80,7 +79,6 @@ struct Tries {
 
 struct Exporter {
     leadership: Arc<Leadership>,
-    workers: Workers,
     turns: Mounts,
     /// The mount or bucket of the destination.
     mount: String,
@@ -222,7 +220,7 @@ impl Exporter {
     }
 
     async fn call<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        self.turns.call(&self.workers, &self.mount, call).await
+        self.turns.turn_at(&self.mount).await.call(call).await
     }
 
     /// Whether a step has met an outage, and must be tried again now. It fails if that has lasted too long.

@@ -101,9 +101,9 @@ pub struct Coordinator {
     /// The loads whose input is being surveyed.
     plans: Arc<SingleFlight<Result<source::Planned, String>>>,
     /// The turns that those surveys take.
-    survey_turns: Mounts,
+    survey_turns: Arc<Mounts>,
     /// The turns in which exports' folders are prepared and published.
-    export_turns: Mounts,
+    export_turns: Arc<Mounts>,
     /// Held while a large job is checked and written again.
     large_rerun: Arc<tokio::sync::Mutex<()>>,
     /// For asking nodes for a few rows.
@@ -135,8 +135,8 @@ pub fn start(
         leadership: Arc::default(),
         leader_url: Arc::default(),
         plans: SingleFlight::new().into(),
-        survey_turns: Mounts::new(service::SURVEYS),
-        export_turns: Mounts::new(exporter::CALLS),
+        survey_turns: Mounts::new(service::SURVEYS, workers.clone()).into(),
+        export_turns: Mounts::new(exporter::CALLS, workers.clone()).into(),
         large_rerun: Arc::default(),
         nodes: Client::new(network.clone()),
         algorithms: config.algorithms,

@@ -40,11 +40,13 @@ impl Coordinator {
             (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
         };
         let workers = self.workers.clone();
-        let survey = move || {
-            let _turn = turn;
-            source::plan(input)
+        let survey = move || source::plan(input);
+        let work = async move {
+            match turn {
+                Some(turn) => turn.call(survey).await,
+                None => workers.blocking(survey).await,
+            }
         };
-        let work = async move { workers.blocking(survey).await };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
     }

@@ -111,7 +111,7 @@ impl Context {
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
             open_loads: OpenLoads::default(),
-            destinations: Destinations::new(workers.clone()),
+            destinations: Destinations::new(&workers),
             input_turns: workers.mount_turns(),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),

@@ -46,7 +46,7 @@ pub async fn load(
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
     let reads_files = !matches!(*order.source, Source::Generated(_));
-    let reader = || Reader::new(run.node.input_turns.clone(), run.node.workers.clone(), MountTable::read());
+    let reader = || Reader::new(run.node.input_turns.clone(), MountTable::read());
     let input = reads_files.then(reader).unwrap_or_default();
     let scratch_failure = run.node.store.scratch().next_failure();
     let mut scratch_fault = pin!(

@@ -22,13 +22,12 @@ const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The calls that all of a node's exports may have under way.
 pub struct Destinations {
-    workers: Workers,
     turns: Mounts,
 }
 
 impl Destinations {
-    pub fn new(workers: Workers) -> Self {
-        Self { turns: workers.mount_turns(), workers }
+    pub fn new(workers: &Workers) -> Self {
+        Self { turns: workers.mount_turns() }
     }
 
     /// Begins the file of one shard, as [`Folder::stage`] does.
@@ -43,19 +42,13 @@ impl Destinations {
     }
 
     fn caller_of(&self, folder: &str, mounts: &MountTable) -> Caller {
-        Caller {
-            workers: self.workers.clone(),
-            runtime: Handle::current(),
-            turns: self.turns.clone(),
-            mount: mounts.mount_of(folder),
-        }
+        Caller { runtime: Handle::current(), turns: self.turns.clone(), mount: mounts.mount_of(folder) }
     }
 }
 
 /// Makes the calls on one destination.
 #[derive(Clone)]
 struct Caller {
-    workers: Workers,
     runtime: Handle,
     turns: Mounts,
     mount: String,
@@ -71,7 +64,7 @@ impl Caller {
     }
 
     async fn in_turn<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        self.turns.call(&self.workers, &self.mount, call).await
+        self.turns.turn_at(&self.mount).await.call(call).await
     }
 }
 
@@ -156,7 +149,7 @@ mod tests {
     fn goes_on_beside(threads: usize, hung: &[&str]) -> bool {
         let mounts =
             "disk / ext4 rw 0 0\na:/ /mnt/a\\040b nfs rw 0 0\nc:/ /mnt/c nfs rw 0 0\nd:/ /mnt/d nfs rw 0 0";
-        let destinations = Destinations::new(Workers::new(threads));
+        let destinations = Destinations::new(&Workers::new(threads));
         let turn_at = |folder| {
             let caller = destinations.caller_of(folder, &MountTable::parse(mounts));
             caller.turns.turn_at(&caller.mount).now_or_never()
@@ -187,7 +180,7 @@ mod tests {
     async fn any_number_of_hung_mounts_hold_up_no_export_elsewhere_nor_jobs_or_the_disk() {
         const MINUTE: Duration = Duration::from_secs(60);
         let workers = Workers::of_node(1);
-        let destinations = Destinations::new(workers.clone());
+        let destinations = Destinations::new(&workers);
         let caller = |bucket| destinations.caller_of(&format!("s3://{bucket}"), &MountTable::default());
         let mut hangs = Vec::new();
         for bucket in 1..30 {

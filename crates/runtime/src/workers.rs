@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
-use crate::drivers::Drivers;
+use crate::drivers::{Drivers, ExtraThread};
 use crate::fork::{Pool, Turn};
 use crate::memory::stop::{self, StopSignal};
 use crate::memory::{self, OutOfMemory, Precedence};
@@ -108,7 +108,11 @@ impl Workers {
     /// A new set of turns, either for the loads that read on drivers or for the exports that make blocking calls. One thread
     /// of that kind is left to other work, whatever hangs.
     pub fn mount_turns(&self) -> Mounts {
-        Mounts::with_extra_turns(self.threads + SPARE_THREADS - 1, self.drivers.clone())
+        Mounts::new(self.threads + SPARE_THREADS - 1, self.clone())
+    }
+
+    pub(crate) fn extra_driver(&self) -> Option<ExtraThread> {
+        self.drivers.as_ref().map(Drivers::extra)
     }
 
     /// How many tasks can run at once.

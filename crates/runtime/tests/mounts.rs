@@ -38,7 +38,7 @@ impl Node {
 
     fn reader(&self) -> Reader {
         let list = String::from_iter(('a'..='z').map(|name| format!("{name}:/ /{name} nfs rw 0 0\n")));
-        Reader::new(self.turns.clone(), self.workers.clone(), MountTable::parse(&list))
+        Reader::new(self.turns.clone(), MountTable::parse(&list))
     }
 
     fn hang(&mut self) -> Receiver<()> {
@@ -120,7 +120,7 @@ async fn loads_that_hang_on_one_mount_or_bucket_hold_up_no_load_from_another() {
 /// A node of one thread, with a load that has hung for a while on each of so many mounts.
 async fn beside_hung_mounts(count: usize) -> Node {
     let mut node = Node::new(1);
-    for mount in ('a'..'z').take(count) {
+    for mount in ('a'..='y').take(count) {
         node.begin_hung_load(&[&format!("/{mount}/edges")], false).await;
         skip(SILENCE).await;
     }
@@ -140,7 +140,7 @@ async fn only_a_mount_without_a_turn_gets_an_extra_one_and_only_while_all_others
     let mut node = beside_hung_mounts(3).await;
     let turns = node.turns.clone();
     let turn_at = |mount| turns.turn_at(mount).now_or_never();
-    assert!(["/a", "/b", "/c"].into_iter().all(|mount| turn_at(mount).is_none()));
+    assert!(["/a", "/b", "/c", "/a, /y"].into_iter().all(|mount| turn_at(mount).is_none()));
     let extra = turn_at("/y").unwrap();
     skip(SILENCE).await;
     assert!(turn_at("/z").is_none(), "a turn that is only long does not hang");
@@ -179,7 +179,7 @@ async fn mounts_that_hang_keep_a_node_within_its_threads() {
         let mut load = Box::pin(reader.in_turns(vec![format!("/{mount}/edges")], async {}));
         (&mut load).now_or_never().is_none() && reader.obstacle(SILENCE).is_some()
     };
-    assert!(('a'..'z').filter(is_in_a_call).count() <= 3 + 8, "it has more than 3T + 8 threads");
+    assert!(('a'..='y').filter(is_in_a_call).count() <= 3 + 8, "it has more than 3T + 8 threads");
 }
 
 #[tokio::test]
@@ -265,7 +265,7 @@ async fn loads_of_one_mount_that_wait_for_each_other_all_end() {
 
 #[tokio::test(start_paused = true)]
 async fn long_calls_on_one_place_take_half_of_the_turns_and_the_next_is_told_why_it_waits() {
-    let turns = Mounts::new(8);
+    let turns = Mounts::new(8, Workers::inline());
     let turn_for = async |path: &str| turns.turn_for(vec![path.into()], PATIENCE).await;
     let mut held = Vec::new();
     for night in 0..4 {

@@ -22,7 +22,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, MAX_BATCH_BYTES, Resource, Result};
-use phantom_runtime::mounts::Mounts;
+use phantom_runtime::Workers;
+use phantom_runtime::mounts::{Mounts, SILENCE};
 
 use crate::Server;
 use crate::access::Caller;
@@ -67,7 +68,7 @@ impl Default for Limits {
             listings: Budget::new(4, 2),
             picks: Budget::new(4, 2),
             answers: Budget::new(4, 32 << 20),
-            resolving: Mounts::new(128),
+            resolving: Mounts::new(128, Workers::new(1)),
             own_resolving: Mutex::default(),
         }
     }
@@ -94,10 +95,19 @@ impl Limits {
     ) -> Result<T, String> {
         const PATIENCE: Duration = Duration::from_secs(2);
         let user = caller.user().map(str::to_owned);
-        let own = self.own_resolving.lock().entry(user).or_insert_with(|| Mounts::new(16)).clone();
-        let (_own_turn, place) = own.turn_for(paths, PATIENCE).await?;
-        let _turn = self.resolving.turn_within(&place, PATIENCE).await?;
-        Ok(tokio::task::spawn_blocking(call).await.expect("resolving a path does not panic"))
+        let own =
+            self.own_resolving.lock().entry(user).or_insert_with(|| Mounts::new(16, Workers::new(1))).clone();
+        let (own_turn, place) = own.turn_for(paths, PATIENCE).await?;
+        let turn = self.resolving.turn_within(&place, PATIENCE).await?;
+        let is_extra = own_turn.is_extra();
+        let outcome = turn.call(move || own_turn.call_here(call));
+        if !is_extra {
+            return Ok(outcome.await);
+        }
+        // Such requests would otherwise come to hold all of the caller's share of `small_parsing`.
+        tokio::time::timeout(SILENCE, outcome)
+            .await
+            .map_err(|_| format!("it waits for {place}, which does not answer"))
     }
 
     /// Counts an answer against the budget until it has been sent.
@@ -163,4 +173,36 @@ pub(crate) async fn enforce(
     let bytes = axum::body::to_bytes(body, usize::MAX).await;
     let bytes = bytes.map_err(|error| ErrorKind::Unavailable.because(error))?;
     Ok(Response::from_parts(head, Body::from(server.limits.meter_answer(&caller, bytes)?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, pause, resume};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_path_is_resolved_beside_any_number_of_mounts_that_hang() {
+        let limits = Arc::new(Limits::default());
+        let mut hangs = Vec::new();
+        let mut requests = tokio::task::JoinSet::new();
+        for bucket in 0..150 {
+            let (hang, answer) = std::sync::mpsc::channel::<()>();
+            hangs.push(hang);
+            let (begun, has_begun) = tokio::sync::oneshot::channel();
+            let call = move || begun.send(()).map(|()| answer.recv());
+            let limits = limits.clone();
+            requests.spawn(async move {
+                limits.resolve(&Caller::Operator, vec![format!("s3://{bucket}")], call).await
+            });
+            has_begun.await.expect("they hold every turn");
+            pause();
+            advance(SILENCE).await;
+            resume();
+        }
+        for _ in 16..150 {
+            let ended = tokio::time::timeout(Duration::from_secs(60), requests.join_next()).await;
+            assert!(ended.is_ok(), "they keep the caller's memory");
+        }
+    }
 }

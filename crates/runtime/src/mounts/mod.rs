@@ -4,8 +4,8 @@
 //! call therefore takes a *turn* at the mounts that it names, and keeps it until the call returns. Over half of the turns
 //! are kept for mounts that have none taken. A bucket counts as a mount.
 //!
-//! Enough mounts that hang still hold every turn. A node then gives an *extra* turn, with a thread beyond its limit, to a
-//! mount that has none taken. It gives another only if that one hangs too, so each mount that hangs adds at most one thread.
+//! Enough mounts that hang still hold every turn. A mount that has none taken is then given an *extra* turn, with a thread
+//! beyond the process's limit. Another is given only if that one hangs too, so each mount that hangs adds at most one thread.
 //!
 //! `table` finds the mount of a path, and a load's `reader` takes a turn for each poll in which it may read. `roots` keeps
 //! a request from calling on mounts that it does not name.
@@ -22,7 +22,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use self::call::Call;
@@ -31,13 +30,16 @@ pub use self::reader::Reader;
 pub use self::roots::LazyRoots;
 pub use self::table::MountTable;
 use crate::Workers;
-use crate::drivers::{Drivers, ExtraThread};
+use crate::drivers::ExtraThread;
 
 /// A mount is *silent* once it has left a call unanswered for so long.
 pub const SILENCE: Duration = Duration::from_secs(10);
 
 /// An extra turn is taken to hang sooner, because the mounts that wait for one are tried one after another.
 const EXTRA_SILENCE: Duration = Duration::from_secs(2);
+
+/// What stands between the mounts in the name of a place that has several.
+const AND: &str = ", ";
 
 /// Mount points and buckets.
 type Names = BTreeSet<String>;
@@ -46,8 +48,7 @@ type Names = BTreeSet<String>;
 #[derive(Clone)]
 pub struct Mounts {
     turns: usize,
-    /// Where the threads of extra turns are added. Without it there are no such turns.
-    drivers: Option<Arc<Drivers>>,
+    workers: Arc<Workers>,
     state: Arc<Mutex<State>>,
     has_changed: Arc<Notify>,
 }
@@ -66,58 +67,34 @@ struct State {
 pub struct Turn {
     mounts: Mounts,
     number: u64,
-    /// Present if it is an extra turn.
+    names: Arc<Names>,
+    /// Present if it is an extra turn, unless the threads are simulated.
     extra: Option<ExtraThread>,
 }
 
 /// Which kind of turn a claim has been given.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Grant {
     Ordinary,
     Extra,
 }
 
 impl Mounts {
-    /// So many threads may call on mounts at once, of which one mount gets half.
-    pub fn new(turns: usize) -> Self {
-        Self::with_extra_turns(turns, None)
-    }
-
-    pub(crate) fn with_extra_turns(turns: usize, drivers: Option<Arc<Drivers>>) -> Self {
+    /// So many of the `workers`' threads may call on mounts at once, of which one mount gets half.
+    pub fn new(turns: usize, workers: Workers) -> Self {
         assert!(turns >= 2, "one turn is kept from a mount that hangs");
-        Self { turns, drivers, state: Arc::default(), has_changed: Arc::default() }
-    }
-
-    /// Makes a blocking `call` on one `mount`, in a turn. It keeps that until it returns, even if nobody waits for it any more.
-    pub async fn call<T: Send + 'static>(
-        &self,
-        workers: &Workers,
-        mount: &str,
-        call: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let turn = self.turn_at(mount).await;
-        let is_extra = turn.extra.is_some();
-        let mount = mount.to_owned();
-        let call = move || {
-            let turn = turn;
-            let _call = Call::begin(&turn.mounts, mount);
-            call()
-        };
-        if is_extra { workers.blocking_a_driver(call).await } else { workers.blocking(call).await }
+        Self { turns, workers: workers.into(), state: Arc::default(), has_changed: Arc::default() }
     }
 
     /// Waits for a turn for one long call on some `paths`, or says why there was none within `patience`. Their mounts count
     /// together as one *place*, which is returned too, since nobody can see which of them the call hangs on.
     pub async fn turn_for(&self, paths: Vec<String>, patience: Duration) -> Result<(Turn, String), String> {
-        let name = |mounts: Names| Vec::from_iter(mounts).join(", ");
+        let name = |mounts: Names| Vec::from_iter(mounts).join(AND);
         let table = MountTable::read();
         let as_spelled = name(paths.iter().map(|path| table.mount_of(path)).collect());
         let turn = self.turn_within(&as_spelled, patience).await?;
-        let follow = move || {
-            let _turn = turn;
-            paths.iter().map(|path| table.mount_behind_links(path)).collect()
-        };
-        let place = name(spawn_blocking(follow).await.expect("following links does not panic"));
+        let follow = move || paths.iter().map(|path| table.mount_behind_links(path)).collect();
+        let place = name(turn.call(follow).await);
         Ok((self.turn_within(&place, patience).await?, place))
     }
 
@@ -135,17 +112,39 @@ impl Mounts {
     async fn turn(&self, names: Arc<Names>) -> Turn {
         let number = self.state.lock().fresh_number();
         self.state.lock().waiting.insert(number, names.clone());
-        let mut turn = Turn { mounts: self.clone(), number, extra: None };
+        let mut turn = Turn { mounts: self.clone(), number, names, extra: None };
         loop {
             let change = pin!(self.has_changed.notified());
-            let grant = self.state.lock().grant(number, self.turns, self.drivers.is_some());
+            let grant = self.state.lock().grant(number, self.turns);
             if let Some(grant) = grant {
-                turn.extra = self.drivers.as_ref().filter(|_| grant == Grant::Extra).map(Drivers::extra);
+                turn.extra = (grant == Grant::Extra).then(|| self.workers.extra_driver()).flatten();
                 return turn;
             }
             // A mount may fall silent meanwhile, which frees the others that share a turn with it, or allows an extra one.
             let _ = timeout(SILENCE / 10, change).await;
         }
+    }
+}
+
+impl Turn {
+    /// Whether it was given because all the others hang.
+    pub fn is_extra(&self) -> bool {
+        self.extra.is_some()
+    }
+
+    /// Makes a blocking `call` on the turn's place. The turn is kept until that returns, even if nobody waits for it any more.
+    pub async fn call<T: Send + 'static>(self, call: impl FnOnce() -> T + Send + 'static) -> T {
+        let workers = self.mounts.workers.clone();
+        let is_extra = self.is_extra();
+        let call = move || self.call_here(call);
+        if is_extra { workers.blocking_a_driver(call).await } else { workers.blocking(call).await }
+    }
+
+    /// The same on this thread, which another turn has provided.
+    pub fn call_here<T>(self, call: impl FnOnce() -> T) -> T {
+        let place = self.names.first().expect("a turn is at some place");
+        let _call = Call::begin(&self.mounts, place.clone());
+        call()
     }
 }
 
@@ -167,13 +166,16 @@ impl State {
     }
 
     /// Gives a claim its turn, if there is one after the earlier claims have had theirs.
-    fn grant(&mut self, number: u64, turns: usize, may_add: bool) -> Option<Grant> {
+    fn grant(&mut self, number: u64, turns: usize) -> Option<Grant> {
         let held = self.holding.len();
-        let all_hang = may_add && self.stuck_for(SILENCE) >= turns && self.stuck_for(EXTRA_SILENCE) == held;
-        let room = if all_hang {
-            Room { all: held + 1, further: 0 }
-        } else {
-            Room { all: turns, further: turns / 2 - 1 }
+        let all_hang = self.stuck_for(SILENCE) >= turns && self.stuck_for(EXTRA_SILENCE) == held;
+        let grant = if all_hang { Grant::Extra } else { Grant::Ordinary };
+        let has_room = |taken: &Taken, names: &Names| match grant {
+            Grant::Ordinary => taken.leaves_room_for(names, turns),
+            // Users can name any number of places that have one mount in common.
+            Grant::Extra => {
+                taken.all == held && taken.has_none_at(names) && !names.iter().any(|name| name.contains(AND))
+            }
         };
 
         let silent = self.silent_for(SILENCE);
@@ -185,24 +187,17 @@ impl State {
         }
         let own = &self.waiting[&number];
         let mut earlier = self.waiting.range(..number);
-        while taken.leaves_room_for(own, room) {
+        while has_room(&taken, own) {
             let Some((_, names)) = earlier.next() else {
                 self.holding.extend(self.waiting.remove_entry(&number));
-                return Some(if all_hang { Grant::Extra } else { Grant::Ordinary });
+                return Some(grant);
             };
-            if taken.leaves_room_for(names, room) {
+            if has_room(&taken, names) {
                 taken.add(names.iter());
             }
         }
         None
     }
-}
-
-/// How many turns may be [`Taken`].
-#[derive(Clone, Copy)]
-struct Room {
-    all: usize,
-    further: usize,
 }
 
 /// A count of turns.
@@ -221,9 +216,12 @@ impl<'a> Taken<'a> {
         self.further += repeated.min(1);
     }
 
-    fn leaves_room_for(&self, names: &Names, room: Room) -> bool {
-        let is_first = names.iter().all(|name| !self.mounts.contains(name));
-        self.all < room.all && (is_first || self.further < room.further)
+    fn has_none_at(&self, names: &Names) -> bool {
+        names.iter().all(|name| !self.mounts.contains(name))
+    }
+
+    fn leaves_room_for(&self, names: &Names, turns: usize) -> bool {
+        self.all < turns && (self.has_none_at(names) || self.further < turns / 2 - 1)
     }
 }
 

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use super::call::Call;
 use super::{MountTable, Mounts, Names};
-use crate::Workers;
 
 /// A poll that has had its turn for so long should end if that is wanted.
 const SHORTEST_TURN: Duration = Duration::from_millis(20);
@@ -27,7 +26,6 @@ pub struct Reader(Option<Arc<Reading>>);
 
 struct Reading {
     mounts: Mounts,
-    workers: Workers,
     runtime: Handle,
     table: MountTable,
     /// The mount of each path that has been named.
@@ -39,12 +37,11 @@ struct Reading {
 }
 
 impl Reader {
-    /// A reader that takes its turns from a node's [`mount_turns`](Workers::mount_turns).
-    pub fn new(mounts: Mounts, workers: Workers, table: MountTable) -> Self {
+    /// A reader that takes its turns from a node's [`mount_turns`](crate::Workers::mount_turns).
+    pub fn new(mounts: Mounts, table: MountTable) -> Self {
         let runtime = Handle::current();
         let reading = Reading {
             mounts,
-            workers,
             runtime,
             table,
             located: Mutex::default(),
@@ -80,7 +77,7 @@ impl Reader {
             let _call = Call::begin(&mounts, mount);
             drop(open);
         };
-        let workers = reading.workers.clone();
+        let workers = reading.mounts.workers.clone();
         reading.runtime.spawn(async move { workers.drive(close).await });
     }
 
