@@ -43,4 +43,5 @@ What a mount that hangs still holds up:
 **Attempt to break it.** It found two faults of the mend, which a user could bring about, and both are mended. Following the links of a path of 1 MB took the coordinator hours
 (`a_path_is_not_followed_beyond_what_the_kernel_could_open`). A FIFO that was put in the place of a planned file passed for a mount that hangs, and held up all loads from its disk
 (`a_fifo_in_the_place_of_a_planned_file_is_refused_and_not_waited_for`). No way out of a root was found.
+Both tests fail with their mends undone, as does `a_long_poll_gives_way_only_to_a_load_that_waits_for_its_mount`.
 Both cases were run again and hold. Five loads of one file ran side by side on one and on three nodes of one thread, and all gave the same counts.

@@ -1,30 +1,47 @@
-# Many destinations that hang hold up exports to all others
+# Many mounts that hang held up exports and loads elsewhere
 
-**State:** open, though it now takes more than two.
+**State:** mended, at the price of [a lesser bug](hung-mounts-add-threads.md).
 
-**How it showed.** While a file system that two exports wrote to was frozen, an export to a sound one did not end. Jobs and loads
-go on.
+**How it showed.** While a file system that two exports wrote to was frozen, an export to a sound one did not end. After earlier mends it took three frozen file systems
+on nodes of one thread, and two hung mounts for loads. The coordinator had two such limits of its own:
 
-**Cause.** A call that hangs keeps its thread. One destination could have all but one of the turns that exports get, so two could have
-them all.
+- Beside exports to 12 mounts that answered no lookup, the same caller's export to a sound disk never began.
+- 33 exports of 16 jobs each to one bucket that hung took the 512 threads that all requests block on, and no batch was accepted.
 
-**What was tried.** The folders of one mount count as one destination, and so do the prefixes of one bucket. Exports have T + 1 turns, and over half of those are kept for destinations that have no
-call under way. When all of them are held, a destination's one call is made on a driver instead, in one of [the turns that loads read in](hung-loads-take-every-driver.md). Jobs keep
-their driver, and loads one turn. So two mounts that hang hold up nothing else on a node of one thread, four on one of two, and 25 on one of sixteen. With FUSE mounts, an export
-went on beside the first two of those numbers, and waited beside three on one thread. No thread is left to lend.
+**Cause.** A call that hangs keeps its thread, and with it one of a fixed number of [turns](hung-loads-take-every-driver.md). The calls with which the leader prepares and
+publishes folders took no turn at all.
 
-No mend within a node's process is possible for any number of them. A node learns that a mount hangs only by calling it, and a call on a frozen file system can be neither
-cancelled nor killed. So each hung mount keeps a thread, and a node promises to have at most 3T + 8, all of which have a use. A thread that is written off
-and replaced is still one of them, so that would break the promise instead.
+**Fix.** One rule, in `crates/runtime/src/mounts`, for a node's exports and loads and for the coordinator's calls. Once every turn is held at a mount that has left a call unanswered for 10 s,
+a mount that has no turn gets an *extra* one, with a thread of its own. Another is given only when that one has had no answer for 2 s. So a mount that hangs adds
+at most one thread to a set of turns, and the sound ones share one more. The thread ends when its call has returned. Exports no longer borrow the turns of loads.
+The leader has 128 turns for exports' folders. A request whose path is resolved in an extra turn is answered after 10 s, so that it gives its memory back.
 
-A child process for each destination would keep both promises to the letter, with a stuck process for each hung mount. One that is started when it is needed, to write or only to
-probe, fails just then. It inherits the files that are open on the mounts that hang, and must close them before its program starts. In a trial with FUSE, such a child hung in that
-close although it named only a sound folder. A probe also proves nothing of the next call, and the leader's own preparing of the folder already is one. A child that is started
-with the node would work, but doubles the processes and must take over the staging of files and the checks on export roots. That has not been tried.
+Users cannot multiply extra turns. They go by the kernel's list of mounts, so paths, links and FIFOs add none, and the coordinator gives none to a request that names several mounts.
+A bucket must lie in a root, and a node hears of it only once it has answered the coordinator.
 
-**Test.** `crates/node/src/outlet.rs`: `several_mounts_that_hang_hold_up_no_export_elsewhere` failed under the earlier rule, and
-`many_prefixes_of_a_bucket_that_hangs_hold_up_no_export_elsewhere` while each prefix counted.
-`more_hung_mounts_than_threads_hold_up_no_export_elsewhere` and `however_many_destinations_hang_jobs_have_a_driver_and_loads_a_turn` fail without the drivers.
-`any_number_of_hung_mounts_hold_up_no_export_elsewhere` is expected to fail.
+**Test.** Each of these failed without the mend:
 
-**Cost.** The exports to one mount or bucket have about T / 2 calls under way on a node instead of T − 1. While exports hang on drivers, fewer input mounts need to hang before loads from others wait.
+- `any_number_of_hung_mounts_hold_up_no_export_elsewhere_nor_jobs_or_the_disk` in `crates/node/src/outlet.rs`, with 29 destinations. It replaces three tests of the borrowed turns, of which one was expected to fail.
+  They asked for a turn at once, where it lets 10 s pass.
+- `any_number_of_hung_mounts_hold_up_no_load_from_another` in `crates/runtime/tests/mounts.rs`. The two tests after it check when no extra turn is given.
+- `a_path_is_resolved_beside_any_number_of_mounts_that_hang` in `crates/server/src/limits.rs`.
+- `exports_whose_folders_hang_leave_the_coordinator_its_threads` in `tests/cluster/hung_destination.rs`.
+
+On three real nodes of one thread, two exports went to each frozen ext4, or two loads read from each FUSE mount that hung. All of them were whole afterwards, and each node was back at 10 threads or fewer.
+
+| hung mounts | first sound export | most threads | first sound load | most threads |
+|---|---|---|---|---|
+| 1 | 0.2 s | 10 | 0.1 s | 10 |
+| 3 | 11 s, and before not in 90 s | 12 | 7 s, and before not in 120 s | 11 |
+| 8 | 21 s | 17 | 17 s | 16 |
+
+The loads had hung for 5 s by then. The next export or load took 0.1 s. Beside 40 mounts that answered no lookup, a sound export took 24 s, and before did not end in 150 s.
+
+**Cost.** [Threads beyond the limit](hung-mounts-add-threads.md). Beside two hung destinations on a node of one thread, an export waits until they have hung for 10 s, where it borrowed a turn at once.
+While all turns hang, the sound mounts have one call under way between them. The leader has at most 64 calls under way on one mount or bucket.
+
+What mounts that hang still hold up:
+
+- Their users' own quotas: a user's fifth export waits behind four that hang, and so does a ninth survey.
+- A load whose tables lie on several mounts, while the coordinator's turns all hang. That takes 33 mounts, or 9 of those that its own user has named.
+- A caller's requests, of which 32 are worked on at once. With 80 commands waiting for 40 mounts, a batch took 9 s to be accepted. With 160, it took 11 s before this mend, and was not accepted in 30 s after it.
