@@ -4,9 +4,13 @@
 //! call therefore takes a *turn* at the mounts that it names, and keeps it until the call returns. Over half of the turns
 //! are kept for mounts that have none taken. A bucket counts as a mount.
 //!
+//! Enough mounts that hang still hold every turn. A mount that has none taken is then given an *extra* turn, with a thread
+//! beyond the process's limit. Another is given only if that one hangs too, so each mount that hangs adds at most one thread.
+//!
 //! `table` finds the mount of a path, and a load's `reader` takes a turn for each poll in which it may read. `roots` keeps
 //! a request from calling on mounts that it does not name.
 
+mod call;
 mod reader;
 mod roots;
 mod table;
@@ -18,15 +22,24 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
-pub use self::reader::{Reader, note_answer};
+use self::call::Call;
+pub use self::call::note_answer;
+pub use self::reader::Reader;
 pub use self::roots::LazyRoots;
 pub use self::table::MountTable;
+use crate::Workers;
+use crate::drivers::ExtraThread;
 
 /// A mount is *silent* once it has left a call unanswered for so long.
 pub const SILENCE: Duration = Duration::from_secs(10);
+
+/// An extra turn is taken to hang sooner, because the mounts that wait for one are tried one after another.
+const EXTRA_SILENCE: Duration = Duration::from_secs(2);
+
+/// What stands between the mounts in the name of a place that has several.
+const AND: &str = ", ";
 
 /// Mount points and buckets.
 type Names = BTreeSet<String>;
@@ -35,6 +48,7 @@ type Names = BTreeSet<String>;
 #[derive(Clone)]
 pub struct Mounts {
     turns: usize,
+    workers: Arc<Workers>,
     state: Arc<Mutex<State>>,
     has_changed: Arc<Notify>,
 }
@@ -53,32 +67,34 @@ struct State {
 pub struct Turn {
     mounts: Mounts,
     number: u64,
+    names: Arc<Names>,
+    /// Present if it is an extra turn, unless the threads are simulated.
+    extra: Option<ExtraThread>,
+}
+
+/// Which kind of turn a claim has been given.
+#[derive(Clone, Copy, PartialEq)]
+enum Grant {
+    Ordinary,
+    Extra,
 }
 
 impl Mounts {
-    /// So many threads may call on mounts at once, of which one mount gets half.
-    pub fn new(turns: usize) -> Self {
+    /// So many of the `workers`' threads may call on mounts at once, of which one mount gets half.
+    pub fn new(turns: usize, workers: Workers) -> Self {
         assert!(turns >= 2, "one turn is kept from a mount that hangs");
-        Self { turns, state: Arc::default(), has_changed: Arc::default() }
-    }
-
-    /// How many turns there are.
-    pub fn count(&self) -> usize {
-        self.turns
+        Self { turns, workers: workers.into(), state: Arc::default(), has_changed: Arc::default() }
     }
 
     /// Waits for a turn for one long call on some `paths`, or says why there was none within `patience`. Their mounts count
     /// together as one *place*, which is returned too, since nobody can see which of them the call hangs on.
     pub async fn turn_for(&self, paths: Vec<String>, patience: Duration) -> Result<(Turn, String), String> {
-        let name = |mounts: Names| Vec::from_iter(mounts).join(", ");
+        let name = |mounts: Names| Vec::from_iter(mounts).join(AND);
         let table = MountTable::read();
         let as_spelled = name(paths.iter().map(|path| table.mount_of(path)).collect());
         let turn = self.turn_within(&as_spelled, patience).await?;
-        let follow = move || {
-            let _turn = turn;
-            paths.iter().map(|path| table.mount_behind_links(path)).collect()
-        };
-        let place = name(spawn_blocking(follow).await.expect("following links does not panic"));
+        let follow = move || paths.iter().map(|path| table.mount_behind_links(path)).collect();
+        let place = name(turn.call(follow).await);
         Ok((self.turn_within(&place, patience).await?, place))
     }
 
@@ -96,15 +112,39 @@ impl Mounts {
     async fn turn(&self, names: Arc<Names>) -> Turn {
         let number = self.state.lock().fresh_number();
         self.state.lock().waiting.insert(number, names.clone());
-        let turn = Turn { mounts: self.clone(), number };
+        let mut turn = Turn { mounts: self.clone(), number, names, extra: None };
         loop {
             let change = pin!(self.has_changed.notified());
-            if self.state.lock().grant(number, self.turns) {
+            let grant = self.state.lock().grant(number, self.turns);
+            if let Some(grant) = grant {
+                turn.extra = (grant == Grant::Extra).then(|| self.workers.extra_driver()).flatten();
                 return turn;
             }
-            // A mount may fall silent meanwhile, which frees the others that share a turn with it.
+            // A mount may fall silent meanwhile, which frees the others that share a turn with it, or allows an extra one.
             let _ = timeout(SILENCE / 10, change).await;
         }
+    }
+}
+
+impl Turn {
+    /// Whether it was given because all the others hang.
+    pub fn is_extra(&self) -> bool {
+        self.extra.is_some()
+    }
+
+    /// Makes a blocking `call` on the turn's place. The turn is kept until that returns, even if nobody waits for it any more.
+    pub async fn call<T: Send + 'static>(self, call: impl FnOnce() -> T + Send + 'static) -> T {
+        let workers = self.mounts.workers.clone();
+        let is_extra = self.is_extra();
+        let call = move || self.call_here(call);
+        if is_extra { workers.blocking_a_driver(call).await } else { workers.blocking(call).await }
+    }
+
+    /// The same on this thread, which another turn has provided.
+    pub fn call_here<T>(self, call: impl FnOnce() -> T) -> T {
+        let place = self.names.first().expect("a turn is at some place");
+        let _call = Call::begin(&self.mounts, place.clone());
+        call()
     }
 }
 
@@ -119,8 +159,25 @@ impl State {
         self.calls.values().filter(|(_, since)| since.elapsed() >= time).map(|(mount, _)| mount).collect()
     }
 
+    /// How many turns are held at mounts that have left a call unanswered for so long.
+    fn stuck_for(&self, time: Duration) -> usize {
+        let silent = self.silent_for(time);
+        self.holding.values().filter(|names| names.iter().any(|name| silent.contains(name))).count()
+    }
+
     /// Gives a claim its turn, if there is one after the earlier claims have had theirs.
-    fn grant(&mut self, number: u64, turns: usize) -> bool {
+    fn grant(&mut self, number: u64, turns: usize) -> Option<Grant> {
+        let held = self.holding.len();
+        let all_hang = self.stuck_for(SILENCE) >= turns && self.stuck_for(EXTRA_SILENCE) == held;
+        let grant = if all_hang { Grant::Extra } else { Grant::Ordinary };
+        let has_room = |taken: &Taken, names: &Names| match grant {
+            Grant::Ordinary => taken.leaves_room_for(names, turns),
+            // Users can name any number of places that have one mount in common.
+            Grant::Extra => {
+                taken.all == held && taken.has_none_at(names) && !names.iter().any(|name| name.contains(AND))
+            }
+        };
+
         let silent = self.silent_for(SILENCE);
         let mut taken = Taken::default();
         for names in self.holding.values() {
@@ -128,16 +185,18 @@ impl State {
             let is_stuck = names.iter().any(|name| silent.contains(name));
             taken.add(names.iter().filter(|name| !is_stuck || silent.contains(name)));
         }
-        for (_, names) in self.waiting.range(..number) {
-            if taken.leaves_room_for(names, turns) {
+        let own = &self.waiting[&number];
+        let mut earlier = self.waiting.range(..number);
+        while has_room(&taken, own) {
+            let Some((_, names)) = earlier.next() else {
+                self.holding.extend(self.waiting.remove_entry(&number));
+                return Some(grant);
+            };
+            if has_room(&taken, names) {
                 taken.add(names.iter());
             }
         }
-        if !taken.leaves_room_for(&self.waiting[&number], turns) {
-            return false;
-        }
-        self.holding.extend(self.waiting.remove_entry(&number));
-        true
+        None
     }
 }
 
@@ -157,9 +216,12 @@ impl<'a> Taken<'a> {
         self.further += repeated.min(1);
     }
 
+    fn has_none_at(&self, names: &Names) -> bool {
+        names.iter().all(|name| !self.mounts.contains(name))
+    }
+
     fn leaves_room_for(&self, names: &Names, turns: usize) -> bool {
-        let is_first = names.iter().all(|name| !self.mounts.contains(name));
-        self.all < turns && (is_first || self.further < turns / 2 - 1)
+        self.all < turns && (self.has_none_at(names) || self.further < turns / 2 - 1)
     }
 }
 
