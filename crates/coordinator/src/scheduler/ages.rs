@@ -13,6 +13,7 @@ use super::inheritance::Inheritance;
 use super::queue::{Queue, User};
 use super::suspension::{SHORTEST_TURN, TURN};
 use super::{exports, loads};
+use crate::ids::PassId;
 use crate::runs::Work;
 use crate::view::View;
 use crate::work::{Load, Pass};
@@ -200,12 +201,22 @@ impl Ages {
                     Waiter::Work(_) => true,
                 });
             }
+            Decision::SplitPass(id) => return self.pass_on_age(view, *id),
             Decision::ResumePass(id, _) => Candidate::Pass(*id),
             Decision::StartLoad { load, .. } => Candidate::Load(load.clone()),
             Decision::StartExport { export, .. } => Candidate::Export(export.clone()),
             _ => return,
         };
         self.waiters.remove(&Waiter::Work(started));
+    }
+
+    /// The jobs of a pass that is split have waited as long as it has, and any room that was made for it is theirs.
+    fn pass_on_age(&mut self, view: View, id: PassId) {
+        let Some(age) = self.waiters.remove(&Waiter::Work(Candidate::Pass(id))) else { return };
+        for job in view.passes[id].jobs().map(|job| &view.tables.jobs[job]) {
+            let heir = Age { candidate: Candidate::Job(job.id), is_first: true, ..age.clone() };
+            self.waiters.entry(Waiter::User(job.line.user.clone(), job.batch)).or_insert(heir);
+        }
     }
 }
 

@@ -36,12 +36,17 @@ pub struct Room {
 
 impl Room {
     pub fn beside(view: View, layout: &Layout) -> Self {
+        Self::beside_another(view, layout, layout.censuses.most)
+    }
+
+    /// What a layout would leave if its fullest member had this census.
+    pub fn beside_another(view: View, layout: &Layout, census: Census) -> Self {
         let budget = memory::budget(layout.group.nodes(), view.members.roster());
         Self {
-            bytes: budget.saturating_sub(layout.memory()),
+            bytes: budget.saturating_sub(census.bytes),
             layout: layout.id,
             members: layout.group.nodes().len(),
-            census: layout.censuses.most,
+            census,
             algorithms: view.algorithms,
             may_stream: view.tables.snapshots[layout.snapshot].shape.mirroring == Mirroring::Partial,
         }

@@ -9,7 +9,7 @@
 //! - [`grouping`]: which of the [`divisions`] of the ring a snapshot's work runs on. The answer is kept as a [`plan`];
 //! - [`dispatch`]: which pass runs next and in which group, given the [`outlook`]. It also lets quick jobs, *expresses*,
 //!   in ahead of all this;
-//! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`], [`portions`] and [`slots`];
+//! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`], [`leeway`], [`portions`] and [`slots`];
 //! - [`layouts`]: which layouts are built and dropped.
 //!
 //! When no candidate is left, idle machines may [`help`] the passes that still run.
@@ -32,6 +32,7 @@ mod help;
 mod inheritance;
 mod lanes;
 mod layouts;
+mod leeway;
 mod loads;
 mod measurements;
 mod narrowing;

@@ -7,6 +7,7 @@ use phantom_protocol::memory::mebibytes;
 
 use super::decision::{Decision, Grant, Lack, Need, Obstacle, Verdict, Wait};
 use super::lanes::{Lanes, Room};
+use super::leeway::{self, LEEWAY};
 use super::measurements::Measurements;
 use super::narrowing::{self, Narrower};
 use super::portions::Share;
@@ -18,9 +19,6 @@ use crate::work::Pass;
 
 /// To start beside others, a pass runs with this many times fewer lanes at most.
 const NARROWING: usize = 2;
-
-/// Footprints are upper bounds, so a pass that needs so many times the room is worth a try before anything is given up.
-const LEEWAY: f64 = 1.25;
 
 /// A job of more sweeps than this is very long.
 const MANY_SWEEPS: f64 = 1000.0;
@@ -57,14 +55,16 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     let narrower = too_wide.filter(|_| can_narrow).and_then(|width| narrowing::to_fit(&room, record, width));
     let has_no_better_place =
         layout.group.spans_ring() && !layouts::is_outgrown(view, layout) && !view.members.expects_nodes();
-    // A job that overran a second time would fail, although it may fit if it starts again.
-    let may_try = narrower.is_none() && !pass.jobs().any(|job| view.members.crashes().is_isolated(job));
-    if let Some(width) = too_wide.filter(|_| may_try && has_no_better_place) {
+    let afresh_alone = || record.open_lanes().map(|(_, job)| room.grant(&[job]));
+    if let Some(width) = too_wide.filter(|_| narrower.is_none() && has_no_better_place) {
         let least = narrowing::grant(&room, record, width, 1);
+        // A job that overran a second time would fail, so it starts again if that takes less memory.
+        let is_safer_afresh = pass.jobs().any(|job| view.members.crashes().is_isolated(job))
+            && afresh_alone().any(|alone| alone.bytes < least.bytes);
         // What is reserved for reading a checkpoint allows for state that fills every lane and does not compress.
         let only_lacks_that =
-            can_narrow && record.open_lanes().all(|(_, job)| room.grant(&[job]).bytes <= room.bytes);
-        if only_lacks_that || least.bytes as f64 <= room.bytes as f64 * LEEWAY {
+            can_narrow && afresh_alone().all(|alone| leeway::cut_to_fit(&room, alone).is_some());
+        if !is_safer_afresh && (only_lacks_that || leeway::cut_to_fit(&room, least).is_some()) {
             grant = Grant { bytes: room.bytes, ..least };
         }
     }
@@ -97,7 +97,16 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     match narrower.filter(|_| can_divide) {
         Some(Narrower::Without(lanes)) => return Ok(Decision::DividePass(record.id, lanes)),
         Some(Narrower::Whole(narrow)) => grant = narrow,
-        None if !fits || hides_a_suspect => return Ok(Decision::SplitPass(record.id)),
+        None if !fits || hides_a_suspect => {
+            // The checkpoint may be of use again by the time that any of the jobs could start without it.
+            let smallest = afresh_alone().min_by_key(|alone| alone.bytes);
+            let first_start = record.checkpoint.and(smallest).and_then(|it| leeway::cut_to_fit(&room, it));
+            if let Some(grant) = first_start {
+                wait_for_a_place(view, layout)?;
+                wait_for_memory(view, layout, grant)?;
+            }
+            return Ok(Decision::SplitPass(record.id));
+        }
         None => {}
     }
     wait_for_a_place(view, layout)?;
@@ -127,8 +136,12 @@ pub fn form(
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
-    check_fit(view, first, layout, alone)?;
+    let admitted = admit(view, first, layout, alone)?;
     wait_for_a_place(view, layout)?;
+    if admitted.bytes < alone.bytes {
+        wait_for_memory(view, layout, admitted)?;
+        return Ok(Decision::StartPass(Lanes::fill(first, &[], &room, 1).into_pass(), admitted));
+    }
     // A job that is alone in the queue, or overdue, may be just as urgent as an express.
     let is_one_of_many = priority == Priority::Normal && queue.len_on(first.snapshot) > 1;
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
@@ -201,9 +214,11 @@ pub fn form(
     Ok(Decision::StartPass(lanes.into_pass(), grant))
 }
 
-/// Fails unless a job that needs this much `alone` could start on a layout, if enough memory were free.
-fn check_fit(view: View, first: &Queued, layout: &Layout, alone: Grant) -> Result<(), Verdict> {
-    let fits = alone.bytes <= Room::beside(view, layout).bytes;
+/// Fails unless a job that needs this much `alone` could start on a layout, if enough memory were free. Says what it would
+/// be granted, which is less only if it has [`leeway`].
+fn admit(view: View, first: &Queued, layout: &Layout, alone: Grant) -> Result<Grant, Verdict> {
+    let room = Room::beside(view, layout);
+    let fits = alone.bytes <= room.bytes;
     if !fits && !layout.group.spans_ring() {
         return Err(enlarge(layout).into());
     }
@@ -214,11 +229,12 @@ fn check_fit(view: View, first: &Queued, layout: &Layout, alone: Grant) -> Resul
     if !fits && view.members.expects_nodes() {
         return Err(wait_for_nodes(view, layout, alone));
     }
-    if !fits {
-        let reason = format!("the job does not fit: {}", shortfall(view, layout, alone));
-        return Err(Decision::FailJob(first.id, reason).into());
-    }
-    Ok(())
+    leeway::cut_to_fit(&room, alone).filter(|_| fits || leeway::has_fitted(view, first, layout)).ok_or_else(
+        || {
+            let reason = format!("the job does not fit: {}", shortfall(view, layout, alone));
+            Decision::FailJob(first.id, reason).into()
+        },
+    )
 }
 
 /// Whether a pass will wait for links, and another with fewer lanes would fit beside it.

@@ -23,6 +23,7 @@ mod helping;
 mod history;
 mod holdups;
 mod identity;
+mod leeway;
 mod moves;
 mod narrowing;
 mod outages;

@@ -2,6 +2,7 @@
 
 use phantom_protocol::memory::Shares;
 
+use super::waits::{PROMISED, endless, with_room};
 use super::*;
 
 const JOBS: u64 = 8;
@@ -141,17 +142,46 @@ fn a_pass_that_has_to_wait_anyway_keeps_a_checkpoint_that_is_out_of_reach_meanwh
     assert_eq!((rig.job(JOBS).state, rig.job(JOBS).resumed_from), (JobState::Done, vec![5]));
 }
 
-/// An open bug: see `journal/bugs/rebuilt-layout-leaves-no-room.md`.
 #[test]
-#[should_panic = "the job does not fit"]
-fn a_job_that_has_just_fitted_still_fits_the_layout_of_the_next_leader() {
-    let job = phantom_format::jobs::parse_job(&rank(0)).unwrap();
-    let footprint = config().algorithms.footprint(&[&job], &census(), Default::default(), 1);
-    let mut rig = Rig::new(3, Some(Shares::limit_for(census().bytes + footprint.total())));
-    rig.submit_to("g", vec![rank(0)], 1);
-    assert_eq!(rig.running(), [1]);
-    rig.census.vertices += rig.census.vertices / 50;
+fn so_does_one_whose_jobs_no_longer_fit_together() {
+    let (mut rig, checkpoint) = full_pass();
+    rig.census.vertices = rig.census.vertices * 3 / 2;
+    rig.kill(3);
+    rig.wait(1);
+    rig.checkpoint(10, 0..3);
+    let disks = rig.disks.clone();
+    rig.disks.iter_mut().for_each(|disk| disk.retain(|&copy, _| copy != (checkpoint, 0)));
+    rig.census.vertices *= 2;
     rig.hand_over();
-    rig.wait(100);
-    assert_eq!(rig.job(1).error, None);
+    assert!(rig.running().iter().all(|&job| job <= 4));
+
+    rig.disks = disks;
+    rig.hand_over();
+    while !rig.passes.is_empty() {
+        rig.finish();
+    }
+    assert_eq!((rig.job(JOBS).state, rig.job(JOBS).resumed_from), (JobState::Done, vec![5]));
+}
+
+#[test]
+fn jobs_that_must_start_again_apart_keep_the_turn_that_their_pass_has_waited_for() {
+    let jobs = [0, 1].map(|job| phantom_format::jobs::parse_job(&rank(job)).unwrap());
+    let for_two = config().algorithms.footprint(&jobs.each_ref(), &census(), Default::default(), 16).total();
+    let mut working = with_room(2, for_two);
+    working.submit("g", vec![endless(0, "greedy")], 1);
+    working.submit("g", vec![endless(1, "analyst"), endless(2, "analyst")], 1);
+    working.seconds_until(PROMISED, |working| working.rig.running() == [2, 3]).unwrap();
+    let rig = &mut working.rig;
+    let checkpoint = rig.pass().0.checkpoint(5);
+    rig.checkpoint(5, 0..2);
+
+    // The checkpoint is gone for good, and the two jobs no longer fit together.
+    rig.disks.iter_mut().for_each(|disk| disk.retain(|&(object, _), _| object != checkpoint));
+    rig.census.vertices += rig.census.vertices / 2;
+    working.hand_over();
+    working.work(1);
+    assert_eq!(working.rig.running(), [1]);
+    let waited = working.seconds_until(PROMISED, |working| working.rig.running().contains(&2));
+    assert!(waited.is_some(), "the turn is late");
+    assert_eq!(working.rig.job(2).resumed_from, [0]);
 }

@@ -1,0 +1,34 @@
+//! Trying a job in a little less room than its footprint asks for.
+//!
+//! What a job needs depends on which shards its fullest node has, and those are dealt otherwise once repair has moved
+//! copies. So a job that has just fitted may just not fit the next layout on the same nodes. It is then given all the room
+//! that there is. A node stops it at the memory limit, like any pass whose footprint was too low.
+
+use super::decision::Grant;
+use super::lanes::Room;
+use super::queue::Queued;
+use crate::runs::Layout;
+use crate::view::View;
+
+/// Footprints are upper bounds, so a pass that needs so many times the room is worth a try before anything is given up.
+pub const LEEWAY: f64 = 1.25;
+
+/// A grant that is cut down to the room, unless it is too large to be worth a try.
+pub fn cut_to_fit(room: &Room, grant: Grant) -> Option<Grant> {
+    let is_near = grant.bytes as f64 <= room.bytes as f64 * LEEWAY;
+    is_near.then_some(Grant { bytes: grant.bytes.min(room.bytes), ..grant })
+}
+
+/// Whether a job that does not fit a layout is likely to have fitted an earlier one. It is if it, or another of its batch
+/// and algorithm, has started, or if it fits the layout that its load built on no more nodes.
+pub fn has_fitted(view: View, queued: &Queued, layout: &Layout) -> bool {
+    let jobs = &view.tables.jobs;
+    let own = &jobs[queued.id];
+    let mut batch = jobs.of_batch(jobs.batch_of(own));
+    let fits_first_layout = |(nodes, census)| {
+        let room = Room::beside_another(view, layout, census);
+        nodes <= layout.group.nodes().len() && room.grant(&[&queued.job]).bytes <= room.bytes
+    };
+    batch.any(|job| job.started_at.is_some() && job.line.algorithm == own.line.algorithm)
+        || view.tables.snapshots[layout.snapshot].first_layout.is_some_and(fits_first_layout)
+}
