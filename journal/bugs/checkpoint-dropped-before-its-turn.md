@@ -15,4 +15,8 @@ not run meanwhile, since another had the memory. When its turn came the holders 
 
 **Attempt to break it.** The change was read for a wait without an end, and none was found: the pass has a claim like any other. But a pass that had saved at half
 of its lanes still lost its checkpoint, as soon as there was room for that half, and then waited for room for all. It now waits first:
-`a_narrow_checkpoint_that_is_out_of_reach_is_kept_until_its_pass_has_the_room_to_start_wider` in `widths.rs`, which failed before. By reading, a pass that must also be split still gives its checkpoint up at once.
+`a_narrow_checkpoint_that_is_out_of_reach_is_kept_until_its_pass_has_the_room_to_start_wider` in `widths.rs`, which failed before.
+
+A pass whose jobs no longer fitted together still gave its checkpoint up at once, to be split. It now waits until the smallest of them could start:
+`so_does_one_whose_jobs_no_longer_fit_together` in `narrowing.rs`, which failed before. That alone made their turn late, because the jobs began to age from zero
+after their pass had waited for its claim. So they inherit its age: `jobs_that_must_start_again_apart_keep_the_turn_that_their_pass_has_waited_for`, which fails without that.

@@ -1,14 +1,23 @@
-# A job with no memory to spare can fail after a fault
+# A job with no memory to spare failed after a fault
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** Once, in the last check of the promises (P8, P26). A betweenness job ran in 65 MiB, the least that admitted it, where `estimate` gives 133. The leader and then a node were killed
-and came back. The job failed, saying that it needed 66 MiB. With 3 MiB to spare the same case held. `rerun` does it once there is more memory.
+**How it showed.** In the check of the promises (P8, P26). A betweenness job ran in 65 MiB, the least that admitted it, where `estimate` gives 133. The leader and then a node were killed
+and came back. The job failed, saying that it needed 66 MiB.
 
-**Cause.** Not established. The new leader had built the layout again, and one whose shards are dealt otherwise may take a little more. In the state machine, a layout with 2% more vertices on a node has this effect.
+It was then reproduced at bd6c5044, with etcd and three coordinators. A betweenness job made a checkpoint in ample memory, and the cluster was started again in the least memory that admits the job, found to 32 KiB.
+Then the leader and a node were killed and started again, in rounds. On three nodes the job failed in the fourth round, and on four in the second.
 
-**What was tried.** Nothing: it was found after the last change to the product. A job that has run before could be tried in the room that there is, as [a pass with a checkpoint](lost-machine-costs-checkpoint.md) already is.
+**Cause.** Repair moves copies while a node is away, and a shard is computed where it has a copy. So the next layout on the same nodes deals the shards otherwise, whoever leads. On five models of graph and 3 to 6 nodes,
+the fullest node's layout grew by up to 2.5% and its mirrors up to threefold, and a footprint by about 1%. Admission allowed nothing for that. A pass with a checkpoint was tried in a little less room, but not if it also lacked the room
+to read a wide checkpoint, nor if a node had ever stopped it. A job with no checkpoint was never tried, and neither were those queued behind it.
 
-**Test.** `a_job_that_has_just_fitted_still_fits_the_layout_of_the_next_leader` in `crates/coordinator/src/cluster/tests/narrowing.rs`, which is expected to fail.
+**Fix.** A job that has fitted before is tried alone in all the room that there is, if its footprint is at most a quarter more (`coordinator/src/scheduler/leeway.rs`). It counts as having fitted if it, or another of its batch and
+algorithm, has started, or if it fits the layout that its load built, which is what `estimate` goes by. By the same measure a pass keeps its checkpoint, unless a node has stopped it and starting again takes less memory. Nodes hold the limit as they do for any pass.
 
-**Cost.** None.
+**Test.** `crates/coordinator/src/cluster/tests/leeway.rs`. Its tests of a job that has no checkpoint, has a wide one, was once stopped, or is queued, failed before.
+The two real cases held for eight rounds each with the same seeds, as did a third, and one of `communities`. No checkpoint was lost, and the highest peak was 89% of the limit. With the limit lowered further,
+until the footprints were nearly a quarter over the room, both algorithms held for three rounds, and the peak was 88%.
+
+**Cost.** A job that has run and is now up to a quarter too large, as after the loss of a machine, is tried twice before it fails, and its error is then the node's and gives no figure. A job that is tried runs with nothing beside it on its layout.
+A layout that raised a job's need by more than a quarter would still fail it. None was seen.
