@@ -17,7 +17,8 @@ keepers' furthest progress was ordered by steps, so a new keeper that died midwa
 
 **Test.** `requests_are_answered_whatever_ails_the_keepers_and_none_is_undone_if_one_node_was_well` in `testing/simulation/tests/simulation.rs`, which failed before, and with only the first mend.
 `a_write_goes_without_a_keeper_only_once_every_node_has_failed_since_its_commit` and `a_stream_of_writes_that_no_disk_takes_holds_up_none_of_them_for_ever` in `keepers.rs`,
-`a_witness_that_was_excused_is_waited_for_again_once_it_has_kept_a_write`, and `each_session_hears_of_the_failure_of_a_write_that_it_shares_with_another`. The order of progress has no test.
+`a_witness_that_was_excused_is_waited_for_again_once_it_has_kept_a_write`, and `each_session_hears_of_the_failure_of_a_write_that_it_shares_with_another`.
+`a_keeper_that_dies_midway_does_not_hide_that_another_has_had_the_stamp`, in `keepers.rs`, fails if progress is ordered by steps.
 
 **Cost.** With etcd only. While no disk takes writes, each write is offered to every node, three at a time and with up to 5 MiB each, before its client is answered.
 

@@ -47,6 +47,27 @@ fn a_malformed_table_is_named_with_its_line_and_leaves_no_snapshot() -> Result<(
     fixture.load("g", &Sample::skewed(10, 10), "").map(drop)
 }
 
+/// `verify` lists its input as a load does, and needs no cluster.
+#[test]
+fn a_disks_error_above_the_input_does_not_hide_the_table_around_it() -> Result<()> {
+    let folder = tempfile::TempDir::new()?;
+    let table = folder.path().canonicalize()?;
+    let log = table.join("_delta_log");
+    let partition = table.join("day=1");
+    let jobs = table.join("jobs.jsonl");
+    [&log, &partition].into_iter().try_for_each(fs::create_dir)?;
+    fs::write(log.join("00000000000000000000.json"), "{}")?;
+    fs::write(partition.join("edges.csv"), "src,dst\n1,2\n")?;
+    fs::write(&jobs, json!({"name": "ranks", "algorithm": "pagerank"}).to_string())?;
+    for call in ["openat", "getdents64"] {
+        let failing = format!("-fqq -o /dev/null -e trace={call} -e inject={call}:error=EIO");
+        let verify = Command::new("strace", &failing).path("-P", &log).arg(BINARY).arg("verify").arg(&jobs);
+        let verify = verify.path("--results", &table).path("--edges", &partition);
+        verify.fail(&["_delta_log", "cannot tell whether this belongs", "Input/output error"])?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_torn_parquet_file_among_good_ones_fails_the_load() -> Result<()> {
     let fixture = Fixture::start("--nodes 3 --threads 1")?;

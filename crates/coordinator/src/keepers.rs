@@ -414,6 +414,26 @@ mod tests {
     }
 
     #[test]
+    fn a_keeper_that_dies_midway_does_not_hide_that_another_has_had_the_stamp() {
+        let stamp = RunId(1);
+        let whole = Progress { steps: 3, stamp: Some(stamp) };
+        // Writes without a stamp have followed, and this one has been sent some of them too.
+        let midway = Progress { steps: 5, stamp: None };
+        for answers in [[whole, midway], [midway, whole]] {
+            let mut keepers = Keepers::default();
+            keepers.note_commit(stamp);
+            assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
+            for (session, progress) in [0, 2].map(SessionId).into_iter().zip(answers) {
+                keepers.keepers.get_mut(&session).unwrap().unanswered = [(progress, 0)].into();
+                keepers.hear(session, true, Duration::ZERO);
+            }
+            keepers.review(Duration::ZERO, |session| session == SessionId(4), std::iter::empty());
+            assert!(keepers.have_a_copy(stamp));
+            assert_eq!(keepers.kept.steps, 5);
+        }
+    }
+
+    #[test]
     fn a_keeper_that_has_given_up_its_base_is_sent_another_and_counts_again_if_it_takes_that() {
         let mut keepers = Keepers::default();
         let machine = String::new();
