@@ -27,6 +27,8 @@ struct Rig {
     addresses: Vec<Address>,
     /// Speeds as shares of the healthy one, where they differ from it.
     speeds: BTreeMap<(usize, Resource), Speed>,
+    /// What the next measurements of the first node's processor find instead, the last first.
+    flukes: Vec<Option<f64>>,
     /// Whether every node's vitals make all its resources suspect.
     is_busy: bool,
     /// How long the first node takes to answer, and the answers that it has yet to give, each with its time.
@@ -45,6 +47,7 @@ impl Rig {
             machines: (0..nodes).map(|node| format!("m{node}")).collect(),
             addresses: (0..nodes).map(|node| Address::new(&format!("host{node}"), 1)).collect(),
             speeds: BTreeMap::new(),
+            flukes: Vec::new(),
             is_busy: true,
             delay: Duration::ZERO,
             late_answers: Vec::new(),
@@ -89,6 +92,9 @@ impl Rig {
         let peers: Vec<_> = (0..self.machines.len()).map(peer).collect();
         for (node, order) in self.health.tick(&peers, self.now) {
             let share = self.speeds.get(&(node.0, order.resource)).copied().unwrap_or(Speed::exactly(1.0));
+            let may_be_fluke = node.0 == 0 && order.resource == Resource::Processor;
+            let fluke = may_be_fluke.then(|| self.flukes.pop()).flatten().flatten();
+            let share = fluke.map_or(share, Speed::exactly);
             let healthy = healthy(order.resource);
             let speed = Speed { at_least: share.at_least * healthy, at_most: share.at_most * healthy };
             if node.0 == 0 && !self.delay.is_zero() {
@@ -325,4 +331,43 @@ fn one_good_measurement_clears_a_disk_but_not_a_processor() {
         verdict.finding().is_some()
     };
     assert_eq!([Resource::Disk, Resource::Processor].map(is_found), [false, true]);
+}
+
+/// Four busy nodes on one host.
+fn on_one_host() -> Rig {
+    let mut rig = Rig::new(4);
+    rig.addresses = (0..4).map(|port| Address::new("host", port)).collect();
+    rig
+}
+
+#[test]
+fn a_stopped_node_gains_no_respite_from_one_or_two_measurements_that_find_it_well() {
+    const WELL: Option<f64> = Some(1.0);
+    // The node has been sound for different times, so that its stops begin at every point of a respite.
+    for sound_for in 0..15 {
+        for flukes in [vec![WELL], vec![WELL, WELL], vec![WELL, None], vec![WELL, None, WELL]] {
+            let mut rig = on_one_host();
+            rig.wait(sound_for.into());
+            rig.is_busy = false;
+            rig.wait(10.0);
+            rig.is_busy = true;
+            rig.set(0, Resource::Processor, 0.05);
+            rig.flukes = flukes.clone();
+            rig.wait(6.0);
+            assert_eq!(rig.slow(), [0], "{flukes:?} after {sound_for} s");
+        }
+    }
+}
+
+#[test]
+fn sound_nodes_on_a_starved_host_are_not_blamed_and_still_get_their_respites() {
+    let mut rig = on_one_host();
+    // One measurement in five is low, two at a time.
+    rig.flukes = (0..3000).map(|number| (number % 10 < 2).then_some(0.05)).collect();
+    rig.wait(600.0);
+    assert_eq!(rig.changes, []);
+
+    rig.flukes = vec![None; 600];
+    rig.wait(600.0);
+    assert!(rig.flukes.len() > 300, "{} measurements", 600 - rig.flukes.len());
 }

@@ -35,6 +35,12 @@ const TYPICAL_SPEEDS: usize = 8;
 const SOONEST_RETRY: Duration = Duration::from_secs(2);
 const LATEST_RETRY: Duration = Duration::from_secs(30);
 
+/// How many good measurements in a row earn a processor its respite. On a busy host the kernel sometimes accounts a stop as
+/// time in a run queue, so one says little. Until then the next suspicion has it measured again.
+const PROCESSOR_PASSES: u32 = 3;
+/// Good measurements that are further apart than this do not add up.
+const PASS_MEMORY: Duration = Duration::from_secs(5);
+
 /// How much evidence is needed, and how much measuring is borne.
 struct Caution {
     /// The low measurements in a row that make a node slow.
@@ -66,6 +72,9 @@ struct Case {
     due_at: Option<Duration>,
     /// Whether a screening would not do for that.
     needs_comparison: bool,
+    /// How many measurements in a row have found it well since its last respite began, and when the last one did.
+    passes: u32,
+    passed_at: Duration,
     unsuspected_until: Duration,
 }
 
@@ -236,11 +245,16 @@ impl Watch {
             self.cases.entry(*node).or_default().due_at = None;
         }
         let threshold = self.threshold();
+        for (node, speed) in &round.speeds {
+            self.cases.entry(*node).or_default().count_pass(speed.at_least >= threshold, now);
+        }
+        let passes = if self.resource == Resource::Processor { PROCESSOR_PASSES } else { 1 };
         for (node, case) in self.cases.iter_mut().filter(|(_, case)| case.due_at.is_none()) {
-            let speed = round.speeds.get(node);
-            case.needs_comparison &= speed.is_some();
+            let was_measured = round.speeds.contains_key(node);
+            case.needs_comparison &= was_measured;
             case.schedule(now);
-            if speed.is_some_and(|speed| speed.at_least >= threshold) {
+            if was_measured && case.passes >= passes {
+                case.passes = 0;
                 case.unsuspected_until = now + caution.respite;
             }
         }
@@ -290,6 +304,12 @@ impl Watch {
 }
 
 impl Case {
+    fn count_pass(&mut self, is_well: bool, now: Duration) {
+        let earlier = if now < self.passed_at + PASS_MEMORY { self.passes } else { 0 };
+        self.passes = if is_well { earlier + 1 } else { 0 };
+        self.passed_at = now;
+    }
+
     /// Decides when a node that is not due is to be measured next.
     fn schedule(&mut self, now: Duration) {
         if self.verdict.finding().is_some() {
