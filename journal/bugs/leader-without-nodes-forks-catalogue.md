@@ -21,4 +21,4 @@ A machine that missed the forgotten writes, and boots first, can still mislead a
 
 **Attempt to break it.** [One machine that had missed the writes was still enough](one-machine-attests-old-catalogue.md). Twelve real clusters, with etcd and without, came back with all or most disks
 emptied, with one survivor, with no node for 30 s, before their first load, or from a restore. Each took writes again, but for a lone survivor with an empty disk, which waits for a second machine as documented.
-By reading, a load on the embedded catalogue does not wait for a node with a stamp, though it needs two machines.
+A reader found that [a load on the embedded catalogue did not wait](load-forks-old-catalogue.md) for a node with a stamp.

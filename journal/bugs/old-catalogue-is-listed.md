@@ -7,7 +7,7 @@ until the others came. An old copy of the embedded catalogue is listed in the sa
 
 **Cause.** No process that is up knows of the writes.
 
-**What was tried.** A leader now [takes no write](leader-without-nodes-forks-catalogue.md) in that state, and with etcd answers no read until one node is up. It cannot tell a machine that
+**What was tried.** A leader now [takes no write](leader-without-nodes-forks-catalogue.md) in that state, [starts and deletes nothing](load-forks-old-catalogue.md), and with etcd answers no read until one node is up. It cannot tell a machine that
 missed the writes from the last one left of a sound cluster, whose jobs must say why they wait and whose results must stay readable. So no mend keeps both promises.
 The embedded catalogue forgets only if somebody puts an old copy back. Refusing its reads would take `jobs` from every cluster whose nodes are down, and was not done.
 

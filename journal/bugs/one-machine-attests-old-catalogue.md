@@ -15,3 +15,4 @@ fork now needs two machines that both missed the write and are up well before al
 **Cost.** A new leader that reaches one machine of three or more takes no batch, removal or drain until a second is up. It still answers reads, which may then lack what etcd has forgotten.
 
 **Attempt to break it.** 200 seeds held. A reader found that the last machine of a cluster with a single copy could never write again, which is mended.
+The [embedded catalogue had the same bug](load-forks-old-catalogue.md).

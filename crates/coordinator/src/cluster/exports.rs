@@ -45,6 +45,9 @@ impl Cluster {
         if self.follow_export(key).is_some() {
             return Ok(false);
         }
+        if let Some(reason) = self.members.doubt_about_catalogue() {
+            return Err(reason);
+        }
         if self.exports.iter().any(|(_, other)| other.shares_a_folder_with(&plan)) {
             return Err("another export is writing to the same folder");
         }

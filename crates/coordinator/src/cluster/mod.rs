@@ -94,8 +94,6 @@ pub struct Cluster {
     awaits_loads_since: Option<Duration>,
     /// Whether the store is one that may forget writes, which nodes then give back.
     has_shared_store: bool,
-    /// Whether a node that knew the catalogue before this term has been let in.
-    has_met_witness: bool,
     /// Whether the nodes have been sent this catalogue's latest stamp. That waits until they are back, since one of them may show
     /// that the cluster has gone on without its write, which must then not seem to have been acknowledged.
     has_spread_stamp: bool,
@@ -142,7 +140,6 @@ impl Cluster {
             reviewed_at: now,
             awaits_loads_since: Some(now),
             has_shared_store: false,
-            has_met_witness: false,
             has_spread_stamp: false,
             unstamped: (None, 0),
             is_epoch_overdue: false,
@@ -263,7 +260,7 @@ impl Cluster {
         // Before the nodes are back, every result would look lost.
         if self.members.is_assembled() {
             // With a stamp, a node whose disk was empty would attest this catalogue to the next leader.
-            if !self.has_spread_stamp && self.is_attested() {
+            if !self.has_spread_stamp && self.members.is_attested() {
                 self.spread_stamp();
             }
             self.enforce_storage_quotas();
@@ -344,7 +341,8 @@ impl Cluster {
         let is_stamped = *stamp != self.tables.root.latest_stamp();
         let is_due = self.has_shared_store && !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
         // A stamp that is drawn before the nodes are back would keep them from giving back what the store has forgotten.
-        if is_due && self.members.is_assembled() && self.members.too_few_machines().is_none() {
+        let are_back = self.members.is_assembled() && self.members.doubt_about_catalogue().is_none();
+        if is_due && are_back && self.members.too_few_machines().is_none() {
             self.stamp();
         }
         if self.unstamped.0 != self.tables.root.latest_stamp() {

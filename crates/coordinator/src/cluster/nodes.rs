@@ -232,7 +232,10 @@ impl Cluster {
     /// Ends the drain of a node that has died, once the others have made up for its copies.
     pub(super) fn retire_dead_draining_nodes(&mut self) {
         let dead = self.members.dead_draining_nodes();
-        if !dead.is_empty() && self.replication.under_replicated(&self.members) == 0 {
+        if !dead.is_empty()
+            && self.members.doubt_about_catalogue().is_none()
+            && self.replication.under_replicated(&self.members) == 0
+        {
             dead.into_iter().for_each(|node| self.members.retire(node, &mut self.cx));
         }
     }
@@ -258,11 +261,11 @@ impl Cluster {
         let Some(session) = self.members.roster().session_of(node).filter(|_| !garbage.is_empty()) else {
             return;
         };
-        if self.members.is_assembled() {
-            garbage.into_iter().for_each(|object| self.cx.delete_after_commit(session, object));
-        } else {
-            // A node that has yet to arrive may prove that the catalogue has forgotten these.
+        // A node that has yet to arrive may prove that the catalogue has forgotten these. Every later listing brings them up again.
+        if !self.members.is_assembled() {
             self.replication.request_listing(node);
+        } else if self.members.doubt_about_catalogue().is_none() {
+            garbage.into_iter().for_each(|object| self.cx.delete_after_commit(session, object));
         }
     }
 

@@ -272,7 +272,7 @@ impl Cluster {
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
         if request.load.user.is_none() {
-            self.take_name_from_users(&request.load.name);
+            self.take_name_from_users(&request.load.name)?;
         }
         let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
         let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
@@ -285,7 +285,7 @@ impl Cluster {
 
     /// Frees a name for the operator, whose load could otherwise be stopped by anyone who guessed it. A user's load of that
     /// name fails. A user's snapshot is renamed, and keeps its data and its jobs.
-    fn take_name_from_users(&mut self, name: &str) {
+    fn take_name_from_users(&mut self, name: &str) -> Result<()> {
         /// This leaves room for the ending in the longest name that the server takes.
         const STEM_BYTES: usize = 100;
         if let Some(key) = self.loads.named(name).map(|load| load.key.clone()) {
@@ -295,6 +295,7 @@ impl Cluster {
         while let Some(id) =
             self.tables.snapshots.named(name).ok().filter(|it| it.graph.user.is_some()).map(|it| it.id())
         {
+            self.check_beyond_doubt()?;
             let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
             let is_free = |name: &String| {
                 self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none()
@@ -306,6 +307,7 @@ impl Cluster {
             tracing::warn!(name, renamed, "a user's snapshot gives up its name to the operator's load");
             self.tables.snapshots.rename(id, renamed, &mut self.cx);
         }
+        Ok(())
     }
 
     pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {

@@ -61,15 +61,40 @@ impl Membership {
         unheard >= heard.max(1)
     }
 
+    /// Notes that a node which knew the catalogue before this term has been let in.
+    pub fn note_witness(&mut self) {
+        self.has_met_witness = true;
+    }
+
+    /// Whether some node has agreed with the catalogue, or else none that could is expected any more.
+    pub fn is_attested(&self) -> bool {
+        self.has_met_witness || self.has_heard_all_that_it_can()
+    }
+
+    /// Why a node that has yet to be heard may still show that the catalogue has gone back, if one may.
+    pub fn doubt_about_catalogue(&self) -> Option<&'static str> {
+        if !self.is_attested() {
+            return Some(
+                "no node with the cluster's data is up yet, to show that the catalogue has not gone back",
+            );
+        }
+        // That machine may have been down for the last writes. Two others would have them, and nothing can be stored on one anyway.
+        self.has_heard_one_of_many()
+            .then_some("only one machine is up yet, which cannot show that the catalogue has not gone back")
+    }
+
     /// Whether every node has been heard, or else enough machines to work with, and the rest have had their time.
-    pub fn has_heard_all_that_it_can(&self) -> bool {
+    fn has_heard_all_that_it_can(&self) -> bool {
         self.roster.iter().all(|(_, node)| !node.is_unheard())
             || (!self.is_taking_over() && self.machines_where(|node| !node.is_unheard()) >= self.copies)
     }
 
     /// Whether this leader has heard only one machine, and has yet to hear several. With a single copy, one must do.
-    pub fn has_heard_one_of_many(&self) -> bool {
-        self.machines_where(|node| !node.is_unheard()) < self.copies && self.machines_where(|_| true) > 2
+    fn has_heard_one_of_many(&self) -> bool {
+        // The scheduler often asks, so the ring answers where it can.
+        self.ring.machines() < self.copies
+            && self.machines_where(|node| !node.is_unheard()) < self.copies
+            && self.machines_where(|_| true) > 2
     }
 
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.

@@ -65,9 +65,9 @@ impl Membership {
         self.machines_where(|node| self.is_sound_beside(node, failing)) < self.copies
     }
 
-    /// Why a load, or else a job, must not start now, if there is nowhere to store what it makes.
+    /// Why a load, or else a job, must not start now, if what it makes could not be stored and committed.
     pub fn obstacle_to_storing(&self, is_load: bool) -> Option<String> {
-        self.too_few_machines().or_else(|| {
+        self.too_few_machines().or_else(|| self.doubt_about_catalogue().map(String::from)).or_else(|| {
             let in_ring = self.roster.iter().filter(|&(id, _)| self.ring.contains(id));
             let mut faults = in_ring.filter_map(|(_, node)| node.session.as_ref()?.disk_fault.as_ref());
             // A fault that counts against work is waited out too, or the work would use up its attempts within seconds.

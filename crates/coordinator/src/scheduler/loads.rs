@@ -49,8 +49,9 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
     let members = view.members;
     if let Some(reason) = members.obstacle_to_storing(true) {
         let may_be_starting = members.is_forming() || members.may_be_booting();
-        let is_a_disk_resting = members.too_few_machines().is_none();
-        if is_a_disk_resting || may_be_starting || members.expects_nodes() || members.may_regain_a_machine() {
+        let has_enough_machines = members.too_few_machines().is_none();
+        if has_enough_machines || may_be_starting || members.expects_nodes() || members.may_regain_a_machine()
+        {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));

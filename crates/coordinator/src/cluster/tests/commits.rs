@@ -218,6 +218,8 @@ fn an_output_that_a_restored_catalogue_has_forgotten_is_not_taken_for_a_new_one(
     let backup = rig.catalogue.clone();
     let mut output_in_term_two = |seed| {
         rig.cluster = Cluster::restore(Config { seed, ..config() }, Term(2), &backup, rig.now).unwrap();
+        // No node shows that the catalogue is old.
+        rig.stamps.fill(None);
         (0..4).for_each(|node| rig.start(node));
         rig.submit(vec![lone(0, "a")]);
         rig.finish();

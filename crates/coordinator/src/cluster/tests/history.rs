@@ -12,13 +12,13 @@ fn job_done_since_backup() -> (Rig, Contents) {
 }
 
 impl Rig {
-    fn lead_on(&mut self, catalogue: Contents, term: u64, config: Config) {
+    pub(super) fn lead_on(&mut self, catalogue: Contents, term: u64, config: Config) {
         self.cluster = Cluster::restore(config, Term(term), &catalogue, self.now).unwrap();
         (self.catalogue, self.term) = (catalogue, term);
     }
 
     /// Starts nodes that remember which cluster they belong to.
-    fn rejoin(&mut self, nodes: Range<usize>) {
+    pub(super) fn rejoin(&mut self, nodes: Range<usize>) {
         let cluster = Some(self.cluster.tables.root.cluster());
         nodes.for_each(|node| self.greet(node, NodeHello { cluster, ..self.hello(node) }));
     }

@@ -4,6 +4,7 @@
 mod absences;
 mod activity;
 mod answers;
+mod attestation;
 mod backfill;
 mod bounds;
 mod calls;

@@ -134,7 +134,8 @@ impl Rig {
             address,
             memory: self.memory,
             threads: 8,
-            cluster: None,
+            // A node writes down the cluster's id before any stamp.
+            cluster: self.stamps[node].map(|_| self.cluster.tables.root.cluster()),
             epoch: Epoch(0),
             stamp: self.stamps[node],
             kept: None,

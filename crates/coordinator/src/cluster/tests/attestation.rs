@@ -1,0 +1,101 @@
+//! What a leader leaves alone until the nodes have had their say on the age of its catalogue.
+
+use std::sync::Arc;
+
+use api::{ErrorKind, ExportRequest};
+
+use super::*;
+use crate::ids::ExportKey;
+
+/// Four machines, all down, and a leader on a catalogue that has forgotten the end of a job. Node 0 has stored its share of that
+/// job's output, but was down before the commit. A user's snapshot is called `theirs`.
+fn on_old_catalogue() -> Rig {
+    let mut rig = Rig::new(4, None);
+    rig.begin(&load_request("theirs", "theirs", 1000, Some("a"))).unwrap();
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    rig.submit(vec![lone(1, "a")]);
+    let old = rig.catalogue.clone();
+    let old_stamp = rig.stamps[0];
+    rig.finish();
+    rig.stamps[0] = old_stamp;
+    rig.sessions.fill(SessionId(0));
+    rig.lead_on(old, 2, config());
+    rig
+}
+
+impl Rig {
+    fn start_with_empty_disk(&mut self, node: usize) {
+        self.disks[node].clear();
+        self.stamps[node] = None;
+        self.start(node);
+    }
+
+    fn latest_stamp(&self) -> Option<RunId> {
+        self.cluster.tables.root.latest_stamp()
+    }
+}
+
+#[test]
+fn a_load_on_empty_disks_waits_until_the_other_nodes_have_had_their_time() {
+    let mut rig = on_old_catalogue();
+    let stamp = rig.latest_stamp();
+    (0..2).for_each(|node| rig.start_with_empty_disk(node));
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    rig.wait(50);
+    assert_eq!((rig.latest_stamp(), &rig.stamps[..2]), (stamp, &[None, None][..]));
+    let loads = crate::queries::snapshots::loads(rig.cluster.view(), rig.cluster.scheduler());
+    assert!(loads[0].waiting.as_ref().unwrap().contains("has not gone back"));
+    rig.wait(20);
+    assert!(rig.cluster.tables.snapshots.named("h").is_ok());
+}
+
+#[test]
+fn a_load_takes_no_name_from_a_user_while_no_node_is_up() {
+    let mut rig = on_old_catalogue();
+    let outcome = rig.begin(&load_request("second", "theirs", 1000, None));
+    assert_eq!(outcome.map_err(|error| error.kind), Err(ErrorKind::Unavailable));
+    assert!(rig.cluster.tables.snapshots.named("theirs").is_ok());
+}
+
+#[test]
+fn a_leaders_own_writes_give_empty_disks_no_stamp() {
+    let mut rig = on_old_catalogue();
+    rig.cluster.note_store(true);
+    (0..2).for_each(|node| rig.start_with_empty_disk(node));
+    rig.act(|cluster| cluster.cx.write(Change::Delete("record".into())));
+    rig.wait(50);
+    assert_eq!(rig.stamps[..2], [None, None]);
+}
+
+#[test]
+fn one_machine_that_missed_the_same_writes_lets_no_id_be_given_out_again() {
+    for is_shared in [true, false] {
+        let mut rig = on_old_catalogue();
+        rig.cluster.note_store(is_shared);
+        rig.rejoin(0..1);
+        rig.wait(100);
+        assert!(rig.cluster.check_writable().is_err(), "with a shared store: {is_shared}");
+    }
+}
+
+#[test]
+fn one_machine_that_missed_a_commit_keeps_its_copies_of_the_output() {
+    let mut rig = on_old_catalogue();
+    let disks = rig.disks.clone();
+    rig.rejoin(0..1);
+    rig.wait(100);
+    assert_eq!(rig.disks, disks);
+}
+
+/// An export begins by withdrawing the tables of jobs that have failed, which may have been run again since.
+#[test]
+fn no_export_begins_while_no_node_is_up() {
+    let mut rig = on_old_catalogue();
+    rig.wait(100);
+    rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+    let request = ExportRequest { jobs: vec![JobId(2)], to: "/out".into(), ..Default::default() };
+    let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
+    let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
+    assert!(rig.act(|cluster| cluster.begin_export(&ExportKey("key".into()), &request, plan)).is_err());
+}
