@@ -6,7 +6,7 @@
 
 **Cause.** The test was wrong. Finding a slow processor on one host takes six measurements, and 4.7 s both at `9fc7536` and now. With idle cores the job's 1,000 supersteps take about as long, even on such a node.
 
-**Fix.** The job has 10,000 supersteps. It must still be moved before superstep 1,000, unless the node was named within 25 s and the job moved within 5 s of that.
+**Fix.** The job has 10,000 supersteps. It must still be moved before superstep 1,000, or else within 12 s of the first stop. See [the later mend](one-good-measurement-buys-respite.md) for that limit.
 
 **Test.** That one, in `tests/cluster/slow.rs`.
 
@@ -18,8 +18,8 @@ The first replacement, which asked only for a name within 10 s, had two flaws.
 - It let a job stay on a named node until its last superstep, and took a restart from superstep 0, however late, for an early move. Both are now bounded.
 - It would still have failed about one run in fifty. On a busy host the node was named after 3.9 to 5.8 s in 129 trials of 132, and after 11 to 13 s, past superstep 1,400, in the other three:
   two of 92 now, and one of 40 at `9fc7536`. In the one whose log was kept, the first measurement gave the node 0.52 cores, and a node that is found well is not suspected for 5 s.
-  The old test's other two failures took 12 s, which fits. The limit now allows for two such measurements.
+  The old test's other two failures took 12 s, which fits. That was a fault of the system, which a limit of 25 s hid for a while. It is [mended](one-good-measurement-buys-respite.md).
 
-So the test is **less strict** than the old one in one respect: it passes a node that is named after superstep 1,000 but within 25 s, where the old limit came to between 5 and 15 s, depending on the host.
-The delay of detection is held to 5 s, between hosts and without a real clock, by `a_machine_that_slows_down_under_load_is_found_within_seconds_and_taken_back_when_it_recovers`.
-The test passed 16 runs of 16 on a busy host. It has not been run on an idle one.
+The old limit came to between 5 and 15 s, depending on the host. The test is still less strict in one respect: it passes a job that is moved after superstep 1,000 but within 12 s.
+With free cores that superstep comes at the very moment at which the sixth measurement is due, so the old limit cannot be kept there.
+The delay of detection is held to 5 s between hosts, and to 6 s on one, by tests without a real clock in `crates/coordinator/src/membership/health/tests.rs`.

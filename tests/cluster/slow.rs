@@ -1,5 +1,6 @@
 //! A node that is up but far slower than its peers is named, worked around, and taken back.
 
+use std::cell::Cell;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
@@ -67,12 +68,16 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
     let is_over = AtomicBool::new(false);
     let start = Instant::now();
     let await_move = || {
-        await_slow(&fixture, &[&node.id])?;
-        let named_after = start.elapsed();
-        fixture.await_job("j0", |job| !job.resumed_from.is_empty() || job.state == "done")?;
-        anyhow::Ok((named_after, start.elapsed() - named_after))
+        // A job that has no checkpoint yet resumes from 0, however far it had come.
+        let furthest = Cell::new(0);
+        fixture.await_job("j0", |job| {
+            let reached = job.resumed_from.first().copied().unwrap_or(job.superstep);
+            furthest.set(reached.max(furthest.get()));
+            !job.resumed_from.is_empty() || job.state == "done"
+        })?;
+        anyhow::Ok((furthest.get(), start.elapsed()))
     };
-    let (named_after, moved_within) = scope(|threads| {
+    let (superstep, moved_after) = scope(|threads| {
         threads.spawn(|| {
             while !is_over.load(Relaxed) && kill_process(pid, Signal::STOP).is_ok() {
                 sleep(Duration::from_millis(190));
@@ -87,12 +92,12 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
         is_over.store(true, Relaxed);
         outcome.and(times)
     })?;
-    let moved_at = *fixture.job("j0")?.resumed_from.first().context("the job ended on the slow node")?;
-    // Naming takes 5 s. On a busy host a first measurement may find the node well, which adds up to 9 s. Two such are allowed.
-    let was_prompt = named_after < Duration::from_secs(25) && moved_within < Duration::from_secs(5);
+    assert!(!fixture.job("j0")?.resumed_from.is_empty(), "the job ended on the slow node");
+    // On a busy host measurements take longer, but so do supersteps. On an idle one they take 5 s, and the node may have been in
+    // a respite of as long when its stops began.
     assert!(
-        (1..1000).contains(&moved_at) || was_prompt,
-        "named after {named_after:?}, and moved {moved_within:?} later, at superstep {moved_at}"
+        superstep < 1000 || moved_after < Duration::from_secs(12),
+        "moved after {moved_after:?}, at superstep {superstep}"
     );
     await_slow(&fixture, &[])
 }
