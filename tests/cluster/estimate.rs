@@ -133,8 +133,8 @@ fn several_users_download_long_ids_at_once_within_a_low_limit() -> Result<()> {
     assert_peaks_within(&fixture, LIMIT)
 }
 
-/// A node accepts 24 MiB, but how much of that its code takes at the start depends on the kernel's cache.
-const TINY_LIMIT: u64 = 32 << 20;
+/// The least that a node accepts.
+const TINY_LIMIT: u64 = 24 << 20;
 
 /// A cluster with one result, whose ids do not fit in a node of that size.
 fn with_blobs_that_do_not_fit() -> Result<Fixture> {

@@ -319,6 +319,11 @@ impl Leadership {
         history
     }
 
+    /// Fails while the nodes may yet give back a token that the catalogue lacks.
+    pub fn check_no_token_is_forgotten(&self) -> Result<()> {
+        self.state.lock().cluster.check_no_token_is_forgotten()
+    }
+
     /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
     pub async fn backup(&self) -> Result<Backup> {
         self.ask(|_| Ok(())).await?;

@@ -259,7 +259,12 @@ impl Service for Coordinator {
     }
 
     async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
-        self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await
+        // This is asked first, since the node that ends the doubt may be the one that shows a loss.
+        let is_list_whole = self.leadership()?.check_no_token_is_forgotten();
+        match self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await? {
+            Some(user) => Ok(Some(user)),
+            None => is_list_whole.map(|()| None),
+        }
     }
 
     async fn put_token(&self, token: Token) -> Result<()> {

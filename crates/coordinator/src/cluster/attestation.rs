@@ -25,6 +25,20 @@ impl Cluster {
         if self.has_shared_store && !self.members.is_attested() { self.check_beyond_doubt() } else { Ok(()) }
     }
 
+    /// Fails while a token that the catalogue lacks may be one that etcd has forgotten. Calling it wrong would end a command
+    /// that has only to wait.
+    pub fn check_no_token_is_forgotten(&self) -> Result<()> {
+        if !self.has_shared_store {
+            return Ok(());
+        }
+        if !self.members.is_assembled() {
+            return Err(
+                ErrorKind::Unavailable.because("the token cannot be checked until the nodes are back")
+            );
+        }
+        self.check_beyond_doubt()
+    }
+
     /// Fails while a write might fork the catalogue, or while etcd could forget it with no node to give it back.
     pub fn check_writable(&self) -> Result<()> {
         self.check_beyond_doubt()?;

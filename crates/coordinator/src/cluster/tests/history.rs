@@ -254,6 +254,21 @@ fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_the_other_nodes_have_h
     assert!(rig.cluster.check_writable().is_ok());
 }
 
+#[test]
+fn no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it() {
+    let (mut rig, _) = job_done_since_backup();
+    rig.change_leader();
+    rig.cluster.note_store(true);
+    for machines in [0..0, 0..1] {
+        rig.rejoin(machines);
+        assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+        rig.wait(100);
+        assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+    }
+    rig.rejoin(1..3);
+    assert!(rig.cluster.check_no_token_is_forgotten().is_ok());
+}
+
 /// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
 #[test]
 #[should_panic = "it is listed"]

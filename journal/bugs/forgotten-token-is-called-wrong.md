@@ -1,0 +1,14 @@
+# A token that etcd had forgotten was called wrong, and a waiting command failed
+
+**State:** mended.
+
+**How it showed.** In the check of the promises (P41). A token was issued, and its user ran `submit --wait`. After a power cut etcd came back with disks from before the token, and the nodes 14 s
+later. The command failed at once as `unauthenticated`. The token worked again once the nodes had given the writes back.
+
+**Cause.** A request with a known token waited for the nodes, but an unknown token was refused before that.
+
+**Fix.** With etcd, an unknown token is answered with `unavailable` until the nodes are back and [the catalogue is beyond doubt](load-forks-old-catalogue.md). Clients ride that out.
+
+**Test.** `no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it` in `crates/coordinator/src/cluster/tests/history.rs`.
+
+**Cost.** While a new leader on etcd takes no write, a token that really is wrong gets 503 instead of 401.
