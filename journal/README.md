@@ -97,13 +97,11 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [A machine that stays cut off from S3 fails loads that the others could do](bugs/node-cut-from-s3-for-good.md)
+- [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
+- [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
-- [A download takes a very small node past its limit, if one blob does not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
-- [A job with no memory to spare can fail after a fault](bugs/rebuilt-layout-leaves-no-room.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
-- [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
 **Mended**
@@ -157,6 +155,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [An exchange held more buffers than its limit](bugs/flood-passes-buffer-limit.md)
 - [A load that named one folder 20,000 times had no answer](bugs/folder-named-many-times.md)
 - [Another program's `result.parquet` was deleted](bugs/foreign-result-file-deleted.md)
+- [A token that etcd had forgotten was called wrong, and a waiting command failed](bugs/forgotten-token-is-called-wrong.md)
 - [A leader that woke left `_SUCCESS` beside part of a table, or beside none](bugs/frozen-leader-guts-table.md)
 - [A leader that woke could delete a later export's whole table](bugs/frozen-leader-withdraws-later-table.md)
 - [A full disk and a new leader failed queued jobs](bugs/full-disk-and-failover-fail-queue.md)
@@ -195,6 +194,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The names of left-out columns escaped their limit](bugs/left-out-names-escape-limit.md)
 - [The literal `9007199254740993.0` was rounded](bugs/literal-rounded.md)
 - [Whoever submitted to another's loading snapshot was told that load's error](bugs/load-error-told-to-others.md)
+- [A load, or one machine that had missed the same writes, forked an old copy of the embedded catalogue](bugs/load-forks-old-catalogue.md)
 - [A link that was planted after the check could lead a user's load out of its root](bugs/load-root-link-race.md)
 - [Work waits for as long as another user's load or export lasts](bugs/loads-and-exports-never-yield.md)
 - [A decimal of more than 15 digits was rounded](bugs/long-decimals-are-rounded.md)
@@ -218,8 +218,11 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Each new leader counted every wait from zero](bugs/new-leader-resets-waits.md)
 - [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
+- [A machine that stayed cut off from S3 failed loads that the others could do](bugs/node-cut-from-s3-for-good.md)
 - [A node from before a restore stopped the recovery from an etcd that had forgotten the restore](bugs/old-node-stops-recovery.md)
+- [A download took a very small node past its limit, if one blob did not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
+- [One falsely good measurement kept a node that was stopped most of the time from suspicion for 5 s](bugs/one-good-measurement-buys-respite.md)
 - [On a busy host one good measurement cleared a node that was stopped most of the time](bugs/one-good-measurement-clears-stutter.md)
 - [A machine that had missed a forgotten write let a new leader go on without it](bugs/one-machine-attests-old-catalogue.md)
 - [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
@@ -240,6 +243,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A read error at the start made a node forget its cluster](bugs/read-error-replaces-values.md)
 - [Jobs failed while no copy could be read for a few seconds](bugs/read-errors-fail-jobs.md)
 - [Data stayed lost after read errors had passed](bugs/read-errors-lose-data-until-restart.md)
+- [A job with no memory to spare failed after a fault](bugs/rebuilt-layout-leaves-no-room.md)
 - [A `submit --out` that was refused deleted the earlier tables](bugs/refused-batch-deletes-downloads.md)
 - [An export that was refused one folder left a failed job's earlier table in another](bugs/refused-export-keeps-failed-table.md)
 - [The ids of removed snapshots counted against no quota](bugs/removed-snapshots-escape-quota.md)
@@ -282,6 +286,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [etcd could forget more than the nodes' tail held](bugs/tail-too-short.md)
 - [The timelines of kept jobs counted against no quota](bugs/timelines-escape-job-bytes.md)
 - [PageRank with a tolerance stopped at twenty iterations, in silence](bugs/tolerance-stops-at-twenty.md)
+- [Many mounts that hang held up exports and loads elsewhere](bugs/two-hung-mounts-stall-exports.md)
 - [Two literals were compared as floats](bugs/two-literals-rounded.md)
 - [Two `submit --out --await-load` for one folder could lose the earlier table](bugs/two-waits-lose-earlier-table.md)
 - [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)

@@ -9,6 +9,6 @@ later. The command failed at once as `unauthenticated`. The token worked again o
 
 **Fix.** With etcd, an unknown token is answered with `unavailable` until the nodes are back and [the catalogue is beyond doubt](load-forks-old-catalogue.md). Clients ride that out.
 
-**Test.** `no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it` in `crates/coordinator/src/cluster/tests/history.rs`.
+**Test.** `no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it` in `crates/coordinator/src/cluster/tests/history.rs`. The check's case on real processes failed before, and now holds.
 
 **Cost.** While a new leader on etcd takes no write, a token that really is wrong gets 503 instead of 401.

@@ -36,5 +36,4 @@ where it used to pass one of 80. The download above takes 1.4 s instead of 10.
   With the smaller row groups it runs in 44. Exports of a wide property, and of components that long ids name, need no more than before.
 - With a holder paused or killed in the middle of a download of 290 MB, `result` ended in 1.4 to 3.0 s, against 1.8 s with no fault. The 20 s pass only if no other holder answers.
   A client that was paused held up neither another user's job nor their download.
-- In 60 starts from a fresh copy of the program on a busy host, the node that sends the large blobs peaked at 18 to 22 MiB, much of it code. That is too near 24 for a test, so the test's limit is 32 MiB.
-  It fails there without the fix, at 36.
+- In 60 starts from a fresh copy of the program on a busy host, the node that sends the large blobs peaked at 18 to 22 MiB, much of it code. The test keeps its limit of 24.
