@@ -15,7 +15,7 @@ heartbeat has a thread of its own.
 **Test.** `crates/coordinator/src/cluster/tests/repair.rs`, `no_event_looks_at_every_shard_of_every_kept_result`, which counts allocations
 while 4,000 results of 128 shards are repaired. Without the fix one event made 1,621,815, and the test allows 51,200. The reproduction says
 `held`, on a busy host, and no event was heavy enough to be logged. With this fix alone, before the heartbeat had its thread, one leader
-still fell there. `FULL=1` has not been run.
+still fell there. At full size, with 140,000 results of 192 shards, a node's death deposed no leader in four minutes (`bd6c5044`, on eight cores of a busy host).
 
 **Cost.** None known.
 
