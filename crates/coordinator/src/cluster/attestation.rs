@@ -2,8 +2,8 @@
 //!
 //! Only a node can show that the catalogue has gone back. A leader that took a write before then would give out ids a second
 //! time, and begin a history that cannot be merged with the one that the nodes have. So while there is any
-//! [doubt](crate::membership::Membership::doubt_about_catalogue), it takes no write, draws no stamp, starts nothing that stores
-//! or exports, and deletes no garbage.
+//! [doubt](crate::membership::Membership::doubt_about_catalogue), it takes no write, draws no stamp, starts nothing that stores,
+//! withdraws no exported table, and deletes no garbage.
 
 use phantom_api::{ErrorKind, Result};
 use phantom_protocol::NodeHello;

@@ -45,7 +45,9 @@ impl Cluster {
         if self.follow_export(key).is_some() {
             return Ok(false);
         }
-        if let Some(reason) = self.members.doubt_about_catalogue() {
+        // A job that has failed may have been run again since. Exporting a result only reads the cluster, as a download does.
+        let withdraws = plan.tables.iter().any(|table| table.folder.shards == 0);
+        if withdraws && let Some(reason) = self.members.doubt_about_catalogue() {
             return Err(reason);
         }
         if self.exports.iter().any(|(_, other)| other.shares_a_folder_with(&plan)) {

@@ -80,7 +80,7 @@ impl Membership {
         }
         // That machine may have been down for the last writes. Two others would have them, and nothing can be stored on one anyway.
         self.has_heard_one_of_many()
-            .then_some("only one machine is up yet, which cannot show that the catalogue has not gone back")
+            .then_some("only one machine is up yet, which cannot show that the catalogue has not gone back; start another, if need be a new one")
     }
 
     /// Whether every node has been heard, or else enough machines to work with, and the rest have had their time.

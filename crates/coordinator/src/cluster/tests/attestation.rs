@@ -31,6 +31,13 @@ impl Rig {
         self.start(node);
     }
 
+    fn begin_export_of(&mut self, job: u64) -> Result<bool, &'static str> {
+        let request = ExportRequest { jobs: vec![JobId(job)], to: "/out".into(), ..Default::default() };
+        let subject = crate::queries::results::export_subject(self.cluster.view(), &request).unwrap();
+        let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
+        self.act(|cluster| cluster.begin_export(&ExportKey("key".into()), &request, plan))
+    }
+
     fn latest_stamp(&self) -> Option<RunId> {
         self.cluster.tables.root.latest_stamp()
     }
@@ -90,12 +97,22 @@ fn one_machine_that_missed_a_commit_keeps_its_copies_of_the_output() {
 
 /// An export begins by withdrawing the tables of jobs that have failed, which may have been run again since.
 #[test]
-fn no_export_begins_while_no_node_is_up() {
+fn no_export_withdraws_a_table_while_no_node_is_up() {
     let mut rig = on_old_catalogue();
     rig.wait(100);
     rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
-    let request = ExportRequest { jobs: vec![JobId(2)], to: "/out".into(), ..Default::default() };
-    let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
-    let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
-    assert!(rig.act(|cluster| cluster.begin_export(&ExportKey("key".into()), &request, plan)).is_err());
+    assert!(rig.begin_export_of(2).is_err());
+}
+
+/// The last machine of a sound cluster looks the same, and its results must stay readable.
+#[test]
+fn one_machine_of_many_exports_its_results_and_says_what_writes_wait_for() {
+    let mut rig = on_old_catalogue();
+    rig.disks[0] = rig.disks.iter().flat_map(Disk::clone).collect();
+    rig.rejoin(0..1);
+    rig.wait(100);
+    assert_eq!(rig.begin_export_of(1), Ok(true));
+    assert!(rig.cluster.check_writable().unwrap_err().message.contains("start another"));
+    rig.start_with_empty_disk(1);
+    assert!(rig.cluster.check_writable().is_ok());
 }
