@@ -33,4 +33,17 @@ is named after up to 5 s of that, a heartbeat and seven rounds, which is over 10
 
 **Cost.** A sound node whose timers are always late is measured three times in 8 s, and not once in 6 s. Rounds are made one at a time, so on a starved host a real suspect may wait for one of those.
 
-**Attempt to break it.** None yet. Three false measurements in a row would still buy a respite.
+**Attempt to break it.** A second reader began the stops at every tenth of a second of 30 s, without a clock, on one host whose timers are always late. The node was named after at most
+8.5 s with no false measurement, 9.7 s with one and 10.5 s with two in a row, against 8.5, 14.5 and 20.5 s before. Three in a row still buy a respite, and then it takes up to 16.5 s.
+
+A sound node whose timers are always late is measured 2.25 times as often on one host, and 1.8 times between hosts. A measurement sleeps on a timer of 2 ms and takes no compute thread.
+But each is a chance to be blamed. This is how often that happened in ten hours, if measurements were falsely low at random. The node was always taken back.
+
+| falsely low | one host, before | after | between hosts, before | after |
+|---|---|---|---|---|
+| 5% | 0 | 0 | 0 | 0 |
+| 10% | 0 | 0 | 0 | 1 |
+| 20% | 0 | 0 | 19 | 22 |
+| 30% | 1 | 4 | 27 | 30 |
+
+A wait for a core does not lower a measurement, so a starved host alone does not come near that.

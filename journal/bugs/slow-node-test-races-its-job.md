@@ -6,7 +6,7 @@
 
 **Cause.** The test was wrong. Finding a slow processor on one host takes six measurements, and 4.7 s both at `9fc7536` and now. With idle cores the job's 1,000 supersteps take about as long, even on such a node.
 
-**Fix.** The job has 10,000 supersteps. It must still be moved before superstep 1,000, or else within 12 s of the first stop. See [the later mend](one-good-measurement-buys-respite.md) for that limit.
+**Fix.** The job has 10,000 supersteps. It must still be moved before superstep 1,000, or else within 12 s of the first stop and 5 s of the node being named. See [the later mend](one-good-measurement-buys-respite.md) for that limit.
 
 **Test.** That one, in `tests/cluster/slow.rs`.
 
@@ -23,3 +23,6 @@ The first replacement, which asked only for a name within 10 s, had two flaws.
 The old limit came to between 5 and 15 s, depending on the host. The test is still less strict in one respect: it passes a job that is moved after superstep 1,000 but within 12 s.
 With free cores that superstep comes at the very moment at which the sixth measurement is due, so the old limit cannot be kept there.
 The delay of detection is held to 5 s between hosts, and to 6 s on one, by tests without a real clock in `crates/coordinator/src/membership/health/tests.rs`.
+
+A second reader checked the limit of 12 s. It had lost the bound on the time from the naming to the move, which is back. A run fails only if it is both late and far on, and the starved runs, which were late, had made about 100 supersteps.
+In 49 runs on a busy host the job was moved after 3.9 to 6.2 s, at superstep 194 to 1,055. By [the timings without a clock](one-good-measurement-buys-respite.md), a sound build would take three false measurements in a row to fail it. That was never seen, but is not impossible.

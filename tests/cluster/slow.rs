@@ -70,14 +70,22 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
     let await_move = || {
         // A job that has no checkpoint yet resumes from 0, however far it had come.
         let furthest = Cell::new(0);
+        let named_at = Cell::new(None);
+        let is_named =
+            || fixture.cluster.status().is_ok_and(|status| status.nodes.iter().any(|it| it.slow.is_some()));
         fixture.await_job("j0", |job| {
+            named_at.set(named_at.get().or_else(|| is_named().then(Instant::now)));
             let reached = job.resumed_from.first().copied().unwrap_or(job.superstep);
             furthest.set(reached.max(furthest.get()));
             !job.resumed_from.is_empty() || job.state == "done"
         })?;
-        anyhow::Ok((furthest.get(), start.elapsed()))
+        anyhow::Ok((
+            furthest.get(),
+            start.elapsed(),
+            named_at.get().map_or(Duration::ZERO, |at| at.elapsed()),
+        ))
     };
-    let (superstep, moved_after) = scope(|threads| {
+    let (superstep, moved_after, named_for) = scope(|threads| {
         threads.spawn(|| {
             while !is_over.load(Relaxed) && kill_process(pid, Signal::STOP).is_ok() {
                 sleep(Duration::from_millis(190));
@@ -95,9 +103,10 @@ fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_
     assert!(!fixture.job("j0")?.resumed_from.is_empty(), "the job ended on the slow node");
     // On a busy host measurements take longer, but so do supersteps. On an idle one they take 5 s, and the node may have been in
     // a respite of as long when its stops began.
+    let was_prompt = moved_after < Duration::from_secs(12) && named_for < Duration::from_secs(5);
     assert!(
-        superstep < 1000 || moved_after < Duration::from_secs(12),
-        "moved after {moved_after:?}, at superstep {superstep}"
+        superstep < 1000 || was_prompt,
+        "moved after {moved_after:?}, {named_for:?} after the node was named, at superstep {superstep}"
     );
     await_slow(&fixture, &[])
 }
