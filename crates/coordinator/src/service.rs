@@ -40,11 +40,13 @@ impl Coordinator {
             (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
         };
         let workers = self.workers.clone();
-        let survey = move || {
-            let _turn = turn;
-            source::plan(input)
+        let survey = move || source::plan(input);
+        let work = async move {
+            match turn {
+                Some(turn) => turn.call(survey).await,
+                None => workers.blocking(survey).await,
+            }
         };
-        let work = async move { workers.blocking(survey).await };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
     }
@@ -221,7 +223,7 @@ impl Service for Coordinator {
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {
-        exporter::export(self.leadership()?, &self.workers, request, patience).await
+        exporter::export(self.leadership()?, &self.workers, &self.export_turns, request, patience).await
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {
@@ -257,7 +259,12 @@ impl Service for Coordinator {
     }
 
     async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
-        self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await
+        // This is asked first, since the node that ends the doubt may be the one that shows a loss.
+        let is_list_whole = self.leadership()?.check_no_token_is_forgotten();
+        match self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await? {
+            Some(user) => Ok(Some(user)),
+            None => is_list_whole.map(|()| None),
+        }
     }
 
     async fn put_token(&self, token: Token) -> Result<()> {

@@ -49,13 +49,16 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
     let members = view.members;
     if let Some(reason) = members.obstacle_to_storing(true) {
         let may_be_starting = members.is_forming() || members.may_be_booting();
-        let is_a_disk_resting = members.too_few_machines().is_none();
-        if is_a_disk_resting || may_be_starting || members.expects_nodes() || members.may_regain_a_machine() {
+        let has_enough_machines = members.too_few_machines().is_none();
+        if has_enough_machines || may_be_starting || members.expects_nodes() || members.may_regain_a_machine()
+        {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
     }
-    let mut hangs = view.loads.iter().filter_map(|other| other.hung_on.as_ref());
+    // One that has other readers may well get through, so a stream of later loads must not put it off.
+    let delaying = view.loads.iter().filter(|other| !load.has_other_readers || other.key == load.key);
+    let mut hangs = delaying.filter_map(|other| other.hung_on.as_ref());
     if let Some((mount, _)) = &load.hung_on
         && hangs.any(|(other, at)| other == mount && view.cx.now() < *at + RETRY)
     {

@@ -12,13 +12,13 @@ fn job_done_since_backup() -> (Rig, Contents) {
 }
 
 impl Rig {
-    fn lead_on(&mut self, catalogue: Contents, term: u64, config: Config) {
+    pub(super) fn lead_on(&mut self, catalogue: Contents, term: u64, config: Config) {
         self.cluster = Cluster::restore(config, Term(term), &catalogue, self.now).unwrap();
         (self.catalogue, self.term) = (catalogue, term);
     }
 
     /// Starts nodes that remember which cluster they belong to.
-    fn rejoin(&mut self, nodes: Range<usize>) {
+    pub(super) fn rejoin(&mut self, nodes: Range<usize>) {
         let cluster = Some(self.cluster.tables.root.cluster());
         nodes.for_each(|node| self.greet(node, NodeHello { cluster, ..self.hello(node) }));
     }
@@ -252,6 +252,21 @@ fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_the_other_nodes_have_h
     assert!(rig.cluster.check_writable().is_err());
     rig.wait(60);
     assert!(rig.cluster.check_writable().is_ok());
+}
+
+#[test]
+fn no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it() {
+    let (mut rig, _) = job_done_since_backup();
+    rig.change_leader();
+    rig.cluster.note_store(true);
+    for machines in [0..0, 0..1] {
+        rig.rejoin(machines);
+        assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+        rig.wait(100);
+        assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+    }
+    rig.rejoin(1..3);
+    assert!(rig.cluster.check_no_token_is_forgotten().is_ok());
 }
 
 /// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
