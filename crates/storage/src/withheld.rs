@@ -87,6 +87,7 @@ impl PackStore {
     /// Deletes a pack whose table is rotten, on the word that nothing in it is needed. One that can be read after all is taken in.
     pub fn discard(&self, pack: PackId) -> io::Result<()> {
         let _compacting = self.compacting.lock();
+        pack.drop_cached(&*self.disk);
         if !self.withheld(pack).has_rotten_table() || !self.retry_table(pack)? {
             return Ok(());
         }

@@ -190,6 +190,17 @@ async fn a_pack_that_can_be_read_by_the_time_it_is_to_be_discarded_counts_again(
 }
 
 #[tokio::test]
+async fn a_pack_is_not_discarded_on_a_wrong_page_that_the_last_try_left_in_the_cache() {
+    let (disk, store) = holding(&[0]).await;
+    store.clear_cache();
+    disk.set_fault(WRONG);
+    keep_up(&store).await;
+    disk.set_fault(Some(Fault::WrongCache));
+    store.discard(store.stock().rotten_packs).await.unwrap();
+    assert_eq!(jobs(&store).await, [0]);
+}
+
+#[tokio::test]
 async fn packs_whose_versions_are_read_wrong_do_not_stop_the_start() {
     let (disk, before) = holding(&[0]).await;
     put(&before, &[1]).await;

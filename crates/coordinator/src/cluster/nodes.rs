@@ -253,10 +253,12 @@ impl Cluster {
     }
 
     /// A pack whose table fails its checksum may hold the last copy of anything, and may yet be read. So it is kept while
-    /// anything lacks a copy.
+    /// anything lacks a copy, and while the catalogue may not list all that needs one.
     fn discard_rotten_packs(&mut self, node: NodeId, stock: &Stock) {
         if !stock.rotten_packs.is_empty()
             && self.members.is_assembled()
+            && self.members.doubt_about_catalogue().is_none()
+            && self.tables.lists_everything()
             && self.replication.under_replicated(&self.members) == 0
             && let Some(session) = self.members.roster().session_of(node)
         {

@@ -34,8 +34,12 @@ impl Membership {
 
     /// Whether a disk began to fail reads so lately that its copies may yet come back.
     fn expects_copies(&self) -> bool {
-        let mut onsets = self.roster.iter().filter_map(|(_, node)| node.session.as_ref()?.withholds_since);
-        onsets.any(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
+        self.roster.iter().any(|(id, _)| self.expects_copies_from(id))
+    }
+
+    pub fn expects_copies_from(&self, id: NodeId) -> bool {
+        let onset = self.roster.get(id).and_then(|node| node.session.as_ref()?.withholds_since);
+        onset.is_some_and(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
     }
 
     /// Takes a node's word on whether it has copies that its disk fails to read.

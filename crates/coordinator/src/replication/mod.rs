@@ -289,7 +289,7 @@ impl Replication {
         let mut drained = Vec::new();
         for (node, planned) in tasks {
             let is_leaving = roster.is_draining(node) && !members.ring().contains(node);
-            if is_leaving && !self.inventory.holds_anything(node) && !self.unlisted.depends_on(node) {
+            if is_leaving && !self.may_need(node, members) {
                 self.workers.remove(&node);
                 self.unlisted.update(node, BTreeMap::new());
                 drained.push(node);
@@ -327,6 +327,13 @@ impl Replication {
         let fault = fault.filter(|fault| !made_progress || matches!(fault, Fault::Disk(..)))?;
         worker.backoff_until = cx.now() + BACKOFF;
         Some(fault)
+    }
+
+    /// Whether a node has copies, or cannot read at present what may be the copies that are lacking.
+    fn may_need(&self, node: NodeId, members: &Membership) -> bool {
+        self.inventory.holds_anything(node)
+            || self.unlisted.depends_on(node)
+            || (members.expects_copies_from(node) && self.under_replicated(members) > 0)
     }
 
     fn plan_repairs(&mut self, plan: &mut RepairPlan, members: &Membership) {

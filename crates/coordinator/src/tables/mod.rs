@@ -108,4 +108,9 @@ impl Tables {
     pub fn may_be_unlisted(&self, object: Object) -> bool {
         self.root.may_have_forgotten(object) || self.set_aside.may_refer_to(RunId(object.run))
     }
+
+    /// Whether that holds of no object.
+    pub fn lists_everything(&self) -> bool {
+        !self.root.may_have_forgotten_any() && !self.set_aside.may_refer_to_any()
+    }
 }

@@ -253,6 +253,10 @@ impl Root {
         is_from_before && object.kind != Kind::Checkpoint
     }
 
+    pub fn may_have_forgotten_any(&self) -> bool {
+        self.restored_in.is_some()
+    }
+
     /// Tells the operator how many of a node's `unlisted` objects are kept only because of a restore.
     pub fn report_forgotten(&self, node: &str, unlisted: impl Iterator<Item = Object>) {
         let Some(Term(term)) = self.restored_in else { return };

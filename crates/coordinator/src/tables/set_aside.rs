@@ -97,6 +97,10 @@ impl SetAside {
         run.term() < self.protects_before
     }
 
+    pub fn may_refer_to_any(&self) -> bool {
+        self.protects_before > Term(0)
+    }
+
     /// Whether the record with this key is set aside.
     pub fn contains<R: Record>(&self, key: R::Key) -> bool {
         self.reasons.contains_key(&format!("{}/{key}", R::TABLE))

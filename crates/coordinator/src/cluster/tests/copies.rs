@@ -69,8 +69,7 @@ fn a_pack_with_a_rotten_table_is_discarded_only_once_nothing_lacks_a_copy() {
     let mut rig = one_job_done(2);
     let sound = rig.disks[0].clone();
     for node in 0..2 {
-        rig.disks[node].retain(|(object, _), _| object.kind != phantom_storage::Kind::Output);
-        rig.rotten_packs.insert(node, vec![7]);
+        rig.rot_outputs(node);
         rig.tell(node, Report::Damage);
     }
     rig.wait(60);
@@ -82,6 +81,32 @@ fn a_pack_with_a_rotten_table_is_discarded_only_once_nothing_lacks_a_copy() {
     rig.wait(30);
     assert_two_copies(&rig, 0..2);
     assert!(rig.rotten_packs[&1].is_empty());
+}
+
+#[test]
+fn a_drain_waits_for_a_last_copy_that_is_withheld_but_not_for_ever_nor_for_another() {
+    for (is_last, returns) in [(true, true), (true, false), (false, false)] {
+        let mut rig = one_job_done(3);
+        let sound = rig.disks[0].clone();
+        rig.withholding = 0..1;
+        for node in 0..if is_last { 3 } else { 1 } {
+            rig.disks[node].retain(|(object, shard), _| {
+                object.kind != Kind::Output || !sound.contains_key(&(*object, *shard))
+            });
+            rig.tell(node, Report::Damage);
+        }
+        rig.act(|cluster| cluster.drain("n0")).unwrap();
+        rig.wait(30);
+        assert_eq!(rig.cluster.status().nodes.len(), if is_last { 3 } else { 2 });
+        if returns {
+            rig.disks[0] = sound;
+            rig.withholding = 0..0;
+            rig.tell(0, Report::Damage);
+        }
+        rig.wait(70);
+        assert_eq!(rig.cluster.status().nodes.len(), 2);
+        assert_eq!(rig.cluster.status().under_replicated == 0, returns || !is_last);
+    }
 }
 
 #[test]

@@ -113,6 +113,42 @@ fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_
 }
 
 #[test]
+fn a_rotten_pack_may_hold_what_a_restored_backup_does_not_list_and_is_kept_as_long() {
+    let (mut rig, backup) = job_done_since_backup();
+    (0..4).for_each(|node| rig.rot_outputs(node));
+    rig.lead_on(restored(backup, 50), 51, config());
+    rig.rejoin(0..4);
+    rig.wait(60);
+    assert!(rig.rotten_packs.values().all(|packs| packs == &[7]));
+
+    rig.lead_on(rig.catalogue.clone(), 52, Config { abandoned_term: 50, ..config() });
+    rig.rejoin(0..4);
+    rig.wait(60);
+    assert!(rig.rotten_packs.values().all(Vec::is_empty));
+}
+
+#[test]
+fn a_rotten_pack_is_kept_while_a_node_may_yet_show_that_the_catalogue_has_gone_back() {
+    let mut rig = Rig::new(4, None);
+    let backup = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    // These two have all that the old catalogue lists, but no stamp.
+    let everything: BTreeMap<_, _> = rig.disks.iter().flatten().map(|(&copy, &bits)| (copy, bits)).collect();
+    for node in 0..2 {
+        rig.disks[node] = everything.clone();
+        rig.stamps[node] = None;
+        rig.rot_outputs(node);
+    }
+    rig.sessions.fill(SessionId(0));
+    rig.lead_on(backup, 2, config());
+    rig.rejoin(0..2);
+    rig.wait(23);
+    assert!(rig.cluster.members.is_assembled() && rig.cluster.check_writable().is_err());
+    assert!(rig.rotten_packs.values().all(|packs| packs == &[7]));
+}
+
+#[test]
 fn removing_a_snapshot_after_a_restore_spares_the_ids_of_results_that_are_not_listed() {
     let mut rig = Rig::new(4, None);
     let older = rig.catalogue.clone();

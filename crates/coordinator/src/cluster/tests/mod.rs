@@ -157,6 +157,8 @@ struct Rig {
     asked_to_save: Vec<RunId>,
     /// The packs with rotten tables that nodes list.
     rotten_packs: BTreeMap<usize, Vec<u64>>,
+    /// The nodes that say that they have more than they can read.
+    withholding: Range<usize>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -197,6 +199,7 @@ impl Rig {
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),
+            withholding: 0..0,
             versions: BTreeMap::new(),
             passes,
         };
@@ -295,6 +298,12 @@ impl Rig {
     fn tell(&mut self, node: usize, report: Report) {
         let session = self.sessions[node];
         self.act(|cluster| cluster.hear(session, report));
+    }
+
+    /// Moves a node's outputs into a pack whose table is rotten.
+    fn rot_outputs(&mut self, node: usize) {
+        self.disks[node].retain(|(object, _), _| object.kind != Kind::Output);
+        self.rotten_packs.insert(node, vec![7]);
     }
 
     fn root(&self) -> Value {

@@ -120,6 +120,7 @@ impl Rig {
             .map(|(&(object, shard), &pieces)| Holding { object, shard, pieces: pieces.count_ones() })
             .collect();
         stock.rotten_packs = self.rotten_packs.get(&node).cloned().unwrap_or_default();
+        stock.is_withholding = self.withholding.contains(&node);
         stock
     }
 

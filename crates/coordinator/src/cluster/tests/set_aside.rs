@@ -93,6 +93,17 @@ fn what_only_an_unreadable_record_refers_to_outlives_every_disk_that_had_it() {
 }
 
 #[test]
+fn a_rotten_pack_is_kept_while_an_unreadable_record_may_refer_to_it() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    rig.catalogue.insert("job/1".into(), "?".into());
+    (0..2).for_each(|node| rig.rot_outputs(node));
+    rig.restart();
+    assert!(rig.rotten_packs.values().all(|packs| packs == &[7]));
+}
+
+#[test]
 fn what_is_stored_after_a_record_was_set_aside_is_still_deleted() {
     let mut rig = with_every_kind_of_record();
     rig.catalogue.insert("job/1".into(), "?".into());
