@@ -14,7 +14,8 @@ appended to the tail where the first misread note began.
 - A blob or a table that fails its checksum is withheld, as after a [failed read](read-errors-lose-data-until-restart.md). It is
   read again after its file has been dropped from the page cache. A blob's bytes go once it has been written again or deleted by order.
 - After five wrong retries, about 30 s, it is taken for rotten. Jobs no longer wait for it, and it is tried every 20 s to 10 min.
-- A pack with a rotten table cannot say what it holds. The node lists it, and the leader has it discarded once nothing lacks a copy.
+- A pack with a rotten table cannot say what it holds. The node lists it, and the leader has it discarded once nothing lacks a copy
+  and the catalogue is known to list everything.
 - `values` and the tail may be torn, so they must be written over in the end. What fails its checksum there is believed only if three
   readings from the device agree. A device that gives the same wrong bytes each time still passes for rot in these two files.
   The same goes for a pack's version, where wrong readings kept a node from starting.
@@ -27,7 +28,27 @@ the coordinator's `a_pack_with_a_rotten_table_is_discarded_only_once_nothing_lac
 test that expected the start to delete a damaged pack now gives the order first. It expects the same files to go and to stay.
 
 **Cost.** A listing has a new field, and there is a new order. A rotten blob's pack keeps its space until repair has made the new copy, and
-one with a rotten table for as long as anything in the cluster is lost or short of a copy. A job on a snapshot that has rotted in both
-copies fails about 30 s later than it did.
+one with a rotten table for as long as anything in the cluster is lost or short of a copy, or until `--abandon-term` after a restore or
+a record that was set aside. A job on a snapshot that has rotted in both copies fails about 30 s later than it did. Just after the
+ring has changed, such a result is called lost up to 8 s later. A drain may wait up to 90 s for what its node withholds.
 
-**Attempt to break it.** None yet, beyond those tests.
+**Attempt to break it.** It found three more ways to lose a last copy. Each is mended, with a test that failed before.
+
+- `under_replicated` is 0 for what the catalogue does not list. So a rotten pack was discarded under a restored backup, beside a record
+  that was set aside, and before any node had attested the catalogue. The order now waits as the deletion of garbage does
+  (the three tests `a_rotten_pack_…` in the coordinator's `history.rs` and `set_aside.rs`).
+- A draining node that withheld the last copy of something held nothing that counted, so it was retired and `drain --wait` returned.
+  It now stays while its copies are expected back and anything lacks one (`a_drain_waits_for_a_last_copy_that_is_withheld_…`).
+- The last reading before a discard came from the page cache, where the previous try had left its wrong bytes
+  (`a_pack_is_not_discarded_on_a_wrong_page_…`).
+
+Real rot was compared with the build before, on real processes, both under a running node and across a restart: in a blob, a table, a
+pack's last byte, `values` and the tail, and by truncation. Each time the node stayed up, `under_replicated` returned to 0 and stayed,
+and a drain ended. The same packs went, those with a rotten table at a start about 30 s later. A result that was rotten in both copies was
+called lost and ran again, and a job with such a checkpoint began anew within a second. The changed test in `versions.rs` is as
+strict: the same files must go, and those that must stay now also outlive the order.
+
+Three limits were seen in the code and left. The leader counts the other copies by their nodes' last listings, so it may discard a pack,
+after seven wrong readings, beside a copy whose loss has not been reported yet. If a blob comes back after its replacement on the same
+disk has rotted, a restart believes the replacement, and the other machine must supply it again. A truncated pack whose table is not in
+the cache cannot be told from a file of another format, so its space is not given back; before, that was so only at a start.
