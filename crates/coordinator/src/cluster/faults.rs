@@ -8,6 +8,7 @@ use super::{Cluster, SETTLING};
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::membership::Suspect;
 use crate::runs::{Group, PassProgress, Work, memory};
+use crate::scheduler::leeway;
 use crate::tables::records::End;
 
 impl Cluster {
@@ -147,6 +148,9 @@ impl Cluster {
                 // Reading the checkpoint of a wider pass takes memory that the job does not need if it starts again.
                 return self.split_pass(id);
             }
+            let layout = self.runs.layouts().find(|layout| Some(layout.id) == attempt.layout());
+            let shortfall = layout.and_then(|layout| leeway::shortfall(self.view(), pass, layout));
+            let reason = shortfall.as_deref().unwrap_or(reason);
             return self.fail_pass(id, &format!("the job does not fit: {reason}"));
         }
         warn!(pass = %id, lanes, reason, "a pass reached the memory limit, and its jobs will run one by one");

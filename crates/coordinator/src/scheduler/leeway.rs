@@ -7,8 +7,9 @@
 use super::decision::Grant;
 use super::lanes::Room;
 use super::queue::Queued;
-use crate::runs::Layout;
+use crate::runs::{Layout, memory};
 use crate::view::View;
+use crate::work::Pass;
 
 /// Footprints are upper bounds, so a pass that needs so many times the room is worth a try before anything is given up.
 pub const LEEWAY: f64 = 1.25;
@@ -31,4 +32,12 @@ pub fn has_fitted(view: View, queued: &Queued, layout: &Layout) -> bool {
     };
     batch.any(|job| job.started_at.is_some() && job.line.algorithm == own.line.algorithm)
         || view.tables.snapshots[layout.snapshot].first_layout.is_some_and(fits_first_layout)
+}
+
+/// Tells a user what a pass would need to start afresh on a layout, if it was tried in less.
+pub fn shortfall(view: View, pass: &Pass, layout: &Layout) -> Option<String> {
+    let room = Room::beside(view, layout);
+    let needed = room.grant(&Vec::from_iter(pass.record.lanes.iter())).bytes;
+    (needed > room.bytes)
+        .then(|| memory::shortfall(layout.memory() + needed, layout.group.nodes(), view.members.roster()))
 }

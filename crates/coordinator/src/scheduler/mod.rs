@@ -32,7 +32,7 @@ mod help;
 mod inheritance;
 mod lanes;
 mod layouts;
-mod leeway;
+pub mod leeway;
 mod loads;
 mod measurements;
 mod narrowing;

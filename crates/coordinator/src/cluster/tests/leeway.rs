@@ -1,6 +1,6 @@
 //! Shards are dealt otherwise after a fault, so a layout may leave a little less room than the last one did.
 
-use phantom_protocol::memory::Shares;
+use phantom_protocol::memory::{Shares, mebibytes};
 
 use super::*;
 
@@ -106,7 +106,21 @@ fn a_job_that_is_tried_in_too_little_room_fails_if_nodes_keep_having_to_stop_it(
     rig.deal_otherwise(5);
     rig.fail(0, Fault::OutOfMemory("too much".into()));
     rig.fail(0, Fault::OutOfMemory("too much".into()));
-    assert_eq!(rig.job(1).error.unwrap(), "the job does not fit: too much");
+    let error = rig.job(1).error.unwrap();
+    let needed = mebibytes(least_for(&rank(0), rig.census).unwrap());
+    assert!(error.starts_with(&format!("the job does not fit: it needs {needed} of memory")), "{error}");
+}
+
+#[test]
+fn so_does_one_that_has_a_checkpoint_and_it_is_told_the_figure_too() {
+    let mut rig = Rig::new(3, least_for(&between(), census()));
+    rig.submit_to("g", vec![between()], 1);
+    rig.checkpoint(5, 0..3);
+    rig.deal_otherwise(5);
+    for _ in 0..2 {
+        rig.fail(0, Fault::OutOfMemory("too much".into()));
+    }
+    assert!(rig.job(1).error.unwrap().starts_with("the job does not fit: it needs"));
 }
 
 #[test]
