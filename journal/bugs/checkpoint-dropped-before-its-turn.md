@@ -20,3 +20,4 @@ of its lanes still lost its checkpoint, as soon as there was room for that half,
 A pass whose jobs no longer fitted together still gave its checkpoint up at once, to be split. It now waits until the smallest of them could start:
 `so_does_one_whose_jobs_no_longer_fit_together` in `narrowing.rs`, which failed before. That alone made their turn late, because the jobs began to age from zero
 after their pass had waited for its claim. So they inherit its age: `jobs_that_must_start_again_apart_keep_the_turn_that_their_pass_has_waited_for`, which fails without that.
+The inherited age was read for a claim that outlives its job, and for one that a user gains while they have other work running. The first is skipped, and the second ends at the next review of ages, within 0.2 s.

@@ -19,5 +19,14 @@ algorithm, has started, or if it fits the layout that its load built, which is w
 The two real cases held for eight rounds each with the same seeds, as did a third, and one of `communities`. No checkpoint was lost, and the highest peak was 89% of the limit. With the limit lowered further,
 until the footprints were nearly a quarter over the room, both algorithms held for three rounds, and the peak was 88%.
 
-**Cost.** A job that has run and is now up to a quarter too large, as after the loss of a machine, is tried twice before it fails, and its error is then the node's and gives no figure. A job that is tried runs with nothing beside it on its layout.
+**Cost.** A job that has run and is now up to a quarter too large, as after the loss of a machine, is tried twice before it fails with the figure, and others may be suspended to give it the room. So is a job that has never fitted, if a smaller one of its batch and algorithm has started. A job that is tried runs with nothing beside it on its layout.
 A layout that raised a job's need by more than a quarter would still fail it. None was seen.
+
+**Attempt to break it.** A job that failed its tries was not told what it needs. It now is: `a_job_that_is_tried_in_too_little_room_fails_if_nodes_keep_having_to_stop_it` and the test after it failed before.
+
+On two real nodes, `betweenness`, `communities`, `scc` and `triangles` saved in ample memory, and the cluster was started again with 84% to 95% of the limit that they ask for. Those that were tried went on from their checkpoints, and the highest
+peak was 83% of the limit. One that was over a quarter too large failed within a second, with the figure. No node had to stop a try, so that has been seen only in the state machine.
+
+The tests of random events passed on 150 fresh seeds. They never reach a try, so they were also run with just the room for one lane and up to 15% more vertices for each new leader. Of 48 seeds, 34 had tries, and none a panic, a spin
+or a late turn. In one, a load that had a turn every few minutes had not ended after an hour of such crowding. With a little more room, 3 seeds of 72 left a newcomer waiting for over the promised minute.
+Two of those were run without this mend, and did the same.
