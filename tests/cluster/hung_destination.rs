@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use anyhow::{Result, ensure};
-use serde_json::json;
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, eventually};
 use crate::samples::Sample;
@@ -124,4 +124,31 @@ fn exports_whose_folders_hang_leave_the_coordinator_its_threads() -> Result<()> 
         thread::sleep(Duration::from_secs(3));
         Ok(())
     })
+}
+
+#[test]
+fn requests_that_wait_for_a_destination_keep_no_batch_of_their_caller_out() -> Result<()> {
+    let (fixture, listings) = start(|request| request.contains("stuck"))?;
+    fixture.submit("g", &[json!({"name": "stuck", "algorithm": "cc"})])?.arg("--wait").succeed()?;
+    let status: Value = fixture.command("status").json()?;
+    let url = status["coordinators"][0]["url"].as_str().context("no URL")?;
+    let token = fs::read_to_string(fixture.cluster.dir().join("credentials/token"))?;
+    let body = json!({"key": "night", "jobs": [1], "to": "s3://lake/night"}).to_string();
+    let headers = format!("authorization: Bearer {token}\r\ncontent-type: application/json");
+    let headers = format!("{headers}\r\ncontent-length: {}", body.len());
+
+    // A caller has the memory for 32 requests, and each of these keeps its part for a minute.
+    let mut requests = Vec::new();
+    for _ in 0..160 {
+        let mut request = TcpStream::connect(url.trim_start_matches("http://"))?;
+        write!(request, "POST /v1/exports?wait=60 HTTP/1.0\r\n{headers}\r\n\r\n{body}")?;
+        requests.push(request);
+    }
+    eventually(|| {
+        ensure!(listings.load(Relaxed) > 0);
+        Ok(())
+    })?;
+    thread::sleep(Duration::from_secs(1));
+    // The command gives up after two minutes, and the line of requests takes five.
+    fixture.submit("g", &[json!({"name": "ranks", "algorithm": "pagerank"})])?.succeed().map(drop)
 }

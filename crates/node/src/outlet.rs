@@ -183,6 +183,7 @@ mod tests {
         let destinations = Destinations::new(&workers);
         let caller = |bucket| destinations.caller_of(&format!("s3://{bucket}"), &MountTable::default());
         let mut hangs = Vec::new();
+        let input_turns = workers.mount_turns();
         for bucket in 1..30 {
             let (hang, answer) = std::sync::mpsc::channel::<()>();
             hangs.push(hang);
@@ -194,9 +195,23 @@ mod tests {
             advance(SILENCE).await;
             resume();
 
-            assert!(timeout(MINUTE, caller(0).in_turn(|| ())).await.is_ok(), "they hold every turn");
+            assert!(destinations.turns.turn_at("s3://0").now_or_never().is_some(), "they hold every turn");
+            assert!(timeout(MINUTE, caller(0).in_turn(|| ())).await.is_ok(), "they hold every thread");
             assert!(timeout(MINUTE, workers.drive(async {})).await.is_ok(), "they hold every driver");
             assert!(timeout(MINUTE, workers.blocking(|| ())).await.is_ok(), "they hold every disk thread");
         }
+
+        // Loads still have both their turns, each with a driver, and jobs have one even if those hang too.
+        for bucket in 1..=2 {
+            let turn = input_turns.turn_at(&format!("s3://{bucket}")).now_or_never().expect("it is free");
+            let (hang, answer) = std::sync::mpsc::channel::<()>();
+            hangs.push(hang);
+            let (begun, mut has_begun) = unbounded_channel();
+            let read = async move { turn.call_here(|| begun.send(()).map(|()| answer.recv())) };
+            let workers = workers.clone();
+            tokio::spawn(async move { workers.drive(read).await });
+            assert!(timeout(MINUTE, has_begun.recv()).await.is_ok(), "they hold the drivers of loads");
+        }
+        assert!(timeout(MINUTE, workers.drive(async {})).await.is_ok(), "they hold every driver");
     }
 }

@@ -199,8 +199,11 @@ async fn loads_that_wait_know_which_mount_is_silent() {
         readers.push(node.begin_hung_load(&[path], false).await);
     }
     skip(SILENCE).await;
+    // This one has an extra turn, so only its own mount can hold it up.
+    readers.push(node.begin_hung_load(&["/c/monday"], false).await);
+    skip(SILENCE).await;
     let obstacles = Vec::from_iter(readers.iter().filter_map(|reader| reader.obstacle(SILENCE)));
-    assert_eq!(obstacles, ["/a", "/a", "/b"]);
+    assert_eq!(obstacles, ["/a", "/a", "/b", "/c"]);
     assert_eq!(node.reader().obstacle(SILENCE), None);
 }
 

@@ -76,7 +76,8 @@ where
                 .because("the request needs the header `Content-Type: application/json`")
                 .into());
         }
-        let max_bytes = request.extensions().get::<Bound>().expect("every route has a bound").request;
+        let bound = *request.extensions().get::<Bound>().expect("every route has a bound");
+        let max_bytes = bound.request;
         let announced = request.body().size_hint().exact().map_or(max_bytes, |bytes| bytes as usize);
         let expected = announced.min(max_bytes);
 
@@ -97,7 +98,11 @@ where
 
         let checking = FILTER_EXPANSION * text.len().min(LONGEST_FILTER);
         let granted = (needed + checking).max(SMALLEST_GRANT);
-        let budget = if is_small { &server.limits.small_parsing } else { &server.limits.parsing };
+        let budget = match (is_small, bound.names_paths) {
+            (true, true) => &server.limits.small_transfers,
+            (true, false) => &server.limits.small_parsing,
+            (false, _) => &server.limits.parsing,
+        };
         let memory = Grant(budget.take(caller.name(), granted).await);
         let parse =
             spawn_blocking(move || serde_json::from_slice(&text).map(|Strict(value)| Self { value, memory }));

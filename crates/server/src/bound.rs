@@ -27,11 +27,15 @@ pub(crate) struct Bound {
     pub answer: Option<usize>,
     /// What the coordinator allocates for it.
     pub memory: usize,
+    /// Whether it names paths, and so may keep its memory while it waits for a mount.
+    #[serde(skip)]
+    pub names_paths: bool,
 }
 
 impl Bound {
     /// For a route that names one thing, and says little of it.
-    pub const SMALL: Self = Self { request: 16 * KIB, answer: Some(64 * KIB), memory: 16 * MIB };
+    pub const SMALL: Self =
+        Self { request: 16 * KIB, answer: Some(64 * KIB), memory: 16 * MIB, names_paths: false };
 
     /// For a route that takes a small request, and has a long answer.
     pub const fn answering(answer: usize, memory: usize) -> Self {
@@ -41,6 +45,11 @@ impl Bound {
     /// The same, with a body of up to so many bytes.
     pub const fn taking(self, request: usize) -> Self {
         Self { request, ..self }
+    }
+
+    /// The same, for a route whose requests name paths.
+    pub const fn naming_paths(self) -> Self {
+        Self { names_paths: true, ..self }
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Limits {
     pub(crate) parsing: Budget,
     /// In bytes, for small bodies.
     pub(crate) small_parsing: Budget,
+    /// In bytes, for those of loads and exports instead. They may wait for a mount, and no batch must wait behind them.
+    pub(crate) small_transfers: Budget,
     /// In lists, each of which is up to about 20 MB.
     listings: Budget,
     /// In requests for rows that the nodes are working on.
@@ -54,7 +56,7 @@ pub struct Limits {
     answers: Budget,
     /// Turns for resolving the paths that requests name. Each holds a thread.
     resolving: Mounts,
-    /// Each caller's own, since each also holds a part of their share of `small_parsing`.
+    /// Each caller's own, since each also holds a part of their share of `small_transfers`.
     own_resolving: Mutex<HashMap<Option<String>, Mounts>>,
 }
 
@@ -65,6 +67,7 @@ impl Default for Limits {
             uploads: Budget::new(4, MAX_BATCH_BYTES as u32),
             parsing: Budget::new(3, MAX_PARSED_BYTES),
             small_parsing: Budget::new(8, 16 << 20),
+            small_transfers: Budget::new(8, 16 << 20),
             listings: Budget::new(4, 2),
             picks: Budget::new(4, 2),
             answers: Budget::new(4, 32 << 20),
@@ -104,7 +107,7 @@ impl Limits {
         if !is_extra {
             return Ok(outcome.await);
         }
-        // Such requests would otherwise come to hold all of the caller's share of `small_parsing`.
+        // Such requests would otherwise come to hold all of the caller's share of `small_transfers`.
         tokio::time::timeout(SILENCE, outcome)
             .await
             .map_err(|_| format!("it waits for {place}, which does not answer"))

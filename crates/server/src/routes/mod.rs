@@ -60,7 +60,10 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(cluster::issue_token, cluster::revoke_token), Bound::SMALL)
         .with(routes!(quotas::quotas, quotas::set_quota), Bound::SMALL)
         .with(routes!(graphs::graphs), catalogue(64 * MIB))
-        .with(routes!(graphs::load), Bound::answering(8 * MIB, 128 * MIB).taking(MAX_LOAD_REQUEST_BYTES))
+        .with(
+            routes!(graphs::load),
+            Bound::answering(8 * MIB, 128 * MIB).taking(MAX_LOAD_REQUEST_BYTES).naming_paths(),
+        )
         .with(routes!(graphs::remove_graph), Bound::SMALL)
         .with(routes!(loads::loads), Bound::SMALL)
         .with(routes!(loads::cancel_load), Bound::SMALL)
@@ -80,7 +83,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(jobs::job_report), job)
         .with(
             routes!(exports::export),
-            Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_EXPORT_REQUEST_BYTES),
+            Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_EXPORT_REQUEST_BYTES).naming_paths(),
         )
         .into_router()
 }
