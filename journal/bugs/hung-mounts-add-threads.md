@@ -17,3 +17,6 @@ close although it named only a sound folder. A probe also proves nothing of the 
 files and the checks on export roots, and could go on writing for a node that is paused or dead. That has not been tried.
 
 **Test.** `mounts_that_hang_keep_a_node_within_its_threads` in `crates/runtime/tests/mounts.rs` is expected to fail.
+
+**Attempt to break it.** One hung mount cannot earn a node an extra turn, since it holds at most half of the turns. Nodes of one thread were paused four times for 12 s amid 48 loads and exports on six sound mounts,
+which makes every call look hung. They had at most 10 threads, and all of that work ended. A user who named a hung mount in five ways for 70 s added none to a node.

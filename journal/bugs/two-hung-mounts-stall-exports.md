@@ -16,7 +16,7 @@ a mount that has no turn gets an *extra* one, with a thread of its own. Another 
 at most one thread to a set of turns, and the sound ones share one more. The thread ends when its call has returned. Exports no longer borrow the turns of loads.
 The leader has 128 turns for exports' folders. A request whose path is resolved in an extra turn is answered after 10 s, so that it gives its memory back.
 
-Users cannot multiply extra turns. They go by the kernel's list of mounts, so paths, links and FIFOs add none, and the coordinator gives none to a request that names several mounts.
+Extra turns go by the kernel's list of mounts, so no paths, links or FIFOs earn more than one for each entry there, and the coordinator gives none to a request that names several mounts.
 A bucket must lie in a root, and a node hears of it only once it has answered the coordinator.
 
 **Test.** Each of these failed without the mend:
@@ -44,4 +44,18 @@ What mounts that hang still hold up:
 
 - Their users' own quotas: a user's fifth export waits behind four that hang, and so does a ninth survey.
 - A load whose tables lie on several mounts, while the coordinator's turns all hang. That takes 33 mounts, or 9 of those that its own user has named.
-- A caller's requests, of which 32 are worked on at once. With 80 commands waiting for 40 mounts, a batch took 9 s to be accepted. With 160, it took 11 s before this mend, and was not accepted in 30 s after it.
+- A caller's own loads and exports, of which 32 requests are worked on at once. With 160 commands waiting for 40 mounts, a sound load took 11 s and a sound export 60 s.
+
+**Attempt to break it.** It found two faults of the mend, and both are mended.
+
+- With 160 commands waiting for 40 mounts, their caller's batch was not accepted in 30 s, where it had taken 11 s. They had all the memory for that caller's small requests. Loads and exports now have a budget of their own,
+  of 128 MiB, and the batch takes 0.1 s. `requests_that_wait_for_a_destination_keep_no_batch_of_their_caller_out` in `tests/cluster/hung_destination.rs` failed before.
+- A path like `/dev/../mnt/hung` hangs in the name of a sound mount. With one mount hung, a user so got an extra turn for many others of the host's 19, and each also took one of the 128 turns that all callers share. On a host of many mounts,
+  one user could have held them all. A caller's extra turn now takes no shared one: `a_user_whose_paths_hang_in_the_name_of_every_mount_keeps_nobody_else_from_them` in `crates/server/src/limits.rs`, which failed before.
+  Such a user still keeps a thread of the coordinator for each mount. Nodes see only paths that have been resolved.
+
+Publishing was read for a deadlock and for harm by a deposed leader. A turn at a folder is no lock, and nobody waits for one. A leader that waits for a turn after its proof is like
+[one that is frozen there](frozen-leader-guts-table.md), and that reproduction still says `held`. It may make a folder late or discard staged files, which no reader sees.
+
+The replaced tests were compared with the new. These had lost two checks, which are back: that a sound destination has its turn without a further wait, and that loads keep their turns and drivers.
+`loads_that_wait_know_which_mount_is_silent` has its third mount again, whose load now reads and so names its own. The 10 s beside two hung destinations are a real loss, as the cost says.

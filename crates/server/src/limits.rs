@@ -101,14 +101,13 @@ impl Limits {
         let own =
             self.own_resolving.lock().entry(user).or_insert_with(|| Mounts::new(16, Workers::new(1))).clone();
         let (own_turn, place) = own.turn_for(paths, PATIENCE).await?;
-        let turn = self.resolving.turn_within(&place, PATIENCE).await?;
-        let is_extra = own_turn.is_extra();
-        let outcome = turn.call(move || own_turn.call_here(call));
-        if !is_extra {
-            return Ok(outcome.await);
+        if !own_turn.is_extra() {
+            let turn = self.resolving.turn_within(&place, PATIENCE).await?;
+            return Ok(turn.call(move || own_turn.call_here(call)).await);
         }
-        // Such requests would otherwise come to hold all of the caller's share of `small_transfers`.
-        tokio::time::timeout(SILENCE, outcome)
+        // An extra turn brings its own thread, so no caller holds more than their part of the shared turns. Without an end
+        // to the wait, such requests would come to hold all of the caller's share of `small_transfers`.
+        tokio::time::timeout(SILENCE, own_turn.call(call))
             .await
             .map_err(|_| format!("it waits for {place}, which does not answer"))
     }
@@ -180,32 +179,50 @@ pub(crate) async fn enforce(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::Sender;
+
+    use tokio::task::JoinSet;
     use tokio::time::{advance, pause, resume};
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_path_is_resolved_beside_any_number_of_mounts_that_hang() {
-        let limits = Arc::new(Limits::default());
+    /// The requests of a caller who has named 150 places that hang, and what lets those answer when it is dropped.
+    async fn hang_on_many_mounts(limits: &Arc<Limits>, caller: Caller) -> (JoinSet<()>, Vec<Sender<()>>) {
         let mut hangs = Vec::new();
-        let mut requests = tokio::task::JoinSet::new();
+        let mut requests = JoinSet::new();
         for bucket in 0..150 {
             let (hang, answer) = std::sync::mpsc::channel::<()>();
             hangs.push(hang);
             let (begun, has_begun) = tokio::sync::oneshot::channel();
             let call = move || begun.send(()).map(|()| answer.recv());
             let limits = limits.clone();
+            let caller = caller.clone();
             requests.spawn(async move {
-                limits.resolve(&Caller::Operator, vec![format!("s3://{bucket}")], call).await
+                let _ = limits.resolve(&caller, vec![format!("s3://{bucket}")], call).await;
             });
             has_begun.await.expect("they hold every turn");
             pause();
             advance(SILENCE).await;
             resume();
         }
+        (requests, hangs)
+    }
+
+    #[tokio::test]
+    async fn a_path_is_resolved_beside_any_number_of_mounts_that_hang() {
+        let (mut requests, _hangs) = hang_on_many_mounts(&Arc::default(), Caller::Operator).await;
         for _ in 16..150 {
             let ended = tokio::time::timeout(Duration::from_secs(60), requests.join_next()).await;
             assert!(ended.is_ok(), "they keep the caller's memory");
         }
+    }
+
+    /// A path like `/sound/../hung` hangs in the name of a sound mount.
+    #[tokio::test]
+    async fn a_user_whose_paths_hang_in_the_name_of_every_mount_keeps_nobody_else_from_them() {
+        let limits = Arc::default();
+        let _hung = hang_on_many_mounts(&limits, Caller::User("eve".into())).await;
+        let resolved = limits.resolve(&Caller::User("ann".into()), vec!["s3://0".into()], || ()).await;
+        assert_eq!(resolved, Ok(()));
     }
 }
