@@ -44,7 +44,8 @@ What mounts that hang still hold up:
 
 - Their users' own quotas: a user's fifth export waits behind four that hang, and so does a ninth survey.
 - A load whose tables lie on several mounts, while the coordinator's turns all hang. That takes 33 mounts, or 9 of those that its own user has named.
-- A caller's own loads and exports, of which 32 requests are worked on at once. With 160 commands waiting for 40 mounts, a sound load took 11 s and a sound export 60 s.
+- A caller's own loads and exports, of which 32 requests are worked on at once. With 160 commands waiting for 40 mounts, a sound load took 11 to 24 s and a sound export 60 to 84 s.
+  After two minutes of that, the waiting loads' commands gave up because no leader answered, as they did before this mend.
 
 **Attempt to break it.** It found two faults of the mend, and both are mended.
 
