@@ -240,6 +240,21 @@ def test_an_export_outlasts_a_busy_server(s3, cluster, monkeypatch, step, method
     assert len(pa.concat_tables(pq.read_table(io.BytesIO(body)) for body in bodies)["rank"]) == 3
 
 
+@pytest.mark.parametrize(
+    ("step", "method", "pattern"),
+    [("around", "HEAD", "^patient/_SUCCESS"), ("turn", "PUT", "/part-last"), ("upload", "PUT", "/part-0$")],
+)
+def test_a_download_outlasts_a_busy_server(s3, cluster, monkeypatch, step, method, pattern):
+    graph = cluster.load(f"patient-{step}", "s3://graphs/small.csv")
+    folder = f"patient/{step}"
+    graph.cc().save(f"s3://graphs/{folder}")
+    refused = be_busy(monkeypatch, lambda *it: it[0] == method and re.search(pattern, it[1]))
+    graph.pagerank().save(f"s3://graphs/{folder}")
+    assert len(refused) == 9
+    assert keys(s3, f"{folder}/") == [f"{folder}/_SUCCESS", f"{folder}/result.parquet"]
+    assert b"rank" in s3.get_object(Bucket="graphs", Key=f"{folder}/result.parquet")["Body"].read()
+
+
 def test_a_file_that_may_yet_appear_is_published_under_the_same_name(s3, cluster, monkeypatch):
     batch = cluster.load("unsure", "s3://graphs/small.csv").submit([{"name": "a", "algorithm": "cc"}])
     refused = be_busy(monkeypatch, lambda method, key: method == "PUT" and "-00000-" in key)

@@ -1,7 +1,9 @@
 //! Tells a fault of S3 that may pass from a mistake, and says for how long it is waited out.
 
-use std::io;
 use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use crate::tables::Error;
 
 /// An endpoint that has never answered is probably wrong, so it gets only so many tries and so much time.
 const TRIES_AT_A_STRANGER: u32 = 3;
@@ -10,7 +12,7 @@ const PATIENCE_WITH_A_STRANGER: Duration = Duration::from_secs(10);
 /// A reader waits less long than a writer: a load holds its memory meanwhile, and loses nothing that cannot be read again.
 const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 
-/// S3 gave no answer, or said that it cannot serve now. The request may have been served, or may yet be.
+/// A request to S3 failed, and not by a known mistake. The request may have been served, or may yet be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{reason}")]
 pub struct Outage {
@@ -48,11 +50,40 @@ impl Outage {
         }
     }
 
+    /// Repeats a `call` that sends no request, for as long as an endpoint that has never answered is waited for.
+    pub(super) fn try_briefly<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        repeat(PATIENCE_WITH_A_STRANGER, call, |error| Self::behind(error).is_some())
+    }
+
+    /// Repeats a `step` of a download, for as long as it meets an outage of an endpoint that has answered.
+    pub(super) fn wait_out<T>(step: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        repeat(Self::PATIENCE, step, |error| matches!(error, Error::Outage(_, it) if it.has_answered))
+    }
+
     /// Whether to try again, after so many `tries` of which the first failed so long `ago`.
     pub fn may_pass(&self, tries: u32, ago: Duration) -> bool {
         match self.has_answered {
             true => ago < Self::PATIENCE,
             false => tries < TRIES_AT_A_STRANGER || ago < PATIENCE_WITH_A_STRANGER,
+        }
+    }
+}
+
+/// The `patience` counts from the first failure.
+fn repeat<T, E>(
+    patience: Duration,
+    call: impl Fn() -> Result<T, E>,
+    may_pass: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let mut failed_at = None;
+    loop {
+        match call() {
+            Err(error)
+                if may_pass(&error) && failed_at.get_or_insert_with(Instant::now).elapsed() < patience =>
+            {
+                thread::sleep(Outage::PAUSE);
+            }
+            outcome => return outcome,
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::tables::publish::{
 pub use crate::tables::publish::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape,
 };
-use crate::tables::{Error, s3};
+use crate::tables::{Error, Outage, s3};
 
 /// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
 const ASIDE_PREFIX: &str = ".earlier-";
@@ -43,8 +43,8 @@ pub fn create_folder(path: &str) -> io::Result<()> {
 pub fn create_parent(path: &str) -> Result<(), Error> {
     let place = Place::at(path);
     place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
-    publish::refuse_enclosing_table(&place)?;
-    publish::refuse_partitions(&place)
+    Outage::wait_out(|| publish::refuse_enclosing_table(&place))?;
+    Outage::wait_out(|| publish::refuse_partitions(&place))
 }
 
 /// Fails if a download of this `shape` could not be published in `folder`, and changes nothing.
@@ -52,7 +52,7 @@ pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
     let place = Place::at(folder);
     let absolute = if place.is_s3() { Ok(folder.into()) } else { std::path::absolute(folder) };
     if let Some(parent) = absolute.as_deref().ok().and_then(Path::parent).and_then(Path::to_str) {
-        publish::refuse_enclosing_table(&Place::at(parent))?;
+        Outage::wait_out(|| publish::refuse_enclosing_table(&Place::at(parent)))?;
     }
     survey(&place)?.admit(&place, shape)
 }
@@ -174,19 +174,22 @@ fn withdraw_without_a_turn(place: &Place, contents: &Contents) -> io::Result<()>
 }
 
 fn survey(place: &Place) -> Result<Contents, Error> {
-    Contents::of(place, None).map_err(|error| cannot_write(&place.path, error))
+    Outage::wait_out(|| Contents::of(place, None).map_err(|error| cannot_write(&place.path, error)))
 }
 
-/// A command that still runs is entitled to its turn, however long it has been frozen.
+/// A command that still runs is entitled to its turn, however long it has been frozen. After an outage it takes a new one.
 fn change(
     place: &Place,
     is_private: bool,
     decide: impl Fn(&Turn, &Contents) -> Result<Option<Change>, Error>,
 ) -> Result<(), Error> {
+    let take_turn = || {
+        let turn = Turn::open(place, is_private).map_err(|error| cannot_write(&place.path, error))?;
+        turn.take(None, &decide)
+    };
     for attempt in 0..ATTEMPTS {
         thread::sleep(publish::pause_before(attempt));
-        let turn = Turn::open(place, is_private).map_err(|error| cannot_write(&place.path, error))?;
-        if turn.take(None, &decide)? == Outcome::Done {
+        if Outage::wait_out(take_turn)? == Outcome::Done {
             return Ok(());
         }
     }

@@ -30,6 +30,15 @@ use crate::tables::file::{CHANGED, File, STOPPED};
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
 const SCHEME: &str = "s3://";
+/// The errors with which S3 asks for a request to be repeated, whatever their status.
+const PASSING_CODES: [&str; 6] = [
+    "IncompleteBody",
+    "InternalError",
+    "OperationAborted",
+    "RequestTimeout",
+    "ServiceUnavailable",
+    "SlowDown",
+];
 
 /// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
 static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
@@ -172,8 +181,9 @@ impl Object {
         let builder = configure(&self.bucket, ClientOptions::new().with_default_headers(headers));
         let credentials = client_of(&self.bucket)?.credentials().clone();
         let store = builder.with_credentials(credentials).with_disable_bulk_delete(true).build();
+        let store = store.map_err(explain_setup)?;
         let key = self.key.clone();
-        match wait(async move { store?.delete(&key).await }) {
+        match wait(async move { store.delete(&key).await }) {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) if error.to_string().contains("501 Not Implemented") => self.delete(),
             outcome => outcome.map_err(explain),
@@ -253,7 +263,7 @@ fn connect(bucket: &str) -> io::Result<Arc<dyn ObjectStore>> {
         static MEMORY: LazyLock<Arc<object_store::memory::InMemory>> = LazyLock::new(Arc::default);
         return Ok(MEMORY.clone());
     }
-    Ok(client_of(bucket)?)
+    Ok(Outage::try_briefly(|| client_of(bucket))?)
 }
 
 /// One client for each bucket, so that connections and credentials are reused.
@@ -263,7 +273,7 @@ fn client_of(bucket: &str) -> io::Result<Arc<AmazonS3>> {
     if let Some(store) = stores.get(bucket) {
         return Ok(store.clone());
     }
-    let store = configure(bucket, ClientOptions::new()).build().map_err(explain)?;
+    let store = configure(bucket, ClientOptions::new()).build().map_err(explain_setup)?;
     Ok(stores.entry(bucket.to_owned()).or_insert(Arc::new(store)).clone())
 }
 
@@ -330,9 +340,13 @@ fn start<T: Send + 'static>(
 }
 
 /// Says what to do. A refusal's body is left out, because it repeats the key id and the signature.
+///
+/// An error is an [`Outage`] unless it is known to be a mistake: S3 has refused the request, or it could not be made.
 fn explain(error: object_store::Error) -> io::Error {
     let text = error.to_string();
-    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map(|(code, _)| code);
+    let between = |start, end| Some(text.split_once(start)?.1.split_once(end)?.0);
+    // The second is how the library reports a key that was not removed.
+    let code = between("<Code>", '<').or_else(|| between("(code: ", ')'));
     let reason = match (code, &error) {
         (Some("NoSuchBucket"), _) => "there is no such bucket".to_owned(),
         (_, object_store::Error::NotFound { .. }) => "there is no such object or folder".to_owned(),
@@ -344,18 +358,28 @@ fn explain(error: object_store::Error) -> io::Error {
         (None, _) => format!("{text}; check AWS_ENDPOINT_URL, AWS_REGION and the credentials"),
     };
     let causes = || std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    let status = causes().find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
-    // A copy can fail after its status has been sent, and 501 is for a call that the server will never know.
-    let is_busy =
-        matches!(code, Some("InternalError" | "SlowDown" | "ServiceUnavailable" | "RequestTimeout"))
-            || status.is_some_and(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..));
-    let is_silent = causes()
-        .filter_map(|cause| cause.downcast_ref::<HttpError>())
-        .any(|error| error.kind() != HttpErrorKind::InvalidRequest);
-    match is_busy || is_silent {
-        true => io::Error::other(Outage { reason, has_answered: is_busy || HAS_ANSWERED.load(Relaxed) }),
-        false => io::Error::other(reason),
+    let failed_request = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+    let status = failed_request.and_then(RetryError::status);
+    let http = causes().find_map(|cause| cause.downcast_ref::<HttpError>());
+    // A copy or a removal can fail after its status has been sent, and 501 is for a call that the server will never know.
+    let is_busy = code.is_some_and(|code| PASSING_CODES.contains(&code))
+        || status.is_some_and(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..));
+    let is_refused = code.is_some() || status.is_some() || text.contains("redirect without LOCATION");
+    let is_misused = !matches!(error, object_store::Error::Generic { .. })
+        || http.is_some_and(|error| error.kind() == HttpErrorKind::InvalidRequest);
+    if !is_busy && (is_refused || is_misused) {
+        return io::Error::other(reason);
     }
+    let is_answer_cut = http.is_some() && failed_request.is_none();
+    io::Error::other(Outage { reason, has_answered: is_busy || is_answer_cut || HAS_ANSWERED.load(Relaxed) })
+}
+
+/// As [`explain`], for a client that could not be made. Its settings are to blame, unless it was the part that reads the
+/// machine's certificates, which takes a file descriptor.
+fn explain_setup(error: object_store::Error) -> io::Error {
+    let may_pass = matches!(error, object_store::Error::Generic { store: "HTTP client", .. });
+    let error = explain(error);
+    if may_pass { error } else { io::Error::other(error.to_string()) }
 }
 
 #[cfg(test)]
@@ -378,5 +402,50 @@ mod tests {
             put(text);
             assert_eq!(object.read(1..3, &listed).unwrap_err().to_string(), CHANGED);
         }
+    }
+
+    /// What becomes of a listing or a removal that is answered with this `body`, of which so many bytes are `lost`.
+    fn outage_after(is_removal: bool, status: u16, body: &str, lost: usize) -> Option<Outage> {
+        use std::io::Write;
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = configure("bucket", ClientOptions::new())
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_skip_signature(true)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let answer = format!("HTTP/1.1 {status} X\r\nContent-Length: {}\r\n\r\n{body}", body.len() + lost);
+        std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept()?;
+            stream.peek(&mut [0])?;
+            stream.write_all(answer.as_bytes())?;
+            stream.shutdown(std::net::Shutdown::Write)?;
+            io::copy(&mut stream, &mut io::sink())
+        });
+        let store = builder.build().unwrap();
+        let outcome = wait(async move {
+            match is_removal {
+                true => store.delete(&"key".into()).await,
+                false => store.list_with_delimiter(None).await.map(drop),
+            }
+        });
+        Outage::behind(&explain(outcome.unwrap_err())).cloned()
+    }
+
+    #[test]
+    fn only_an_error_that_is_known_to_be_a_mistake_is_no_outage() {
+        let error = |code| format!("<Error><Key>key</Key><Code>{code}</Code><Message>No.</Message></Error>");
+        let not_removed = |code| format!("<DeleteResult>{}</DeleteResult>", error(code));
+        assert!(outage_after(false, 200, "<ListBucketResult>", 9).unwrap().has_answered);
+        assert!(outage_after(true, 200, &not_removed("InternalError"), 0).unwrap().has_answered);
+        assert!(outage_after(false, 400, &error("RequestTimeout"), 0).unwrap().has_answered);
+        assert!(outage_after(true, 409, &error("OperationAborted"), 0).unwrap().has_answered);
+        assert!(outage_after(false, 200, "<ListBucketResult><Contents>", 0).is_some());
+
+        assert_eq!(outage_after(true, 200, &not_removed("AccessDenied"), 0), None);
+        assert_eq!(outage_after(false, 301, "", 0), None);
+        for (status, code) in [(400, "InvalidArgument"), (403, "AccessDenied"), (404, ""), (501, "")] {
+            assert_eq!(outage_after(false, status, &error(code), 0), None);
+        }
+        let half_configured = AmazonS3Builder::new().with_bucket_name("bucket").with_access_key_id("id");
+        assert_eq!(Outage::behind(&explain_setup(half_configured.build().unwrap_err())), None);
     }
 }
