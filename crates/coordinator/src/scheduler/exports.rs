@@ -113,7 +113,8 @@ fn try_to_start(view: View, export: &Export) -> Step {
     let nodes = members.ring().nodes();
     let roster = members.roster();
     // The estimate is generous, and a node stops an export that does not fit, so a tight limit is no reason to refuse.
-    let each = writer_bytes(&export.plan).min(memory::budget(nodes, roster) / 2).max(1);
+    // It asks for no more than idle nodes have, even if that is nothing.
+    let each = writer_bytes(&export.plan).min(memory::budget(nodes, roster) / 2);
     match layouts::make_room(view, nodes, each, None) {
         Err(decision) => Step::MakeRoom(decision),
         Ok(false) => {
@@ -124,7 +125,7 @@ fn try_to_start(view: View, export: &Export) -> Step {
             let threads = nodes.iter().map(|&node| roster.threads(node)).max().unwrap_or(1);
             let has_run_short = matches!(export.last_fault, Some(Fault::OutOfMemory(_)));
             let spare = if has_run_short { 0 } else { view.runs.ledger().free(nodes, roster) / 2 };
-            let writers = (spare / each).clamp(1, threads.max(1) as u64);
+            let writers = (spare / each.max(1)).clamp(1, threads.max(1) as u64);
             Step::Start { assignment, writers: writers as usize, memory: writers * each }
         }
     }

@@ -15,13 +15,48 @@ fn one_file_unstaged() -> (Rig, ExportKey) {
     let mut rig = Rig::new(2, None);
     rig.submit(vec![lone(0, "a")]);
     rig.finish();
+    let key = export_one_file(&mut rig);
+    (rig, key)
+}
+
+fn export_one_file(rig: &mut Rig) -> ExportKey {
     let key = ExportKey("key".into());
     let request = ExportRequest { jobs: vec![JobId(1)], to: "/out".into(), ..Default::default() };
     let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
     let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
     rig.act(|cluster| cluster.begin_export(&key, &request, plan)).unwrap();
     rig.act(|cluster| cluster.note_export_prepared(&key, vec![FILE]));
-    (rig, key)
+    key
+}
+
+/// A cluster with one result, of which a node has come back with a limit that leaves nothing for work.
+fn with_a_tiny_node() -> Rig {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    rig.kill(1);
+    rig.memory = Some(24 << 20);
+    rig.start(1);
+    rig.wait(10);
+    rig
+}
+
+#[test]
+fn an_export_starts_on_a_node_that_has_no_memory_to_promise_and_fails_if_it_does_not_fit() {
+    let mut rig = with_a_tiny_node();
+    let key = export_one_file(&mut rig);
+    rig.wait(1);
+    assert_eq!(rig.cluster.exports.get(&key).unwrap().waiting, None);
+    for _ in 0..60 {
+        if let Some(attempt) = rig.cluster.runs.attempt_at(&Work::Export(key.clone())) {
+            let fault = Fault::OutOfMemory("the limit is 24 MiB".into());
+            rig.tell(1, Report::Run(attempt.run, Event::Failed(fault)));
+        }
+        rig.act(|cluster| cluster.follow_export(&key));
+        rig.wait(1);
+    }
+    let refusal = rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err();
+    assert!(refusal.message.contains("24 MiB"), "{refusal}");
 }
 
 #[test]
