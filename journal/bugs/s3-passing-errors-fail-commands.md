@@ -1,0 +1,21 @@
+# Passing faults of S3 were taken for the user's mistake
+
+**State:** mended.
+
+**How it showed.** In the check of the promises (P44, P46, P61). A load, an export or a download failed at once as `invalid` when the body of a listing
+was cut short, when S3 answered a removal with `InternalError` for one key, or when the leader had no file descriptor while it made a client.
+
+**Cause.** An error was an outage only if it was on a list. A cut listing was on it, but did not count as a sign that the endpoint is the right one.
+A download waited out no outage at all, except in a read or in its last copies.
+
+**Fix.** An error is an outage unless it is known to be a mistake: S3 refused the request, or a setting is wrong (`explain` in `io/src/tables/s3.rs`).
+Half an answer shows that the endpoint answers. A client whose certificates cannot be read is made again for 10 s, and that is an outage afterwards.
+A download repeats each look at its folder, and takes a new turn, for five minutes, as a leader does.
+
+**Test.** `only_an_error_that_is_known_to_be_a_mistake_is_no_outage` in `s3.rs`, and `test_a_download_outlasts_a_busy_server` in
+`python/tests/test_s3.py`. Both failed before. Making the client again was tried only by hand, with an `SSL_CERT_FILE` that appeared after 3 s.
+
+**Cost.** A server that has answered, and then keeps sending what cannot be understood, fails a command after two or five minutes instead of at once.
+A machine without certificates is told so 10 s later for each try. A download that waits does not say why.
+
+**Attempt to break it.** None yet.
