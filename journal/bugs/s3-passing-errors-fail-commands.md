@@ -13,9 +13,11 @@ Half an answer shows that the endpoint answers. A client whose certificates cann
 A download repeats each look at its folder, and takes a new turn, for five minutes, as a leader does.
 
 **Test.** `only_an_error_that_is_known_to_be_a_mistake_is_no_outage` in `s3.rs`, and `test_a_download_outlasts_a_busy_server` in
-`python/tests/test_s3.py`. Both failed before. Making the client again was tried only by hand, with an `SSL_CERT_FILE` that appeared after 3 s.
+`python/tests/test_s3.py`, beside `test_an_export_ends_though_each_key_is_removed_only_at_the_second_try`. All failed before.
+Making the client again was tried only by hand, with an `SSL_CERT_FILE` that appeared after 3 s.
 
 **Cost.** A server that has answered, and then keeps sending what cannot be understood, fails a command after two or five minutes instead of at once.
 A machine without certificates is told so 10 s later for each try. A download that waits does not say why.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** When one removal in thirteen was refused for its key, an export began its turn again and again, and had not ended after a minute.
+Such a removal is now repeated by itself for 4 s, like any request that fails.

@@ -255,6 +255,29 @@ def test_a_download_outlasts_a_busy_server(s3, cluster, monkeypatch, step, metho
     assert b"rank" in s3.get_object(Bucket="graphs", Key=f"{folder}/result.parquet")["Body"].read()
 
 
+def test_an_export_ends_though_each_key_is_removed_only_at_the_second_try(s3, cluster, monkeypatch):
+    graph = cluster.load("twice", "s3://graphs/small.csv")
+    serve = S3Response._bucket_response_delete_keys
+    refused = set()
+
+    def serve_or_refuse(response, *arguments):
+        key = re.search("<Key>(.*?)</Key>", str(response.body))[1]
+        if key in refused:
+            return serve(response, *arguments)
+        refused.add(key)
+        error = f"<Error><Key>{key}</Key><Code>InternalError</Code><Message>Try again.</Message></Error>"
+        return 200, {}, f"<DeleteResult>{error}</DeleteResult>"
+
+    monkeypatch.setattr(S3Response, "_bucket_response_delete_keys", serve_or_refuse)
+    for algorithm in ["cc", "pagerank"]:
+        graph.submit([{"name": "a", "algorithm": algorithm}]).export("s3://graphs/twice")
+    assert refused
+    marker, *parts = keys(s3, "twice/")
+    assert marker == "twice/a/_SUCCESS"
+    bodies = [s3.get_object(Bucket="graphs", Key=key)["Body"].read() for key in parts]
+    assert len(pa.concat_tables(pq.read_table(io.BytesIO(body)) for body in bodies)["rank"]) == 3
+
+
 def test_a_file_that_may_yet_appear_is_published_under_the_same_name(s3, cluster, monkeypatch):
     batch = cluster.load("unsure", "s3://graphs/small.csv").submit([{"name": "a", "algorithm": "cc"}])
     refused = be_busy(monkeypatch, lambda method, key: method == "PUT" and "-00000-" in key)

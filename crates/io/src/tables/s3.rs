@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -30,6 +30,8 @@ use crate::tables::file::{CHANGED, File, STOPPED};
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
 const SCHEME: &str = "s3://";
+/// For how long one request is repeated before its caller hears of the failure.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The errors with which S3 asks for a request to be repeated, whatever their status.
 const PASSING_CODES: [&str; 6] = [
     "IncompleteBody",
@@ -150,8 +152,20 @@ impl Object {
         if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(changed()) }
     }
 
+    /// The library repeats a request that fails, but not one that is answered with an error for its key. A turn has too many
+    /// removals to begin again for each of those.
     pub fn delete(self) -> io::Result<()> {
-        wait(async move { self.store.delete(&self.key).await.map_err(explain) })
+        wait(async move {
+            let start = Instant::now();
+            loop {
+                match self.store.delete(&self.key).await.map_err(explain) {
+                    Err(error) if Outage::behind(&error).is_some() && start.elapsed() < RETRY_TIMEOUT => {
+                        tokio::time::sleep(RETRY_TIMEOUT / 20).await;
+                    }
+                    outcome => return outcome,
+                }
+            }
+        })
     }
 
     /// The object's entity tag, if it is there and has one.
@@ -284,7 +298,7 @@ fn configure(bucket: &str, options: ClientOptions) -> AmazonS3Builder {
     let _ = rustls::crypto::ring::default_provider().install_default();
     // Patient enough to ride out throttling, and quick enough that a wrong endpoint is reported in seconds.
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
-    let retry = RetryConfig { backoff, max_retries: 8, retry_timeout: Duration::from_secs(4) };
+    let retry = RetryConfig { backoff, max_retries: 8, retry_timeout: RETRY_TIMEOUT };
     let settings = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.to_str().filter(|name| name.starts_with("AWS_"))?;
         Some((name.to_ascii_lowercase().parse().ok()?, value.into_string().ok()?))
