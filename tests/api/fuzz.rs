@@ -119,6 +119,9 @@ impl<'a> Fuzzer<'a> {
     fn request(&mut self, route: &str, operation: &'a Value) -> (String, String) {
         let mut path = format!("{route}?");
         for parameter in operation["parameters"].as_array().into_iter().flatten() {
+            if parameter["in"] == "header" {
+                continue;
+            }
             let name = parameter["name"].as_str().unwrap_or_default();
             let value = self.value(name, &parameter["schema"]);
             let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);

@@ -5,6 +5,7 @@ mod bounds;
 mod fuzz;
 mod limits;
 mod operations;
+mod repeats;
 mod round_trip;
 mod site;
 mod tls;

@@ -94,10 +94,15 @@ impl Answer {
 }
 
 pub fn send(url: &str, token: Option<&str>, method: &str, path: &str, body: &str) -> Result<Answer> {
-    let mut socket = TcpStream::connect(url.split_once("://").context("not a URL")?.1)?;
     let token = token.map(|token| format!("authorization: Bearer {token}\r\n")).unwrap_or_default();
     let headers = format!("{token}content-type: application/json\r\ncontent-length: {}", body.len());
-    socket.write_all(format!("{method} {path} HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes())?;
+    exchange(url, &format!("{method} {path} HTTP/1.0\r\n{headers}\r\n\r\n{body}"))
+}
+
+/// Sends a whole request of HTTP/1.0.
+pub fn exchange(url: &str, request: &str) -> Result<Answer> {
+    let mut socket = TcpStream::connect(url.split_once("://").context("not a URL")?.1)?;
+    socket.write_all(request.as_bytes())?;
     let mut answer = Vec::new();
     socket.read_to_end(&mut answer)?;
     let answer = String::from_utf8_lossy(&answer);

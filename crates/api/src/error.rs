@@ -48,6 +48,11 @@ pub enum ErrorKind {
 }
 
 impl ErrorKind {
+    /// Whether a client repeats a request that has failed so.
+    pub fn is_passing(self) -> bool {
+        matches!(self, Self::Busy | Self::NotLeader | Self::Unavailable)
+    }
+
     /// An error of this kind.
     pub fn because(self, message: impl ToString) -> Error {
         Error { kind: self, message: message.to_string(), leader: None }

@@ -15,6 +15,7 @@ mod reports;
 mod results;
 mod rows;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use access::*;
@@ -31,12 +32,28 @@ pub use reports::*;
 pub use results::*;
 pub use rows::*;
 
+/// The header that has the same value on every try of one command.
+pub const COMMAND_HEADER: &str = "idempotency-key";
+
+/// Something that a client asks for once, though it may have to send the request several times.
+#[derive(Clone, Debug)]
+pub struct Command {
+    /// A user's name, or nothing for the operator.
+    pub caller: String,
+    /// What tells it from the caller's other commands.
+    pub key: String,
+}
+
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///
 /// It trusts its caller: the server has already decided who may do what. Any call's future may be dropped
 /// at any await, and a call whose answer was lost may be repeated.
 #[async_trait]
 pub trait Service: Send + Sync {
+    /// The same service for one try of a command. Only the first try to be decided changes anything, and the others
+    /// succeed or are refused as it was.
+    fn for_command(self: Arc<Self>, command: Command) -> Arc<dyn Service>;
+
     /// The cluster's processes and their health.
     async fn status(&self) -> Result<Status>;
 
@@ -146,8 +163,9 @@ pub trait Service: Send + Sync {
         Ok(self.tokens().await?.into_iter().find(|token| token.hash == hash).map(|token| token.user))
     }
 
-    /// Stores a token durably, replacing any of the same user.
-    async fn put_token(&self, token: Token) -> Result<()>;
+    /// Stores a token durably, replacing any of the same user. Returns the `salt` that it was made from, which is an
+    /// earlier try's if that stored its own.
+    async fn put_token(&self, token: Token, salt: String) -> Result<String>;
 
     /// Forgets a user's token durably.
     async fn revoke_token(&self, user: &str) -> Result<()>;

@@ -9,7 +9,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Client;
+use crate::{Client, fresh_key};
 
 impl Client {
     /// The cluster's processes and their health.
@@ -36,8 +36,9 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<Graph> {
         self.learn_standbys().await?;
+        let key = fresh_key();
         loop {
-            match self.post("/v1/graphs?wait=1", request).await? {
+            match self.post_as(&key, "/v1/graphs?wait=1", request).await? {
                 Load::Loading { progress, waiting } => watch(progress, waiting),
                 Load::Done { graph } => return Ok(graph),
             }
@@ -158,7 +159,10 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<()> {
         self.learn_standbys().await?;
-        while let Export::Running { progress, waiting } = self.post("/v1/exports?wait=1", request).await? {
+        let key = fresh_key();
+        while let Export::Running { progress, waiting } =
+            self.post_as(&key, "/v1/exports?wait=1", request).await?
+        {
             watch(progress, waiting);
         }
         Ok(())
@@ -205,10 +209,15 @@ impl Client {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        parse(&self.coordinators.call(Method::GET, path, Bytes::new()).await?)
+        parse(&self.coordinators.call(Method::GET, path, None, Bytes::new()).await?)
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        self.post_as(&fresh_key(), path, body).await
+    }
+
+    /// As [`Self::post`], for one of the requests of the command with this key.
+    async fn post_as<T: DeserializeOwned>(&self, key: &str, path: &str, body: &impl Serialize) -> Result<T> {
         let body = serde_json::to_vec(body).expect("requests are plain JSON");
         // The server would hang up in the middle of the body, which looks like a failure that is worth a retry.
         if body.len() > MAX_BATCH_BYTES {
@@ -216,11 +225,11 @@ impl Client {
                 format!("the request has {} bytes, and may have {MAX_BATCH_BYTES}; split it", body.len());
             return Err(ErrorKind::Invalid.because(reason));
         }
-        parse(&self.coordinators.call(Method::POST, path, body.into()).await?)
+        parse(&self.coordinators.call(Method::POST, path, Some(key), body.into()).await?)
     }
 
     async fn delete(&self, path: &str) -> Result<()> {
-        parse(&self.coordinators.call(Method::DELETE, path, Bytes::new()).await?)
+        parse(&self.coordinators.call(Method::DELETE, path, Some(&fresh_key()), Bytes::new()).await?)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Finds the leading coordinator, and follows it when it changes.
 //!
-//! Every request of the API is safe to repeat. So a request that fails for a passing reason is simply sent again,
-//! after all known coordinators have been asked which of them leads.
+//! A request that changes something has the same key on every try, by which the cluster lets it take effect once. So one
+//! that fails for a passing reason is simply sent again, after all known coordinators have been asked which of them leads.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Busy, Invalid, NotFound, NotLeader, Unauthenticated, Unavailable};
-use phantom_api::{Error, Result};
+use phantom_api::{COMMAND_HEADER, Error, Result};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, Url};
 use tokio::time::{Instant, sleep};
@@ -73,23 +73,30 @@ impl Coordinators {
         known.dedup();
     }
 
-    /// Repeats a request until a leader answers it.
-    pub async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
-        self.repeat(method, path, body, false).await
+    /// Repeats a request until a leader answers it. One that changes something needs its command's `key`.
+    pub async fn call(&self, method: Method, path: &str, key: Option<&str>, body: Bytes) -> Result<Bytes> {
+        self.repeat(method, path, key, body, false).await
     }
 
     /// As [`Self::call`], for an answer that may take long to make. It waits for as long as the leader shows signs of life.
     pub async fn get_patiently(&self, path: &str) -> Result<Bytes> {
-        self.repeat(Method::GET, path, Bytes::new(), true).await
+        self.repeat(Method::GET, path, None, Bytes::new(), true).await
     }
 
-    async fn repeat(&self, method: Method, path: &str, body: Bytes, is_slow: bool) -> Result<Bytes> {
+    async fn repeat(
+        &self,
+        method: Method,
+        path: &str,
+        key: Option<&str>,
+        body: Bytes,
+        is_slow: bool,
+    ) -> Result<Bytes> {
         let start = Instant::now();
         let mut may_have_taken_effect = false;
         loop {
             let failure = match self.leader().await {
                 Err(failure) => failure,
-                Ok(url) => match self.send(&method, &url, path, body.clone(), is_slow).await {
+                Ok(url) => match self.send(&method, &url, path, key, body.clone(), is_slow).await {
                     Err(failure) if failure.kind == Busy => failure,
                     Err(failure) if matches!(failure.kind, NotLeader | Unavailable) => {
                         self.known.lock().leader = None;
@@ -131,6 +138,7 @@ impl Coordinators {
         method: &Method,
         url: &str,
         path: &str,
+        key: Option<&str>,
         body: Bytes,
         is_slow: bool,
     ) -> Result<Bytes> {
@@ -141,6 +149,9 @@ impl Coordinators {
             .header(CONTENT_TYPE, "application/json");
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
+        }
+        if let Some(key) = key {
+            request = request.header(COMMAND_HEADER, key);
         }
         let request = request.body(body);
         if !is_slow {

@@ -50,7 +50,7 @@ impl Client {
     }
 }
 
-/// A key for a load or a submission, which makes it safe to repeat.
+/// A key for a command, a load or a submission, which makes it safe to repeat.
 pub fn fresh_key() -> String {
     let random = || getrandom::u64().expect("the operating system has randomness");
     format!("{:016x}{:016x}", random(), random())

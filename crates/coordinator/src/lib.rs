@@ -15,7 +15,7 @@
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
 //! | `witnesses`, `keepers` | which nodes have written down how far the catalogue has come, and which keep its latest writes |
-//! | `tables` | the catalogue's snapshots, jobs, tokens and quotas |
+//! | `tables` | the catalogue's snapshots, jobs, tokens, quotas and receipts |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
@@ -55,7 +55,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_algorithms::Registry;
-use phantom_api::{Error, ErrorKind, Process, Result};
+use phantom_api::{Command, Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
@@ -108,6 +108,8 @@ pub struct Coordinator {
     nodes: Client,
     algorithms: Registry,
     workers: Workers,
+    /// The command that this handle's call is a try of.
+    command: Option<Command>,
 }
 
 impl Coordinator {
@@ -138,6 +140,7 @@ pub fn start(
         nodes: Client::new(network.clone()),
         algorithms: config.algorithms,
         workers,
+        command: None,
     };
     let answering = coordinator.clone();
     let leading = coordinator.clone();

@@ -3,18 +3,20 @@
 //! The state machine is behind one lock, which every heartbeat takes. So whatever takes time in proportion to a
 //! user's input, such as checking jobs or planning a load, runs on a blocking thread between two questions.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph, JobId,
-    JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result, Rows,
-    RowsRequest, Service, Source, Status, Submission, Token, async_trait,
+    Batch, BatchId, BatchReport, Command, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph,
+    JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange,
+    Result, Rows, RowsRequest, Service, Source, Status, Submission, Token, async_trait,
 };
 use phantom_protocol::PickRows;
+use serde::Serialize;
 
 use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
-use crate::tables::Tokens;
+use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, exporter, rows, sizing, source};
 
@@ -25,6 +27,32 @@ const PLANNING: Duration = Duration::from_secs(5);
 pub const SURVEYS: usize = 64;
 
 impl Coordinator {
+    /// What names the receipt of this call, if it is a try of a command.
+    fn ticket(&self, subject: Subject, arguments: &impl Serialize) -> Option<Ticket> {
+        self.command.as_ref().map(|command| Ticket::new(command, subject, arguments))
+    }
+
+    /// Makes a change that has no answer, once for each command.
+    async fn change_once(
+        &self,
+        subject: Subject,
+        change: impl FnOnce(&mut Cluster) -> Result<()>,
+    ) -> Result<()> {
+        let ticket = self.ticket(subject, &());
+        self.leadership()?.change(|cluster| cluster.once(ticket.as_ref(), change)).await
+    }
+
+    /// Commits the outcome of a command that takes more than one question, before its client is told.
+    async fn settle(&self, ticket: Option<Ticket>, outcome: Result<()>) -> Result<()> {
+        let is_passing = outcome.as_ref().is_err_and(|error| error.kind.is_passing());
+        let Some(ticket) = ticket.filter(|_| !is_passing) else { return Ok(()) };
+        let settle = |cluster: &mut Cluster| {
+            cluster.settle(&ticket, outcome);
+            Ok(())
+        };
+        self.leadership()?.ask(settle).await
+    }
+
     /// Plans a load, or follows the plan that an earlier request with this `key` began. Says why, if it is not ready yet.
     async fn plan(
         &self,
@@ -47,6 +75,26 @@ impl Coordinator {
         let work = async move { workers.blocking(survey).await };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
+    }
+
+    /// Starts a load or follows it, and waits at most `patience` for its end.
+    async fn follow_load(&self, request: source::Request, patience: Duration) -> Result<Load> {
+        let leadership = self.leadership()?;
+        if leadership.query(|view, _| snapshots::load_status(view, &request)).await?.is_none() {
+            let invalid = |reason| ErrorKind::Invalid.because(reason);
+            let LoadRequest { source, mirroring, user, .. } = request.load.clone();
+            let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
+            let planned = match self.plan(request.fingerprint.as_str(), user.as_deref(), source).await {
+                Ok(planned) => planned.map_err(invalid)?,
+                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
+            };
+            leadership.act(|cluster| cluster.begin_load(&request, planned, mirroring.unwrap_or_default()))?;
+        }
+        let is_loading =
+            |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
+        leadership.wait(patience, |view| !is_loading(view)).await;
+        let removed = || snapshots::removed_again(&request.load.name);
+        leadership.query(|view, _| snapshots::load_status(view, &request)?.ok_or_else(removed)).await
     }
 
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
@@ -73,22 +121,27 @@ impl Coordinator {
     }
 
     /// A revocation must outlast the loss of any store, so this always waits for the nodes to write it down.
-    async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+    async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<String>) -> Result<String> {
         let leadership = self.leadership()?;
-        leadership.change(change).await?;
+        let ticket = self.ticket(Subject::Administration, &());
+        let answer = leadership.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await?;
         leadership.await_witnesses(leadership.peek(|view| view.tables.root.latest_revocation())).await;
-        Ok(())
+        Ok(answer)
     }
 }
 
 #[async_trait]
 impl Service for Coordinator {
+    fn for_command(self: Arc<Self>, command: Command) -> Arc<dyn Service> {
+        Arc::new(Self { command: Some(command), ..Self::clone(&self) })
+    }
+
     async fn status(&self) -> Result<Status> {
         self.leadership()?.status().await
     }
 
     async fn drain(&self, node: &str) -> Result<()> {
-        self.leadership()?.change(|cluster| cluster.drain(node)).await
+        self.change_once(Subject::Administration, |cluster| cluster.drain(node)).await
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {
@@ -97,24 +150,13 @@ impl Service for Coordinator {
     }
 
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
-        let leadership = self.leadership()?;
-        let request = source::Request::new(request);
-        if leadership.query(|view, _| snapshots::load_status(view, &request)).await?.is_none() {
-            let invalid = |reason| ErrorKind::Invalid.because(reason);
-            let LoadRequest { source, mirroring, user, .. } = request.load.clone();
-            let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let planned = match self.plan(request.fingerprint.as_str(), user.as_deref(), source).await {
-                Ok(planned) => planned.map_err(invalid)?,
-                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
-            };
-            leadership.act(|cluster| cluster.begin_load(&request, planned, mirroring.unwrap_or_default()))?;
+        let ticket = self.ticket(Subject::Load, &request.key);
+        let request = source::Request { ticket: ticket.clone(), ..source::Request::new(request) };
+        let outcome = self.follow_load(request, patience).await;
+        if let Err(refusal) = &outcome {
+            self.settle(ticket, Err(refusal.clone())).await?;
         }
-        let is_loading =
-            |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
-        leadership.wait(patience, |view| !is_loading(view)).await;
-        let removed =
-            || ErrorKind::NotFound.because(format!("snapshot {} has been removed again", request.load.name));
-        leadership.query(|view, _| snapshots::load_status(view, &request)?.ok_or_else(removed)).await
+        outcome
     }
 
     async fn loads(&self) -> Result<Vec<LoadStatus>> {
@@ -122,7 +164,7 @@ impl Service for Coordinator {
     }
 
     async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()> {
-        self.leadership()?.write(|cluster| cluster.cancel_load(name, user)).await
+        self.change_once(Subject::Removal, |cluster| cluster.cancel_load(name, user)).await
     }
 
     async fn graphs(&self) -> Result<Vec<Graph>> {
@@ -130,7 +172,7 @@ impl Service for Coordinator {
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
-        self.leadership()?.change(|cluster| cluster.remove_graph(name, user)).await
+        self.change_once(Subject::Removal, |cluster| cluster.remove_graph(name, user)).await
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
@@ -142,14 +184,18 @@ impl Service for Coordinator {
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
         let leadership = self.leadership()?;
+        let ticket = self.ticket(Subject::Submission, &request.key);
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
         let used = admission::ids_used_by(&request);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
         let algorithms = self.algorithms;
         let check = move || admission::check_batch(request, snapshot.as_deref(), &earlier, algorithms);
-        let checked = self.workers.blocking(check).await?;
+        let checked = match self.workers.blocking(check).await {
+            Ok(checked) => checked,
+            Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
+        };
         let accept = |cluster: &mut Cluster| {
-            let id = cluster.accept(checked)?;
+            let id = cluster.accept_once(ticket.as_ref(), checked)?;
             jobs::batch_status(cluster.view(), cluster.scheduler(), id)
         };
         leadership.write(accept).await
@@ -174,8 +220,9 @@ impl Service for Coordinator {
     }
 
     async fn cancel(&self, id: JobId) -> Result<JobStatus> {
+        let ticket = self.ticket(Subject::Job(id), &());
         let cancel = |cluster: &mut Cluster| {
-            cluster.cancel(id)?;
+            cluster.once(ticket.as_ref(), |cluster| cluster.cancel(id))?;
             jobs::status(cluster.view(), cluster.scheduler(), id)
         };
         self.leadership()?.change(cancel).await
@@ -198,7 +245,7 @@ impl Service for Coordinator {
     }
 
     async fn remove_job(&self, id: JobId) -> Result<()> {
-        self.leadership()?.change(|cluster| cluster.remove_job(id)).await
+        self.change_once(Subject::Job(id), |cluster| cluster.remove_job(id)).await
     }
 
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
@@ -221,7 +268,16 @@ impl Service for Coordinator {
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {
-        exporter::export(self.leadership()?, &self.workers, request, patience).await
+        let leadership = self.leadership()?;
+        let ticket = self.ticket(Subject::Export, &request.key);
+        if let Some(outcome) = leadership.peek(|view| view.outcome_of(ticket.as_ref())) {
+            return leadership.ask(|_| outcome.map(|_| Export::Done)).await;
+        }
+        let outcome = exporter::export(leadership, &self.workers, request, patience).await;
+        if !matches!(outcome, Ok(Export::Running { .. })) {
+            self.settle(ticket, outcome.clone().map(drop)).await?;
+        }
+        outcome
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {
@@ -241,8 +297,12 @@ impl Service for Coordinator {
     }
 
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {
+        let ticket = self.ticket(Subject::Administration, &change);
         let set = |cluster: &mut Cluster| {
-            cluster.set_quota(&change);
+            cluster.once(ticket.as_ref(), |cluster| {
+                cluster.set_quota(&change);
+                Ok(())
+            })?;
             Ok(users::quota(cluster.view(), change.user.as_deref()))
         };
         self.leadership()?.change(set).await
@@ -260,15 +320,15 @@ impl Service for Coordinator {
         self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await
     }
 
-    async fn put_token(&self, token: Token) -> Result<()> {
+    async fn put_token(&self, token: Token, salt: String) -> Result<String> {
         self.change_tokens(|cluster| {
             cluster.put_token(token);
-            Ok(())
+            Ok(salt)
         })
         .await
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.change_tokens(|cluster| cluster.revoke_token(user)).await
+        self.change_tokens(|cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
     }
 }

@@ -8,6 +8,7 @@ use phantom_io::generate::Spec;
 use phantom_io::tables::Input;
 
 use crate::fingerprint::Fingerprint;
+use crate::tables::Ticket;
 
 /// The names of a snapshot's properties are in the catalogue and in every list of snapshots, so they are bounded.
 const MOST_NAME_BYTES: usize = 1 << 20;
@@ -17,11 +18,12 @@ const MOST_NAME_BYTES: usize = 1 << 20;
 pub struct Request {
     pub load: api::LoadRequest,
     pub fingerprint: Fingerprint,
+    pub ticket: Option<Ticket>,
 }
 
 impl Request {
     pub fn new(load: api::LoadRequest) -> Self {
-        Self { fingerprint: Fingerprint::of(&load), load }
+        Self { fingerprint: Fingerprint::of(&load), load, ticket: None }
     }
 }
 

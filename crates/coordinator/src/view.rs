@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::membership::Membership;
 use crate::replication::Replication;
 use crate::runs::{Attempt, Runs, Work};
-use crate::tables::{MOST_PIECES, Tables};
+use crate::tables::{MOST_PIECES, Tables, Ticket};
 use crate::work::{Exports, Load, Loads, Pass, Passes};
 
 /// Each piece of a job carries the job's whole text, in its orders and in its pass's record. A long job has so few pieces
@@ -34,6 +34,11 @@ pub struct View<'a> {
 
 /// Questions that span several parts.
 impl<'a> View<'a> {
+    /// How the command with this ticket came out, if it has.
+    pub fn outcome_of(self, ticket: Option<&Ticket>) -> Option<phantom_api::Result<String>> {
+        self.tables.receipts.outcome(ticket?)
+    }
+
     /// The passes that have an attempt which is not stalled, each with that attempt.
     pub fn running_passes(self) -> impl Iterator<Item = (&'a Pass, &'a Attempt)> + Clone {
         self.runs.attempts().filter_map(move |attempt| Some((&self.passes[attempt.pass()?.0], attempt)))

@@ -23,6 +23,13 @@ pub fn new_token() -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+/// The token that a random `salt` stands for. The catalogue keeps the salt for a while, so that each try of a command gets
+/// the same token, but it never has the operator's.
+pub(crate) fn token_from(salt: &str, operator_token: &str) -> String {
+    let key = blake3::derive_key("phantom: a user's token from its salt", operator_token.as_bytes());
+    blake3::keyed_hash(&key, salt.as_bytes()).to_hex().to_string()
+}
+
 /// Tokens are random, so a fast hash protects them as well as a slow one. Hashes compare in constant time.
 pub(crate) fn hash(token: &str) -> blake3::Hash {
     blake3::hash(token.as_bytes())

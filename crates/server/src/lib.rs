@@ -12,6 +12,7 @@ mod blobs;
 mod body;
 mod bound;
 mod budget;
+mod command;
 mod dashboard;
 mod failure;
 mod limits;

@@ -90,6 +90,7 @@ impl Cluster {
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);
         self.tables.snapshots.insert(record, &mut self.cx);
+        self.note_outcome(load.ticket.as_ref(), Ok(String::new()));
         self.stamp();
         self.members.note_commit(attempt.group.nodes());
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));

@@ -3,7 +3,7 @@
 //! The parts keep their own state and rules, and none calls another's mutators except to send orders. What is here
 //! is only the order in which they hear of things:
 //!
-//! - [`requests`]: what clients ask for;
+//! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
@@ -20,6 +20,7 @@
 mod answers;
 mod attempts;
 mod attestation;
+mod commands;
 mod commits;
 mod early_jobs;
 mod exports;

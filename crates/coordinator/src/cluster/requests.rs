@@ -140,6 +140,7 @@ impl Cluster {
             return Err(ErrorKind::Conflict.because(reason));
         }
         let batch = self.delete_job(id);
+        self.tables.receipts.forget_job(id, &mut self.cx);
         self.tables.jobs.remove_batch_if_empty(batch, &self.tables.set_aside, &mut self.cx);
         Ok(())
     }

@@ -95,6 +95,9 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         check_is_repeat(Some(&failure.request), &failure.name)?;
         return Err(failure.error.clone());
     }
+    if let Some(outcome) = view.outcome_of(request.ticket.as_ref()) {
+        return outcome.and(Err(removed_again(name)));
+    }
     // The operator takes a name from any user.
     let is_in_the_way = |holder: &Option<String>| user.is_some() || holder.is_none();
     if view.loads.named(name).is_some_and(|load| is_in_the_way(&load.user)) {
@@ -105,6 +108,11 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         check_name_is_free(view, name, user.as_deref())?;
     }
     Ok(None)
+}
+
+/// What the client of a load is told, if the snapshot is gone before it has heard of it.
+pub fn removed_again(name: &str) -> api::Error {
+    ErrorKind::NotFound.because(format!("snapshot {name} has been removed again"))
 }
 
 /// A name is free if no snapshot has it, or if that one is lost and the user could remove it.

@@ -5,6 +5,7 @@
 
 mod jobs;
 mod quotas;
+mod receipts;
 pub mod records;
 mod root;
 mod set_aside;
@@ -22,6 +23,7 @@ use phantom_storage::Object;
 
 pub use self::jobs::Jobs;
 pub use self::quotas::{Quotas, no_room};
+pub use self::receipts::{Receipts, Subject, Ticket};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
 };
@@ -39,6 +41,7 @@ pub struct Tables {
     pub snapshots: Snapshots,
     pub jobs: Jobs,
     pub tokens: Tokens,
+    pub receipts: Receipts,
     pub set_aside: SetAside,
     /// What the catalogue's store can still take.
     pub room: Room,
@@ -97,6 +100,7 @@ impl Tables {
             snapshots: Snapshots::new(snapshots),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
             tokens: Tokens::new(reader.table()),
+            receipts: Receipts::new(reader.table()),
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,
         };

@@ -18,6 +18,7 @@ use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::receipts::Subject;
 use super::split::Split;
 use crate::fingerprint::Fingerprint;
 use crate::ids::PassId;
@@ -87,6 +88,7 @@ tables! {
     PassRecord => "pass", PassId, |pass| pass.id;
     CheckpointRecord => "checkpoint", PassId, |checkpoint| checkpoint.pass;
     ReportRecord => "report", RunId, |report| report.run;
+    ReceiptRecord => "receipt", String, |receipt| receipt.key.clone();
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +124,22 @@ impl History {
 /// The first and the last stamp of a term that [`History`] has no room for, or whose writes a restore has replaced.
 #[derive(Serialize, Deserialize)]
 pub struct PastStamps(pub RangeInclusive<RunId>);
+
+/// How a command came out. See [`Receipts`](super::Receipts).
+#[derive(Serialize, Deserialize)]
+pub struct ReceiptRecord {
+    pub key: String,
+    pub caller: String,
+    pub subject: Subject,
+    /// A later receipt has a higher one.
+    pub number: u64,
+    /// The cluster's [uptime](crate::context::Context::uptime) then.
+    pub uptime: u64,
+    /// What is needed to answer another try.
+    pub outcome: phantom_api::Result<String>,
+    #[serde(skip)]
+    pub is_only_in_memory: bool,
+}
 
 /// The limits that the operator has set for one user, or for all.
 #[derive(Serialize, Deserialize)]

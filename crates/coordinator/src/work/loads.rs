@@ -19,6 +19,7 @@ use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
+use crate::tables::Ticket;
 use crate::tables::records::{BatchRecord, SnapshotRecord};
 
 /// How long a failure is remembered, for a client that is still asking.
@@ -31,6 +32,8 @@ pub struct Load {
     pub name: String,
     pub user: Option<String>,
     pub request: Fingerprint,
+    /// For the receipt that its end leaves, so that the command which asked for it cannot start it again.
+    pub ticket: Option<Ticket>,
     pub source: Arc<Source>,
     pub mirroring: Mirroring,
     pub asked_at: Duration,
@@ -109,6 +112,7 @@ impl Load {
             name: request.load.name.clone(),
             user: request.load.user.clone(),
             request: request.fingerprint.clone(),
+            ticket: request.ticket.clone(),
             source: planned.source,
             mirroring,
             asked_at: now,

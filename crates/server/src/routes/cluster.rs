@@ -7,6 +7,7 @@ use phantom_api::{IssuedToken, Status, Token};
 
 use super::{Reply, Shared, check_name};
 use crate::access::{self, Caller};
+use crate::command::Once;
 use crate::failure::Failure;
 
 /// Whether the process is alive.
@@ -38,10 +39,10 @@ pub async fn status(State(server): Shared) -> Reply<Status> {
 }
 
 /// Starts moving every copy off a node. Operator only.
-#[utoipa::path(post, path = "/v1/nodes/{node}/drain", params(("node" = String, Path)), responses((status = OK)))]
-pub async fn drain(State(server): Shared, caller: Extension<Caller>, Path(node): Path<String>) -> Reply<()> {
+#[utoipa::path(post, path = "/v1/nodes/{node}/drain", params(("node" = String, Path), Once), responses((status = OK)))]
+pub async fn drain(Once(service): Once, caller: Extension<Caller>, Path(node): Path<String>) -> Reply<()> {
     caller.must_be_operator()?;
-    Ok(Json(server.service.drain(&node).await?))
+    Ok(Json(service.drain(&node).await?))
 }
 
 /// A backup of the catalogue, for `phantom catalogue restore`. Operator only.
@@ -60,27 +61,29 @@ pub async fn users(State(server): Shared, caller: Extension<Caller>) -> Reply<Ve
 }
 
 /// Gives a user a new token, revoking their old one. Operator only.
-#[utoipa::path(post, path = "/v1/tokens/{user}", params(("user" = String, Path)),
+#[utoipa::path(post, path = "/v1/tokens/{user}", params(("user" = String, Path), Once),
     responses((status = OK, body = IssuedToken)))]
 pub async fn issue_token(
     State(server): Shared,
+    Once(service): Once,
     caller: Extension<Caller>,
     Path(user): Path<String>,
 ) -> Reply<IssuedToken> {
     caller.must_be_operator()?;
     check_name("user", &user)?;
-    let token = access::new_token();
-    server.service.put_token(Token { user: user.clone(), hash: access::hash(&token).to_string() }).await?;
-    Ok(Json(IssuedToken { user, token }))
+    let salt = access::new_token();
+    let hash = access::hash(&access::token_from(&salt, &server.operator_token)).to_string();
+    let salt = service.put_token(Token { user: user.clone(), hash }, salt).await?;
+    Ok(Json(IssuedToken { user, token: access::token_from(&salt, &server.operator_token) }))
 }
 
 /// Revokes a user's token. Operator only.
-#[utoipa::path(delete, path = "/v1/tokens/{user}", params(("user" = String, Path)), responses((status = OK)))]
+#[utoipa::path(delete, path = "/v1/tokens/{user}", params(("user" = String, Path), Once), responses((status = OK)))]
 pub async fn revoke_token(
-    State(server): Shared,
+    Once(service): Once,
     caller: Extension<Caller>,
     Path(user): Path<String>,
 ) -> Reply<()> {
     caller.must_be_operator()?;
-    Ok(Json(server.service.revoke_token(&user).await?))
+    Ok(Json(service.revoke_token(&user).await?))
 }

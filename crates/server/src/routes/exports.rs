@@ -8,15 +8,17 @@ use super::graphs::check_absolute;
 use super::{Reply, Shared, Wait};
 use crate::access::Caller;
 use crate::body::Parsed;
+use crate::command::Once;
 
 /// Has the nodes write results as Parquet.
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may export only their own results, and only
 /// into folders of their own in the roots that the operator allows.
-#[utoipa::path(post, path = "/v1/exports", params(Wait), request_body = ExportRequest,
+#[utoipa::path(post, path = "/v1/exports", params(Wait, Once), request_body = ExportRequest,
     responses((status = OK, body = Export)))]
 pub async fn export(
     State(server): Shared,
+    Once(service): Once,
     Extension(caller): Extension<Caller>,
     Query(wait): Query<Wait>,
     body: Parsed<ExportRequest>,
@@ -37,7 +39,7 @@ pub async fn export(
             Ok(admitted) => (request.to, request.root) = admitted?,
             Err(reason) => return Ok(Export::Running { progress: 0.0, waiting: Some(reason) }),
         }
-        server.service.export(request, wait.duration()).await
+        service.export(request, wait.duration()).await
     };
     Ok(Json(body.memory.spend_on(export).await?))
 }

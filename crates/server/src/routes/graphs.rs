@@ -8,6 +8,7 @@ use super::{Reply, Shared, Wait, check_name};
 use crate::Roots;
 use crate::access::Caller;
 use crate::body::Parsed;
+use crate::command::Once;
 
 /// The snapshots that have been loaded.
 #[utoipa::path(get, path = "/v1/graphs", responses((status = OK, body = Vec<Graph>)))]
@@ -24,10 +25,11 @@ pub async fn graphs(State(server): Shared, caller: Extension<Caller>) -> Reply<V
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may load only from the roots that
 /// the operator allows.
-#[utoipa::path(post, path = "/v1/graphs", params(Wait), request_body = LoadRequest,
+#[utoipa::path(post, path = "/v1/graphs", params(Wait, Once), request_body = LoadRequest,
     responses((status = OK, body = Load)))]
 pub async fn load(
     State(server): Shared,
+    Once(service): Once,
     Extension(caller): Extension<Caller>,
     Query(wait): Query<Wait>,
     body: Parsed<LoadRequest>,
@@ -48,7 +50,7 @@ pub async fn load(
                 Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
             }
         }
-        server.service.load(request, wait.duration()).await
+        service.load(request, wait.duration()).await
     };
     Ok(Json(body.memory.spend_on(load).await?))
 }
@@ -72,13 +74,13 @@ fn confine(files: Files, roots: Roots) -> Result<Files> {
 }
 
 /// Removes a snapshot; results computed on it stay readable. A user may remove only those that they loaded.
-#[utoipa::path(delete, path = "/v1/graphs/{name}", params(("name" = String, Path)), responses((status = OK)))]
+#[utoipa::path(delete, path = "/v1/graphs/{name}", params(("name" = String, Path), Once), responses((status = OK)))]
 pub async fn remove_graph(
-    State(server): Shared,
+    Once(service): Once,
     caller: Extension<Caller>,
     Path(name): Path<String>,
 ) -> Reply<()> {
-    Ok(Json(server.service.remove_graph(&name, caller.user()).await?))
+    Ok(Json(service.remove_graph(&name, caller.user()).await?))
 }
 
 /// Predicts a node's peak memory.

@@ -18,6 +18,7 @@ use super::{Reply, Shared, Wait};
 use crate::Server;
 use crate::access::Caller;
 use crate::body::Parsed;
+use crate::command::Once;
 use crate::failure::Failure;
 
 /// The job in the path, once it is known to be the caller's. Routes have no other way to name one.
@@ -40,9 +41,9 @@ impl FromRequestParts<Arc<Server>> for Owned {
 ///
 /// Repeating the request with the same key returns the same batch. A bad job is recorded as `failed`, and the
 /// others are queued.
-#[utoipa::path(post, path = "/v1/batches", request_body = Submission, responses((status = OK, body = Batch)))]
+#[utoipa::path(post, path = "/v1/batches", params(Once), request_body = Submission, responses((status = OK, body = Batch)))]
 pub async fn submit(
-    State(server): Shared,
+    Once(service): Once,
     Extension(caller): Extension<Caller>,
     body: Parsed<Submission>,
 ) -> Reply<Batch> {
@@ -55,7 +56,7 @@ pub async fn submit(
     if let Caller::User(user) = &caller {
         request.jobs.iter_mut().try_for_each(|job| assign_to_user(job, user))?;
     }
-    Ok(Json(body.memory.spend_on(async move { server.service.submit(request).await }).await?))
+    Ok(Json(body.memory.spend_on(async move { service.submit(request).await }).await?))
 }
 
 /// Writes the caller's name into a job, and refuses one that names someone else.
@@ -125,16 +126,16 @@ pub async fn job(Owned(job): Owned) -> Json<JobStatus> {
 }
 
 /// Forgets a job that has ended, and deletes its output.
-#[utoipa::path(delete, path = "/v1/jobs/{id}", params(("id" = JobId, Path)), responses((status = OK)))]
-pub async fn remove_job(State(server): Shared, Owned(job): Owned) -> Reply<()> {
-    Ok(Json(server.service.remove_job(job.id).await?))
+#[utoipa::path(delete, path = "/v1/jobs/{id}", params(("id" = JobId, Path), Once), responses((status = OK)))]
+pub async fn remove_job(Once(service): Once, Owned(job): Owned) -> Reply<()> {
+    Ok(Json(service.remove_job(job.id).await?))
 }
 
 /// Cancels a job. One that has ended stays as it is.
-#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", params(("id" = JobId, Path)),
+#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", params(("id" = JobId, Path), Once),
     responses((status = OK, body = JobStatus)))]
-pub async fn cancel(State(server): Shared, Owned(job): Owned) -> Reply<JobStatus> {
-    Ok(Json(server.service.cancel(job.id).await?))
+pub async fn cancel(Once(service): Once, Owned(job): Owned) -> Reply<JobStatus> {
+    Ok(Json(service.cancel(job.id).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -6,6 +6,7 @@ use phantom_api::LoadStatus;
 
 use super::{Reply, Shared};
 use crate::access::Caller;
+use crate::command::Once;
 
 /// The caller's loads that have not ended.
 #[utoipa::path(get, path = "/v1/loads", responses((status = OK, body = Vec<LoadStatus>)))]
@@ -16,11 +17,11 @@ pub async fn loads(State(server): Shared, caller: Extension<Caller>) -> Reply<Ve
 }
 
 /// Cancels the load of a snapshot, and leaves nothing of it behind.
-#[utoipa::path(post, path = "/v1/loads/{name}/cancel", params(("name" = String, Path)), responses((status = OK)))]
+#[utoipa::path(post, path = "/v1/loads/{name}/cancel", params(("name" = String, Path), Once), responses((status = OK)))]
 pub async fn cancel_load(
-    State(server): Shared,
+    Once(service): Once,
     caller: Extension<Caller>,
     Path(name): Path<String>,
 ) -> Reply<()> {
-    Ok(Json(server.service.cancel_load(&name, caller.user()).await?))
+    Ok(Json(service.cancel_load(&name, caller.user()).await?))
 }

@@ -6,6 +6,7 @@ use phantom_api::{Quota, QuotaChange};
 
 use super::{Reply, Shared, check_name};
 use crate::access::Caller;
+use crate::command::Once;
 use crate::strict_json::StrictJson;
 
 /// The caller's quota and how much of it is used. The operator sees the default, and then every user's.
@@ -18,9 +19,9 @@ pub async fn quotas(State(server): Shared, caller: Extension<Caller>) -> Reply<V
 }
 
 /// Changes one user's limits, or the default for all users. Operator only.
-#[utoipa::path(post, path = "/v1/quotas", request_body = QuotaChange, responses((status = OK, body = Quota)))]
+#[utoipa::path(post, path = "/v1/quotas", params(Once), request_body = QuotaChange, responses((status = OK, body = Quota)))]
 pub async fn set_quota(
-    State(server): Shared,
+    Once(service): Once,
     caller: Extension<Caller>,
     StrictJson(change): StrictJson<QuotaChange>,
 ) -> Reply<Quota> {
@@ -28,5 +29,5 @@ pub async fn set_quota(
     if let Some(user) = &change.user {
         check_name("user", user)?;
     }
-    Ok(Json(server.service.set_quota(change).await?))
+    Ok(Json(service.set_quota(change).await?))
 }

@@ -1,6 +1,6 @@
 //! A service frozen in the middle of a large night: 1,000 nodes on 64 machines, one of them down, and 200 jobs.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use phantom_api::*;
@@ -88,6 +88,10 @@ fn unused<T>() -> Result<T> {
 
 #[async_trait]
 impl Service for Night {
+    fn for_command(self: Arc<Self>, _: phantom_api::Command) -> Arc<dyn Service> {
+        self
+    }
+
     async fn status(&self) -> Result<Status> {
         let process = Process { id: "coordinator-0".into(), ..Process::default() };
         let coordinators = vec![CoordinatorStatus { process, state: ProcessState::Up, leader: true }];
@@ -219,7 +223,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn put_token(&self, _: Token) -> Result<()> {
+    async fn put_token(&self, _: Token, _: String) -> Result<String> {
         unused()
     }
 

@@ -7,6 +7,7 @@ mod answers;
 mod backfill;
 mod bounds;
 mod calls;
+mod commands;
 mod commits;
 mod copies;
 mod crashes;

@@ -1,0 +1,25 @@
+# One `rm --graph` took effect twice, and deleted the snapshot that was loaded after it
+
+**State:** mended.
+
+**How it showed.** The link to the leader dropped the packets of `rm --graph g` for 7 s. The client repeated it on a new connection and
+exited 0, and `load g` succeeded. Then TCP delivered the first request, which removed the new snapshot (P41, P14). A repeat after a lost reply did
+the same. So `cancel` struck a rerun, `cancel --load` another load, `token revoke` and `token issue` a newer token, `quota set` a later limit and `drain` a node
+that had rejoined. A late `load` brought a removed snapshot back.
+
+**Cause.** The client repeats every request, but these named only their target, and a name can come to mean something else.
+
+**Fix.** The client sends one random `Idempotency-Key` on every try of a command. The leader commits a *receipt* in the same write as the
+effect, and answers every other try from it (`tables/receipts.rs`). A refusal gets one too, since `rm --graph g; load g` is as exposed when there was
+no `g`. A load's receipt is written at its end, so a new leader still starts an interrupted load again, but not a cancelled one. An export's is written before
+its client is told. A token is now derived from a random salt and the operator's token, so a repeat gets the same one though the catalogue never holds it.
+
+A condition on each request, as `rerun` has, was the other choice. It needs an identity for each kind of target and a read before each write, and
+says nothing of a late `load` or `quota set`.
+
+**Test.** `tests/api/repeats.rs` records the real client's requests, and delivers them again after later commands and a restart. All three fail
+with the build before. `cluster/tests/commands.rs` in the coordinator holds the bounds, the full store and the cancelled load.
+
+**Cost.** The catalogue is in format 6. A command adds about 200 bytes to its write, and a refusal or the end of an export now costs a write.
+Receipts are bounded for each caller and subject, as [the API](../../docs/api.md#riding-through-failures) says; a try that arrives after its receipt has gone
+counts as a new command. A repeat whose snapshot, batch or job somebody has removed meanwhile changes nothing, but fails as `not_found`.

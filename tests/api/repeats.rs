@@ -1,0 +1,145 @@
+//! The requests of the real client arrive once more, after later commands and a restart.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use phantom_harness::{Command, eventually};
+use serde_json::Value;
+
+use crate::site::{Answer, BINARY, Site, exchange};
+
+/// A proxy that keeps what clients send.
+struct Tap {
+    url: String,
+    sent: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Tap {
+    fn start(site: &Site) -> Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let tap = Self { url: format!("http://{}", listener.local_addr()?), sent: Arc::default() };
+        let leader = site.url.trim_start_matches("http://").to_owned();
+        let sent = tap.sent.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Ok(server) = TcpStream::connect(&leader) else { continue };
+                let sent = sent.clone();
+                thread::spawn(move || Self::relay(&client, &server, &sent));
+            }
+        });
+        Ok(tap)
+    }
+
+    fn relay(mut client: &TcpStream, mut server: &TcpStream, sent: &Mutex<Vec<u8>>) {
+        thread::scope(|scope| {
+            scope.spawn(move || io::copy(&mut server, &mut client));
+            let mut buffer = [0; 4096];
+            while let Ok(count @ 1..) = client.read(&mut buffer) {
+                sent.lock().unwrap().extend(&buffer[..count]);
+                server.write_all(&buffer[..count]).ok();
+            }
+            server.shutdown(Shutdown::Both).ok();
+        });
+    }
+
+    /// The operator's command, through the proxy. It knows no other way to the leader until it has asked for the status.
+    fn command(&self, site: &Site, words: &str) -> Command {
+        Command::new(BINARY, words).env("PHANTOM_CLUSTER", &self.url).env("PHANTOM_TOKEN", &site.operator)
+    }
+
+    /// The first request since the last call that begins so, for a connection of its own.
+    fn take(&self, beginning: &str) -> Result<String> {
+        let sent = String::from_utf8(std::mem::take(&mut self.sent.lock().unwrap()))?;
+        let request = &sent[sent.find(beginning).with_context(|| format!("no {beginning} was sent"))?..];
+        let (head, rest) = request.split_once("\r\n\r\n").context("not HTTP")?;
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap_or("0");
+        Ok(format!("{}\r\n\r\n{}", head.replacen("HTTP/1.1", "HTTP/1.0", 1), &rest[..length.parse()?]))
+    }
+}
+
+/// Restarts the cluster, and returns a function that delivers a request to the new leader.
+fn restart(site: &Site) -> Result<impl Fn(&str) -> Result<Answer>> {
+    site.cluster.down()?;
+    site.cluster.up()?;
+    let status: Value = site.cluster.command("status").json()?;
+    let url = status["coordinators"][0]["url"].as_str().context("no URL")?.to_owned();
+    Ok(move |request: &str| {
+        eventually(|| {
+            let answer = exchange(&url, request)?;
+            ensure!(answer.status != 503, "{answer:?}");
+            Ok(answer)
+        })
+    })
+}
+
+#[test]
+fn a_late_request_leaves_later_snapshots_as_they_are() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    let load = |command: Command| command.path("--edges", site.path("open/edges.csv")).succeed();
+
+    tap.command(&site, "rm --graph g").succeed()?;
+    let removal = tap.take("DELETE")?;
+    tap.command(&site, "rm --graph g").fail(&["no snapshot"])?;
+    let refused_removal = tap.take("DELETE")?;
+    load(site.cluster.command("load g"))?;
+    load(tap.command(&site, "load h"))?;
+    let loading = tap.take("POST /v1/graphs")?;
+    site.cluster.command("rm --graph h").succeed()?;
+
+    let deliver = restart(&site)?;
+    let statuses = [deliver(&removal)?.status, deliver(&refused_removal)?.status, deliver(&loading)?.status];
+    let graphs: Vec<Value> = site.cluster.command("graphs").json()?;
+    ensure!(graphs.len() == 1 && graphs[0]["name"] == "g", "{graphs:?}");
+    ensure!(statuses == [200, 404, 404], "{statuses:?}");
+    Ok(())
+}
+
+#[test]
+fn a_late_request_leaves_later_tokens_and_quotas_as_they_are() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    tap.command(&site, "token revoke ann").succeed()?;
+    let revocation = tap.take("DELETE")?;
+    let token = tap.command(&site, "token issue ann").succeed()?.stdout.trim().to_owned();
+    let issue = tap.take("POST /v1/tokens")?;
+    tap.command(&site, "quota set snapshots=7").succeed()?;
+    let quota = tap.take("POST /v1/quotas")?;
+    site.cluster.command("quota set snapshots=9").succeed()?;
+
+    let deliver = restart(&site)?;
+    ensure!(deliver(&issue)?.json()?["token"] == token.as_str(), "the repeat was given another token");
+    ensure!(deliver(&revocation)?.status == 200);
+    site.cluster.command("jobs").env("PHANTOM_TOKEN", &token).succeed()?;
+    ensure!(deliver(&quota)?.json()?["limits"]["snapshots"] == 9);
+    Ok(())
+}
+
+#[test]
+fn a_late_request_leaves_later_jobs_and_tables_as_they_are() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    let endless = site.path("endless.jsonl");
+    fs::write(&endless, r#"{"name": "endless", "algorithm": "pagerank", "iterations": 1000000000}"#)?;
+
+    tap.command(&site, "export 1").path("--to", site.path("exports/e")).succeed()?;
+    let export = tap.take("POST /v1/exports")?;
+    fs::remove_dir_all(site.path("exports/e"))?;
+    tap.command(&site, "submit g --wait").arg(site.path("jobs.jsonl")).succeed()?;
+    let submission = tap.take("POST /v1/batches")?;
+    site.cluster.command("rm 2").succeed()?;
+    site.cluster.command("submit g").arg(endless).succeed()?;
+    tap.command(&site, "cancel 3").succeed()?;
+    let cancellation = tap.take("POST /v1/jobs")?;
+    site.cluster.command("rerun 3").succeed()?;
+
+    let deliver = restart(&site)?;
+    let job = deliver(&cancellation)?.json()?;
+    ensure!(job["id"] == 3 && job["state"] != "cancelled", "{job}");
+    ensure!(deliver(&submission)?.status == 404 && site.cluster.jobs()?.len() == 2);
+    ensure!(deliver(&export)?.json()?["state"] == "done" && !site.path("exports/e").exists());
+    Ok(())
+}
