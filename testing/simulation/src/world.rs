@@ -70,6 +70,7 @@ pub struct Running {
     main: JoinHandle<phantom_api::Result<()>>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "there is one for each process")]
 pub enum Role {
     Node(Node),
     Coordinator(Coordinator),
