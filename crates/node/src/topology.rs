@@ -12,8 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::graph::{Malformed, Piece, ShardId, Topology, block_ranges, decode_keys, omit_blocks};
+use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
-use phantom_runtime::Workers;
+use phantom_runtime::{Workers, memory};
 use phantom_storage::BlobId;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,12 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 }
 
 async fn cut(node: &Context, Excerpt { blob, omitted }: Excerpt) -> Result<Bytes, String> {
+    // The shard and its excerpt are held at once. If they do not fit, the caller fetches the whole, which can go in slices.
+    let size = node.store.size(blob).await.map_err(|error| error.to_string())?;
+    if 2 * size > Shares::of(node.config.memory).slack / 2 {
+        let check = move || memory::check(2 * size as usize);
+        node.workers.blocking(check).await.map_err(|error| error.to_string())?;
+    }
     let (stored, room) = node.store.get_to_send(blob).await.map_err(|error| error.to_string())?;
     let cut = move || omit_blocks(&stored, |other| omitted.binary_search(&other.0).is_ok());
     Ok(room.fill(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into()))
@@ -193,5 +200,57 @@ impl SharedBlocks {
             Ok((decode_keys(&keys)?, Topology::decode_excerpt(bytes, |other| omitted.remove(&other))?))
         });
         decoded.into_iter().collect()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::Command;
+
+    use phantom_protocol::RunId;
+    use phantom_storage::MemoryDisk;
+    use phantom_transport::{Address, Network, Secret};
+
+    use super::*;
+    use crate::Config;
+
+    /// A memory limit is the process's, so the test runs itself again, alone, with this variable set.
+    const ALONE: &str = "PHANTOM_TEST_ALONE";
+
+    #[tokio::test]
+    async fn a_shard_that_does_not_fit_twice_is_not_read_to_be_cut() {
+        const SIZE: usize = 96 << 20;
+        const LIMIT: u64 = 256 << 20;
+        if std::env::var_os(ALONE).is_none() {
+            let mut again = Command::new(std::env::current_exe().unwrap());
+            let run = again.arg("a_shard_that_does_not_fit_twice").env(ALONE, "1").output().unwrap();
+            let said = String::from_utf8_lossy(&run.stdout);
+            return assert!(run.status.success() && said.contains(" 1 passed"), "{said}");
+        }
+
+        let config = Config {
+            process: Default::default(),
+            address: Address::new("127.0.0.1", 1),
+            coordinators: Vec::new(),
+            memory: Some(LIMIT),
+            routing: Default::default(),
+            most_peers: 1,
+            failure_timeout: Duration::from_secs(60),
+            algorithms: phantom_algorithms::Registry::standard(),
+            last_crash: None,
+            build_id: phantom_runtime::version::BuildId([0; 16]),
+        };
+        let network = Network::tcp(Secret::new(b"a secret for these tests"));
+        let disk = Arc::new(MemoryDisk::default());
+        let node = Context::open(config, network, disk, Workers::inline()).await.unwrap();
+        let blob = Snapshot::blob(RunId(1), 0, Piece::TOPOLOGY);
+        node.store.write(0, vec![(blob, vec![0xff; SIZE].into())]).await.unwrap();
+        node.store.sync(0, vec![blob]).await.unwrap();
+        let refusal = async || cut(&node, Excerpt { blob, omitted: Vec::new() }).await.err().unwrap();
+
+        // While there is room it is read, and found not to be a topology.
+        assert!(!refusal().await.contains("MiB of memory"));
+        memory::set_limit(LIMIT);
+        assert!(refusal().await.contains("MiB of memory"));
     }
 }
