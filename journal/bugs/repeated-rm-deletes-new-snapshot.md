@@ -22,4 +22,16 @@ with the build before. `cluster/tests/commands.rs` in the coordinator holds the 
 
 **Cost.** The catalogue is in format 6. A command adds about 200 bytes to its write, and a refusal or the end of an export now costs a write.
 Receipts are bounded for each caller and subject, as [the API](../../docs/api.md#riding-through-failures) says; a try that arrives after its receipt has gone
-counts as a new command. A repeat whose snapshot, batch or job somebody has removed meanwhile changes nothing, but fails as `not_found`.
+[counts as a new command](late-try-outlives-receipt.md). A repeat whose snapshot, batch or job somebody has removed meanwhile changes nothing, but fails as `not_found`.
+
+**Attempt to break it.** It found four faults. Each is mended, and has a test in `cluster/tests/commands.rs` that failed before.
+
+- 256 further removals by the same caller pushed the receipt out, and on a full store 32 did. A clean-up script makes those in seconds, and the late try then deleted the new snapshot.
+  A removal's receipt now stays for 20 minutes, and a caller's 4,097th removal in that time waits. Loads, exports and administration keep as many recent ones.
+- A refusal and the end of an export drew a stamp, where they used to write nothing. After etcd had forgotten writes that [only absent machines had](only-witness-is-away.md), a mere
+  `export` or a refused `submit` so forked the catalogue. They now never draw a term's first stamp while a node is unheard.
+- Receipts for jobs counted against no quota, so `cancel` let a user take several times the room of their jobs. A caller now keeps 8,192.
+- Exports, and the receipts that refusals pushed out, spent the reserve that a full disk keeps for `rm`. They now write nothing there.
+
+Reading found no way to reach another caller's receipt, whose name is a hash that covers the caller, the method and the path. A token follows from its salt only with the operator's token.
+A repeated `token issue` may return a token that has been revoked since, as its first answer would have been, and does not make it valid again.

@@ -31,7 +31,7 @@ impl Cluster {
         if !self.has_shared_store {
             return Ok(());
         }
-        if !self.members.is_assembled() {
+        if !self.is_assembled() {
             return Err(
                 ErrorKind::Unavailable.because("the token cannot be checked until the nodes are back")
             );

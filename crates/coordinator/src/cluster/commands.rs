@@ -30,10 +30,11 @@ impl Cluster {
         if let Some(outcome) = self.view().outcome_of(ticket) {
             return outcome;
         }
+        ticket.map_or(Ok(()), |ticket| self.tables.receipts.allow(ticket, &self.cx))?;
         let outcome = change(self);
-        // A change that succeeds draws its own stamp.
-        if self.note_outcome(ticket, outcome.clone()) && outcome.is_err() {
-            self.stamp();
+        match (&outcome, ticket) {
+            (Err(refusal), Some(ticket)) => self.settle(ticket, Err(refusal.clone())),
+            _ => self.note_outcome(ticket, outcome.clone()),
         }
         outcome
     }
@@ -51,17 +52,27 @@ impl Cluster {
         Ok(batch.expect("it has been accepted"))
     }
 
-    /// Keeps an outcome that was reached outside the lock. A catalogue that takes no writes does not hold up the answer.
+    /// Keeps the outcome of a command that has changed nothing in the catalogue. Where a write could do harm, only this
+    /// leader remembers it.
     pub fn settle(&mut self, ticket: &Ticket, outcome: Result<()>) {
-        if self.check_writable().is_ok() && self.note_outcome(Some(ticket), outcome.map(|()| String::new())) {
+        // A term's first stamp keeps an absent node from giving back what the store has forgotten.
+        let might_fork = !self.tables.root.has_stamped_this_term() && !self.members.has_heard_all();
+        let may_write = self.check_writable().is_ok() && !might_fork && !self.tables.room.is_exhausted;
+        if self.add_receipt(ticket, outcome.map(|()| String::new()), may_write) {
             self.stamp();
         }
     }
 
-    /// Adds a command's receipt to the write that is being put together, and says whether there was one to add.
-    pub(super) fn note_outcome(&mut self, ticket: Option<&Ticket>, outcome: Result<String>) -> bool {
-        let is_gone = |subject| matches!(subject, Subject::Job(id) if self.tables.jobs.job(id).is_err());
-        let Some(ticket) = ticket.filter(|ticket| !is_gone(ticket.subject)) else { return false };
-        self.tables.receipts.note(ticket, outcome, self.tables.room, &mut self.cx)
+    /// Adds a command's receipt to the write that is being put together for its effect.
+    pub(super) fn note_outcome(&mut self, ticket: Option<&Ticket>, outcome: Result<String>) {
+        if let Some(ticket) = ticket {
+            self.add_receipt(ticket, outcome, true);
+        }
+    }
+
+    /// Says whether it wrote.
+    fn add_receipt(&mut self, ticket: &Ticket, outcome: Result<String>, may_write: bool) -> bool {
+        let is_gone = matches!(ticket.subject, Subject::Job(id) if self.tables.jobs.job(id).is_err());
+        !is_gone && self.tables.receipts.note(ticket, outcome, self.tables.room, may_write, &mut self.cx)
     }
 }

@@ -83,9 +83,14 @@ impl Membership {
             .then_some("only one machine is up yet, which cannot show that the catalogue has not gone back; start another, if need be a new one")
     }
 
+    /// Whether this leader has heard from every node.
+    pub fn has_heard_all(&self) -> bool {
+        self.roster.iter().all(|(_, node)| !node.is_unheard())
+    }
+
     /// Whether every node has been heard, or else enough machines to work with, and the rest have had their time.
     fn has_heard_all_that_it_can(&self) -> bool {
-        self.roster.iter().all(|(_, node)| !node.is_unheard())
+        self.has_heard_all()
             || (!self.is_taking_over() && self.machines_where(|node| !node.is_unheard()) >= self.copies)
     }
 

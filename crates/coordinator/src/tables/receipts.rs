@@ -5,12 +5,12 @@
 //! try is answered from that. A refusal gets one too, or a late try could do what its client was told had not been done.
 //!
 //! Receipts are bounded for each caller and [`Subject`], so that neither another user nor a flood of commands about
-//! something else can push one out.
+//! something else can push one out. Nothing pushes out that of a removal while a try of it may still arrive.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_api::{Command, JobId, Result};
+use phantom_api::{Command, ErrorKind, JobId, Result};
 use phantom_catalogue::Room;
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +18,16 @@ use super::records::{ReceiptRecord, Record};
 use crate::context::Context;
 use crate::fingerprint::Fingerprint;
 
-/// For how much of the cluster's uptime a receipt is kept. TCP gives up on a request after a quarter of an hour.
+/// For how much of the cluster's uptime a receipt is kept.
 const KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
-/// How many receipts a caller keeps for one job, and for each other subject.
+/// For how long a receipt is *recent*. A client tries for two minutes, and TCP gives up on a request after a quarter of an hour.
+const RECENT_FOR: Duration = Duration::from_secs(20 * 60);
+/// How many receipts a caller keeps for one job, for all jobs together, and for each other subject.
 const MOST_FOR_A_JOB: usize = 8;
+const MOST_FOR_ALL_JOBS: usize = 8192;
 const MOST_FOR_A_SUBJECT: usize = 256;
+/// How many a caller keeps for a subject while they are recent, where a late try could undo something.
+const MOST_RECENT: usize = 4096;
 /// A store with less room than this is kept for removals. It takes no refusal, and only this part of the other receipts.
 const SHORT_ROOM_BYTES: u64 = 1 << 20;
 const PART_WHEN_SHORT: usize = 8;
@@ -61,12 +66,49 @@ impl Ticket {
     }
 }
 
+/// Some of a caller's receipts, which are bounded together.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Pool {
+    /// With none, it has the receipts for all jobs.
+    subject: Option<Subject>,
+    caller: String,
+    /// These are kept apart, since pushing out a stored receipt would take a write.
+    is_only_in_memory: bool,
+}
+
+impl Pool {
+    /// The pools that a receipt counts in.
+    fn all_of(record: &ReceiptRecord) -> Vec<Self> {
+        let all_jobs = matches!(record.subject, Subject::Job(_)).then_some(None);
+        let pool = |subject| Self {
+            subject,
+            caller: record.caller.clone(),
+            is_only_in_memory: record.is_only_in_memory,
+        };
+        [Some(record.subject)].into_iter().chain(all_jobs).map(pool).collect()
+    }
+
+    /// How many receipts it may have, given whether the oldest is recent and whether the store is short of room.
+    fn most(&self, is_recent: bool, is_short: bool) -> usize {
+        let part = if is_short && !self.is_only_in_memory { PART_WHEN_SHORT } else { 1 };
+        match self.subject {
+            None => MOST_FOR_ALL_JOBS / part,
+            Some(Subject::Job(_)) => MOST_FOR_A_JOB,
+            Some(Subject::Removal) if is_recent => MOST_RECENT,
+            Some(Subject::Load | Subject::Export | Subject::Administration) if is_recent => {
+                MOST_RECENT / part
+            }
+            Some(_) => MOST_FOR_A_SUBJECT / part,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Receipts {
     by_key: BTreeMap<String, ReceiptRecord>,
     keys_by_number: BTreeMap<u64, String>,
-    /// The numbers of each caller's receipts, oldest first.
-    by_subject: BTreeMap<Subject, BTreeMap<String, VecDeque<u64>>>,
+    /// The numbers of each pool's receipts. No pool is empty.
+    pools: BTreeMap<Pool, BTreeSet<u64>>,
 }
 
 impl Receipts {
@@ -83,12 +125,32 @@ impl Receipts {
         self.by_key.get(&ticket.key).map(|receipt| receipt.outcome.clone())
     }
 
-    /// Keeps a command's first outcome, unless that is a failure after which its client tries again. Says whether it wrote.
+    /// Holds back a new removal whose receipt would push out a recent one.
+    pub fn allow(&self, ticket: &Ticket, cx: &Context) -> Result<()> {
+        let is_full = |is_only_in_memory| {
+            let pool =
+                Pool { subject: Some(ticket.subject), caller: ticket.caller.clone(), is_only_in_memory };
+            let oldest =
+                self.pools.get(&pool).filter(|own| own.len() >= MOST_RECENT).and_then(BTreeSet::first);
+            oldest.is_some_and(|&oldest| self.age(oldest, cx) < RECENT_FOR)
+        };
+        if ticket.subject == Subject::Removal && (is_full(false) || is_full(true)) {
+            return Err(ErrorKind::Busy.because(format!(
+                "you have asked to remove snapshots or loads {MOST_RECENT} times in {} minutes; wait a while",
+                RECENT_FOR.as_secs() / 60
+            )));
+        }
+        Ok(())
+    }
+
+    /// Keeps a command's first outcome, unless that is a failure after which its client tries again. Says whether it wrote,
+    /// which it does only if it `may_write`.
     pub fn note(
         &mut self,
         ticket: &Ticket,
         mut outcome: Result<String>,
         room: Room,
+        may_write: bool,
         cx: &mut Context,
     ) -> bool {
         let is_passing = outcome.as_ref().is_err_and(|error| error.kind.is_passing());
@@ -99,9 +161,8 @@ impl Receipts {
             error.message.truncate(error.message.floor_char_boundary(MESSAGE_BYTES));
         }
         let is_short = room.bytes < SHORT_ROOM_BYTES;
-        self.make_room_for(ticket, is_short, cx);
         let Ticket { key, caller, subject } = ticket.clone();
-        let is_only_in_memory = is_short && outcome.is_err();
+        let is_only_in_memory = !may_write || (is_short && outcome.is_err());
         let record = ReceiptRecord {
             key,
             caller,
@@ -111,6 +172,7 @@ impl Receipts {
             outcome,
             is_only_in_memory,
         };
+        self.make_room_for(&record, is_short, cx);
         if !is_only_in_memory {
             cx.write(record.put());
         }
@@ -120,24 +182,34 @@ impl Receipts {
 
     /// Drops the receipts of a job that has been removed.
     pub fn forget_job(&mut self, id: JobId, cx: &mut Context) {
-        let callers = self.by_subject.get(&Subject::Job(id)).into_iter().flat_map(BTreeMap::values);
-        Vec::from_iter(callers.flatten().copied()).into_iter().for_each(|number| self.remove(number, cx));
+        let subject = Some(Subject::Job(id));
+        let first = Pool { subject, caller: String::new(), is_only_in_memory: false };
+        let pools = self.pools.range(first..).take_while(|(pool, _)| pool.subject == subject);
+        let numbers = Vec::from_iter(pools.flat_map(|(_, numbers)| numbers).copied());
+        numbers.into_iter().for_each(|number| self.remove(number, cx));
     }
 
-    fn make_room_for(&mut self, ticket: &Ticket, is_short: bool, cx: &mut Context) {
-        let most = if let Subject::Job(_) = ticket.subject { MOST_FOR_A_JOB } else { MOST_FOR_A_SUBJECT };
-        let most = if is_short { most / PART_WHEN_SHORT } else { most };
+    fn make_room_for(&mut self, record: &ReceiptRecord, is_short: bool, cx: &mut Context) {
         for _ in 0..DROPPED_AT_ONCE {
-            let own = self.by_subject.get(&ticket.subject).and_then(|callers| callers.get(&ticket.caller));
-            if let Some(oldest) = own.filter(|own| own.len() >= most).map(|own| own[0]) {
-                self.remove(oldest, cx);
+            for pool in Pool::all_of(record) {
+                if let Some(own) = self.pools.get(&pool)
+                    && let Some(&oldest) = own.first()
+                    && own.len() >= pool.most(self.age(oldest, cx) < RECENT_FOR, is_short)
+                {
+                    self.remove(oldest, cx);
+                }
             }
-            if let Some((&oldest, key)) = self.keys_by_number.first_key_value()
-                && Duration::from_millis(cx.uptime().saturating_sub(self.by_key[key].uptime)) > KEPT_FOR
+            if !record.is_only_in_memory
+                && let Some((&oldest, _)) = self.keys_by_number.first_key_value()
+                && self.age(oldest, cx) > KEPT_FOR
             {
                 self.remove(oldest, cx);
             }
         }
+    }
+
+    fn age(&self, number: u64, cx: &Context) -> Duration {
+        Duration::from_millis(cx.uptime().saturating_sub(self.by_key[&self.keys_by_number[&number]].uptime))
     }
 
     fn next_number(&self) -> u64 {
@@ -147,8 +219,9 @@ impl Receipts {
     fn insert(&mut self, mut record: ReceiptRecord) {
         // One that was set aside for a while may have the number of another.
         record.number = record.number.max(self.next_number());
-        let callers = self.by_subject.entry(record.subject).or_default();
-        callers.entry(record.caller.clone()).or_default().push_back(record.number);
+        for pool in Pool::all_of(&record) {
+            self.pools.entry(pool).or_default().insert(record.number);
+        }
         self.keys_by_number.insert(record.number, record.key.clone());
         self.by_key.insert(record.key.clone(), record);
     }
@@ -156,14 +229,12 @@ impl Receipts {
     fn remove(&mut self, number: u64, cx: &mut Context) {
         let key = self.keys_by_number.remove(&number).expect("the receipt exists");
         let record = self.by_key.remove(&key).expect("the receipt exists");
-        let callers = self.by_subject.get_mut(&record.subject).expect("the receipt is indexed");
-        let own = callers.get_mut(&record.caller).expect("the receipt is indexed");
-        own.retain(|&other| other != number);
-        if own.is_empty() {
-            callers.remove(&record.caller);
-        }
-        if callers.is_empty() {
-            self.by_subject.remove(&record.subject);
+        for pool in Pool::all_of(&record) {
+            let own = self.pools.get_mut(&pool).expect("the receipt is indexed");
+            own.remove(&number);
+            if own.is_empty() {
+                self.pools.remove(&pool);
+            }
         }
         if !record.is_only_in_memory {
             cx.write(record.delete());

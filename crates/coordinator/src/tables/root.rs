@@ -180,6 +180,10 @@ impl Root {
         self.record.history.stamps.back().map(|drawn| *drawn.end())
     }
 
+    pub fn has_stamped_this_term(&self) -> bool {
+        self.latest_stamp().is_some_and(|stamp| stamp.term() == self.term)
+    }
+
     /// Checks that the stamp which a joining node remembers is one that this catalogue drew.
     pub fn check_stamp_of(&mut self, hello: &NodeHello) {
         self.latest_shown =

@@ -32,7 +32,7 @@ fn a_repeated_removal_spares_the_next_snapshot_whatever_else_is_asked_meanwhile(
     rig.load("second");
     flood(&mut rig, "eve", 0..300, Subject::Removal);
     flood(&mut rig, "", 0..300, Subject::Submission);
-    assert_eq!(receipts(&rig), 1 + 2 * 256);
+    assert_eq!(receipts(&rig), 1 + 300 + 256);
     rig.hand_over();
     remove(&mut rig, &removal, "g").unwrap();
     assert_eq!(rig.cluster.graphs().len(), 1);
@@ -70,7 +70,7 @@ fn a_full_store_takes_removals_but_no_refusals_and_few_receipts() {
     }
     assert_eq!(rig.catalogue, before);
     remove(&mut rig, &ticket("", 0, Subject::Removal), "g").unwrap();
-    flood(&mut rig, "eve", 0..100, Subject::Removal);
+    flood(&mut rig, "eve", 0..100, Subject::Submission);
     assert_eq!(receipts(&rig), 1 + 32);
 }
 
@@ -91,4 +91,77 @@ fn receipts_go_with_their_job_or_after_a_day() {
     rig.now += Duration::from_secs(25 * 3600);
     flood(&mut rig, "bob", 0..2, Subject::Removal);
     assert_eq!(receipts(&rig), 2);
+}
+
+#[test]
+fn a_repeated_removal_spares_the_next_snapshot_however_much_its_caller_has_removed_since() {
+    for room in [Room::UNBOUNDED, Room { bytes: 0, is_exhausted: false }] {
+        let mut rig = Rig::new(3, None);
+        rig.cluster.note_room(room);
+        let removal = ticket("", 0, Subject::Removal);
+        remove(&mut rig, &removal, "g").unwrap();
+        rig.load("second");
+        let mut further = (1..5000).map(|key| ticket("", key, Subject::Removal));
+        let refusal = further.find_map(|it| rig.act(|cluster| cluster.once(Some(&it), |_| Ok(()))).err());
+        rig.hand_over();
+        remove(&mut rig, &removal, "g").unwrap();
+        assert_eq!(rig.cluster.graphs().len(), 1);
+
+        // The bound holds, since the caller waits until the oldest try can no longer arrive.
+        assert_eq!((refusal.unwrap().kind, receipts(&rig)), (api::ErrorKind::Busy, 4096));
+        rig.now += Duration::from_secs(21 * 60);
+        flood(&mut rig, "", 5000..5010, Subject::Removal);
+        assert_eq!(receipts(&rig), 4086);
+    }
+}
+
+#[test]
+fn a_users_receipts_do_not_grow_with_their_jobs() {
+    let mut rig = Rig::new(3, None);
+    rig.cluster.note_room(Room { bytes: 1 << 19, is_exhausted: false });
+    let jobs = Vec::from_iter((0..1100).map(|name| json!({"name": name.to_string(), "algorithm": "none"})));
+    let submission = json!({"key": "k", "graph": "g", "jobs": jobs});
+    rig.act(|cluster| cluster.submit(serde_json::from_value(submission).unwrap())).unwrap();
+    (1..=1100).for_each(|id| flood(&mut rig, "eve", 0..1, Subject::Job(JobId(id))));
+    assert_eq!(receipts(&rig), 1024);
+}
+
+#[test]
+fn neither_a_refusal_nor_an_export_spends_the_reserve_of_a_full_store() {
+    let mut rig = Rig::new(3, None);
+    flood(&mut rig, "", 0..100, Subject::Submission);
+    rig.cluster.note_room(Room { bytes: 0, is_exhausted: true });
+    let before = rig.catalogue.clone();
+    let export = ticket("", 0, Subject::Export);
+    rig.act(|cluster| cluster.settle(&export, Ok(())));
+    let refusal = Err(api::ErrorKind::OverQuota.because("full"));
+    rig.act(|cluster| cluster.settle(&ticket("", 100, Subject::Submission), refusal));
+    assert!(rig.catalogue == before);
+    assert!(rig.cluster.view().outcome_of(Some(&export)).is_some());
+}
+
+#[test]
+fn neither_a_refusal_nor_an_export_forks_a_catalogue_whose_last_writes_may_be_on_absent_machines() {
+    let mut rig = Rig::new(4, None);
+    rig.change_leader();
+    rig.cluster.note_store(true);
+    rig.rejoin(0..2);
+    rig.wait(100);
+    assert!(rig.cluster.check_writable().is_ok());
+    let stamp = rig.cluster.tables.root.latest_stamp();
+    let removal = ticket("", 0, Subject::Removal);
+    remove(&mut rig, &removal, "forgotten").unwrap_err();
+    rig.act(|cluster| cluster.settle(&ticket("", 0, Subject::Export), Ok(())));
+    assert_eq!(rig.cluster.tables.root.latest_stamp(), stamp);
+    assert!(rig.cluster.view().outcome_of(Some(&removal)).is_some());
+}
+
+/// An open bug: see `journal/bugs/late-try-outlives-receipt.md`.
+#[test]
+#[should_panic = "it is taken for new"]
+fn a_late_submission_is_known_however_many_its_caller_has_made_since() {
+    let mut rig = Rig::new(3, None);
+    flood(&mut rig, "ann", 0..300, Subject::Submission);
+    let first = ticket("ann", 0, Subject::Submission);
+    assert!(rig.cluster.view().outcome_of(Some(&first)).is_some(), "it is taken for new");
 }
