@@ -8,6 +8,7 @@ mod attestation;
 mod backfill;
 mod bounds;
 mod calls;
+mod commands;
 mod commits;
 mod copies;
 mod crashes;
