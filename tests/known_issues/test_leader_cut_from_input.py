@@ -1,22 +1,93 @@
-"""The leader cannot reach S3, though every node can."""
+"""The leader cannot reach S3 or a shared folder, though other machines can."""
 
 import os
+import subprocess
+import time
 
 import boto3
 import pytest
 from moto.server import ThreadedMotoServer
 
-from .rigs import Cluster, until
+from audit.testbed import network
+
+from .rigs import SCRATCH, Cluster, Machines, require, until, write_file
+
+GIVES_WAY = "gets no answer where a standby does"
 
 
-@pytest.mark.xfail(reason="only the leader surveys a load's input")
-def test_a_load_goes_on_although_the_leader_cannot_reach_s3():
-    ThreadedMotoServer("127.0.0.1", port=5000, verbose=False).start()
+def start_s3(address: str):
+    """Serves the bucket `graphs`, with `edges.csv` in it."""
+    ThreadedMotoServer(address, port=5000, verbose=False).start()
     os.environ.update(AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret", AWS_DEFAULT_REGION="us-east-1")
-    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5000"
+    os.environ["AWS_ENDPOINT_URL"] = f"http://{address}:5000"
     s3 = boto3.client("s3")
     s3.create_bucket(Bucket="graphs")
     s3.put_object(Bucket="graphs", Key="edges.csv", Body=b"src,dst\n1,2\n")
+
+
+def offers(cluster: Machines) -> int:
+    return sum((SCRATCH / f"{head.name}.log").read_text().count(GIVES_WAY) for head in cluster.heads)
+
+
+def cut_from_s3(heads):
+    return network.filtered(None, [head.address for head in heads], "tcp dport 5000 drop")
+
+
+@pytest.mark.slow
+@pytest.mark.needs("etcd", "nft")
+def test_a_leader_that_alone_cannot_reach_s3_gives_way():
+    start_s3(network.CLIENTS)
+    cluster = Machines(2)
+    with cut_from_s3([until("a leader", cluster.leader)]):
+        load = cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=170)
+    assert load.returncode == 0, f"the load failed, or had not ended: {load.stderr[-200:]}"
+
+
+@pytest.mark.slow
+@pytest.mark.needs("etcd", "root")
+def test_a_leader_on_which_alone_a_shared_folder_hangs_gives_way():
+    shared = SCRATCH / "shared"
+    (shared / "earlier").mkdir(parents=True)
+    # Each process gets mounts of its own.
+    inside = network.inside
+    network.inside = lambda name: [*inside(name), "unshare", "--mount"]
+    cluster = Machines(2)
+    cluster.run("load", "g", "--edges", write_file("src,dst\n1,2\n"))
+    cluster.run("submit", "g", cluster.batch({"name": "cc", "algorithm": "cc"}), "--wait")
+
+    leader = next(process for process in cluster.status()["coordinators"] if process["leader"])
+    require(os.path.exists("/dev/fuse"), "there is no FUSE")
+    server = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={server},rootmode=40000,user_id=0,group_id=0"
+    mount = ["mount", "-i", "-t", "fuse", "-o", options, "dead", shared]
+    mounted = subprocess.run(["nsenter", f"--mount=/proc/{leader['pid']}/ns/mnt", *mount], pass_fds=[server])
+    require(mounted.returncode == 0, "FUSE cannot be mounted")
+    export = cluster.attempt("export", cluster.job("cc")["id"], "--to", shared / "night", seconds=170)
+    assert export.returncode == 0, f"the export failed, or had not ended: {export.stderr[-200:]}"
+    assert (shared / "night/cc/_SUCCESS").exists(), "the table is missing"
+
+
+@pytest.mark.slow
+@pytest.mark.needs("etcd", "nft")
+def test_no_leader_gives_way_for_a_bucket_that_is_missing_or_that_no_standby_reaches():
+    start_s3(network.CLIENTS)
+    cluster = Machines(2)
+
+    def keep_loading(path: str):
+        end = time.monotonic() + 50
+        while time.monotonic() < end:
+            cluster.attempt("load", "g", "--edges", path, seconds=15)
+            time.sleep(1)
+        assert not offers(cluster), f"the lead was offered for {path}"
+
+    keep_loading("s3://missing/edges.csv")
+    with cut_from_s3(cluster.heads):
+        keep_loading("s3://graphs/edges.csv")
+
+
+@pytest.mark.xfail(reason="only a coordinator surveys a load's input")
+def test_a_load_goes_on_although_the_only_coordinator_cannot_reach_s3():
+    start_s3("127.0.0.1")
     cluster = Cluster(3)
 
     os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:1"

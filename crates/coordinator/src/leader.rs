@@ -22,7 +22,7 @@ use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_storage::Note;
-use phantom_transport::Sender;
+use phantom_transport::{Address, Sender};
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
@@ -42,6 +42,8 @@ const TICK: Duration = Duration::from_millis(100);
 const OFFER_SLACK: Duration = Duration::from_secs(1);
 /// An offer holds up every write, so those that nobody takes grow rarer.
 const LONGEST_BETWEEN_OFFERS: Duration = Duration::from_secs(600);
+/// The least time between two offers for the sake of a mount or a bucket. Each coordinator may lack another.
+const BETWEEN_OFFERS_FOR_STORES: Duration = Duration::from_secs(300);
 
 /// How long a client waits for nodes to write down a stamp. A node that is paused must not hold up every answer.
 const WITNESSING: Duration = Duration::from_secs(2);
@@ -56,6 +58,7 @@ type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Option<RunId>, Vec<(Se
 #[derive(Default)]
 pub struct Experience {
     offers: Offers,
+    offers_for_stores: Offers,
     /// The latest stamp that a keeper has named, and whose write no tail has given back.
     sought_in_vain: Option<RunId>,
 }
@@ -73,6 +76,8 @@ pub struct Leadership {
     testimony: Notify,
     /// Whether a client may have been answered in this term. It changes only under the state's lock.
     has_answered: AtomicBool,
+    /// A mount or a bucket that has long answered only a standby, until the next tick takes note of it.
+    cut_from: Mutex<Option<String>>,
     /// It is held while a tail is used, and is absent once it is too late for that.
     recalled: tokio::sync::Mutex<Option<Recalled>>,
     /// Bounds the memory that tails take.
@@ -159,6 +164,7 @@ impl Leadership {
             news: Notify::new(),
             testimony: Notify::new(),
             has_answered: AtomicBool::default(),
+            cut_from: Mutex::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),
             workers: workers.clone(),
@@ -364,6 +370,16 @@ impl Leadership {
         self.leader.deposed().await;
     }
 
+    /// Where the standbys that are heard can be called.
+    pub fn standbys(&self) -> Vec<Address> {
+        self.state.lock().cluster.standbys()
+    }
+
+    /// Offers the lead because of a `store`, unless this coordinator has lately made an offer.
+    pub fn note_cut_from(&self, store: &str) {
+        *self.cut_from.lock() = Some(store.into());
+    }
+
     fn should_offer_lead(&self) -> bool {
         let cluster = &self.state.lock().cluster;
         cluster.should_offer_lead()
@@ -395,6 +411,12 @@ impl Leadership {
                 sleep(TICK).await;
                 self.act(Cluster::tick);
                 self.supply_keepers(&mut self.state.lock());
+                if let Some(store) = self.cut_from.lock().take()
+                    && self.experience.lock().offers_for_stores.try_make(BETWEEN_OFFERS_FOR_STORES)
+                {
+                    warn!(store, "this leader gets no answer where a standby does, and lets one take over");
+                    offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;
+                }
                 if Instant::now() >= next_offer && self.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
                     offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;

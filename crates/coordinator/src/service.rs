@@ -250,6 +250,10 @@ impl Service for Coordinator {
         self.leadership()?.change(set).await
     }
 
+    async fn check_reach(&self, paths: Vec<String>) -> Result<Option<String>> {
+        Ok(self.stores.hold(&self.leadership()?, paths).await)
+    }
+
     async fn check_lead(&self) -> Result<()> {
         self.leadership().map(drop)
     }

@@ -17,8 +17,8 @@ use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed
 pub enum Hello {
     /// From a node.
     Node(NodeHello),
-    /// From a standby coordinator, which sends nothing else but [`Report::Callers`], as its heartbeats.
-    Standby(Process),
+    /// From a standby coordinator at this address. It sends nothing else but [`Report::Callers`], as its heartbeats.
+    Standby(Process, Address),
 }
 
 /// Who a node is, and what it has.

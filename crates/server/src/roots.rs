@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use phantom_api::{ErrorKind, Result};
 use phantom_runtime::mounts::{LazyRoots, MountTable};
 
+use crate::access::Caller;
+
 /// How the name of the file begins that gives a folder in an export root to a user.
 const MARK_PREFIX: &str = ".owner-";
 
@@ -38,6 +40,14 @@ impl Roots {
                  the operator adds one with --load-root"
             ))
         })
+    }
+
+    /// Those of the `paths` that the `caller` may name, to judge by their spelling. It asks no mount.
+    pub(crate) fn spelled_within(&self, caller: &Caller, mut paths: Vec<String>) -> Vec<String> {
+        if caller.user().is_some() {
+            paths.retain(|path| self.0.iter().any(|root| Path::new(path).starts_with(root)));
+        }
+        paths
     }
 
     fn describe(&self) -> String {

@@ -24,7 +24,9 @@ impl Cluster {
     /// Opens a session, or turns it away.
     pub fn hello(&mut self, session: SessionId, hello: Hello) {
         let hello = match hello {
-            Hello::Standby(process) => return self.coordinators.connect(session, process, &mut self.cx),
+            Hello::Standby(process, address) => {
+                return self.coordinators.connect(session, process, address, &mut self.cx);
+            }
             Hello::Node(hello) => hello,
         };
         self.coordinators.note_own_caller(&hello.process.id);
@@ -78,6 +80,11 @@ impl Cluster {
             Some(node) => self.fail_node(node),
             None => self.cx.hang_up(session),
         }
+    }
+
+    /// Where the standbys that are heard can be called.
+    pub fn standbys(&self) -> Vec<phantom_transport::Address> {
+        self.coordinators.addresses()
     }
 
     /// Whether this leader cannot keep its nodes, and another might.

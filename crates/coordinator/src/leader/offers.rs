@@ -1,4 +1,4 @@
-//! How often a coordinator offers the lead because its sessions keep breaking.
+//! How often a coordinator offers the lead because its sessions keep breaking, or because a store does not answer it.
 //!
 //! If the whole network breaks them, each successor does the same, and the lead comes back. So this outlives a term.
 

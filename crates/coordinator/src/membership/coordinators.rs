@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::{CoordinatorStatus, Process, ProcessState};
+use phantom_transport::Address;
 
 use crate::context::Context;
 use crate::ids::SessionId;
@@ -15,7 +16,7 @@ use crate::tables::records::Record;
 pub struct Coordinators {
     leader: String,
     by_name: BTreeMap<String, Process>,
-    standbys: BTreeMap<SessionId, String>,
+    standbys: BTreeMap<SessionId, (String, Address)>,
     /// For each standby, the nodes that are calling it, and since when they have done so without calling this leader.
     callers: BTreeMap<SessionId, BTreeMap<String, Duration>>,
 }
@@ -28,8 +29,8 @@ impl Coordinators {
         coordinators
     }
 
-    pub fn connect(&mut self, session: SessionId, standby: Process, cx: &mut Context) {
-        self.standbys.insert(session, standby.id.clone());
+    pub fn connect(&mut self, session: SessionId, standby: Process, address: Address, cx: &mut Context) {
+        self.standbys.insert(session, (standby.id.clone(), address));
         self.record(standby, cx);
     }
 
@@ -61,6 +62,11 @@ impl Coordinators {
         callers.filter(move |&(_, &since)| since <= then).map(|(name, _)| name.as_str())
     }
 
+    /// Where the standbys that are heard can be called.
+    pub fn addresses(&self) -> Vec<Address> {
+        self.standbys.values().map(|(_, address)| address.clone()).collect()
+    }
+
     /// Whether any other coordinator has ever stood for leader.
     pub fn has_others(&self) -> bool {
         self.by_name.len() > 1
@@ -74,7 +80,7 @@ impl Coordinators {
     pub fn statuses(&self) -> Vec<CoordinatorStatus> {
         let status = |process: &Process| {
             let leader = process.id == self.leader;
-            let is_up = leader || self.standbys.values().any(|name| *name == process.id);
+            let is_up = leader || self.standbys.values().any(|(name, _)| *name == process.id);
             let state = if is_up { ProcessState::Up } else { ProcessState::Down };
             CoordinatorStatus { process: process.clone(), state, leader }
         };

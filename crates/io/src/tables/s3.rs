@@ -24,8 +24,8 @@ use phantom_runtime::memory::is_overdue;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinHandle;
 
-use crate::tables::Outage;
 use crate::tables::file::{CHANGED, File, STOPPED};
+use crate::tables::{Outage, Reach};
 
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
@@ -95,6 +95,20 @@ pub(crate) fn first_names(url: &str, count: usize) -> io::Result<Vec<String>> {
         };
         Outage::ride_out(false, list).await
     })
+}
+
+/// Whether a `bucket` answers a request for an object that need not exist.
+pub(crate) fn reach(bucket: &str) -> Reach {
+    let Ok(Object { store, key, .. }) = Object::at(&format!("{bucket}/_phantom_probe")) else {
+        return Reach::Unknown;
+    };
+    let Err(error) = wait(async move { store.head(&key).await }) else { return Reach::Answers };
+    let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    match causes.find_map(|cause| cause.downcast_ref::<HttpError>()).map(HttpError::kind) {
+        None => Reach::Answers,
+        Some(HttpErrorKind::InvalidRequest) => Reach::Unknown,
+        Some(_) => Reach::Silent,
+    }
 }
 
 #[derive(Clone)]

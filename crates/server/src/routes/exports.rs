@@ -26,6 +26,10 @@ pub async fn export(
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
     let export = async move {
+        let named = server.export_roots.spelled_within(&caller, vec![request.to.clone()]);
+        if let Some(reason) = server.service.check_reach(named).await? {
+            return Ok(Export::Running { progress: 0.0, waiting: Some(reason) });
+        }
         let roots = request.user.is_some().then(|| server.export_roots.clone());
         let to = request.to;
         let paths = vec![to.clone()];

@@ -40,6 +40,12 @@ pub async fn load(
         files.vertices.iter().chain(&files.edges).try_for_each(|path| check_absolute(path))?;
     }
     let load = async move {
+        if let Source::Files(files) = &request.source {
+            let paths = server.roots.spelled_within(&caller, files.paths());
+            if let Some(reason) = server.service.check_reach(paths).await? {
+                return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) });
+            }
+        }
         if let (Source::Files(files), Caller::User(_)) = (&mut request.source, &caller) {
             let named = files.clone();
             let roots = server.roots.clone();

@@ -123,7 +123,7 @@ fn the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_bu
         let mut rig = one_job_done(4);
         let standby = SessionId(1000);
         let process = Process { id: "standby".into(), ..Process::default() };
-        rig.act(|cluster| cluster.hello(standby, Hello::Standby(process)));
+        rig.act(|cluster| cluster.hello(standby, Hello::Standby(process, "standby:1".into())));
         dead.for_each(|node| rig.kill(node));
         (0..30).any(|_| {
             let report = Report::Callers(callers.iter().map(|&name| name.into()).collect());
@@ -146,7 +146,7 @@ fn a_leader_that_hears_no_standby_offers_the_lead_for_a_shard_and_its_successor_
     for (dead, offers, successor_offers) in [(1, false, false), (2, true, false), (3, true, true)] {
         let mut rig = one_job_done(5);
         let process = Process { id: "standby".into(), ..Process::default() };
-        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
         rig.act(|cluster| cluster.goodbye(SessionId(1000)));
         (0..dead).for_each(|node| rig.kill(node));
         rig.wait(20);
@@ -181,7 +181,7 @@ fn a_leader_offers_the_lead_if_the_sessions_of_most_machines_keep_breaking() {
 fn with_standby(nodes: usize) -> Rig {
     let mut rig = one_job_done(nodes);
     let process = Process { id: "standby".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
     rig
 }
 
@@ -227,7 +227,7 @@ fn a_leader_on_a_starved_host_keeps_the_lead_though_it_evicts_nodes_again_and_ag
 fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keeps_the_nodes() {
     let mut rig = one_job_done(4);
     let process = Process { id: "other".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
     rig.change_leader();
     rig.wait(15);
     assert!(!rig.cluster.is_assembled());
@@ -239,7 +239,7 @@ fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keep
 fn a_leader_that_hears_no_standby_calls_nothing_lost_until_one_could_have_taken_over() {
     let mut rig = one_job_done(4);
     let process = Process { id: "standby".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
     rig.act(|cluster| cluster.goodbye(SessionId(1000)));
     (0..4).for_each(|node| rig.kill(node));
     for (seconds, kind) in [(25, ErrorKind::Unavailable), (10, ErrorKind::Lost)] {

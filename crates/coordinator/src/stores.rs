@@ -1,0 +1,170 @@
+//! Has a leader give way if it alone gets no answer from a *store*, a bucket or a mount that a load or an export names.
+//!
+//! Only the leader surveys input and publishes folders. So while requests name a store, it makes a cheap call there every few
+//! seconds. It is *cut off* if its own call has no answer and a standby's has. Requests then wait, since they might fail, and if
+//! that lasts it offers the lead. Their clients repeat them to the successor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use phantom_io::tables::Reach;
+use phantom_runtime::Workers;
+use phantom_runtime::mounts::{MountTable, Mounts};
+use phantom_transport::{Client, Request};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::leader::Leadership;
+use crate::single_flight::SingleFlight;
+
+/// How long one round waits for a call. The next round waits for the same call, so a late answer counts too.
+const CALL: Duration = Duration::from_secs(5);
+/// The pause between two rounds, and the longest that one request waits for a verdict.
+const PAUSE: Duration = Duration::from_secs(2);
+/// For how long a leader is cut off before it offers the lead. It outlasts a request to S3 on one dead connection.
+const PATIENCE: Duration = Duration::from_secs(35);
+/// For how much longer requests wait for a successor. After that they take their chances here.
+const HANDOVER: Duration = Duration::from_secs(20);
+/// A store is watched for so long after a request last named it.
+const INTEREST: Duration = Duration::from_secs(30);
+/// How many stores are watched at once. Each may hold one of the threads that all requests block on.
+const MOST_STORES: usize = 32;
+
+/// Asks a standby whether this store answers it.
+#[derive(Serialize, Deserialize)]
+pub struct Reaches(pub String);
+
+impl Request for Reaches {
+    const NAME: &str = "coordinator.reaches";
+    type Response = bool;
+}
+
+/// What a coordinator knows of the stores.
+pub struct Stores {
+    watched: Mutex<BTreeMap<String, Watched>>,
+    calls: SingleFlight<Reach>,
+    turns: Mounts,
+    standbys: Client,
+}
+
+struct Watched {
+    named_at: Instant,
+    /// Whether requests must wait.
+    holds: watch::Receiver<bool>,
+}
+
+impl Stores {
+    pub fn new(standbys: Client, workers: Workers) -> Self {
+        let turns = Mounts::new(MOST_STORES, workers);
+        Self { watched: Mutex::default(), calls: SingleFlight::new(), turns, standbys }
+    }
+
+    /// Watches the stores of these `paths`, and says why a request that names them must wait, if it must.
+    pub async fn hold(self: &Arc<Self>, leadership: &Arc<Leadership>, paths: Vec<String>) -> Option<String> {
+        if leadership.standbys().is_empty() {
+            return None;
+        }
+        let table = MountTable::read();
+        let stores = BTreeSet::from_iter(paths.iter().map(|path| table.mount_of(path)));
+        let watched = Vec::from_iter(stores.iter().filter_map(|it| Some((it, self.watch(leadership, it)?))));
+        let deadline = Instant::now() + PAUSE;
+        for (store, mut holds) in watched {
+            if !timeout_at(deadline, holds.wait_for(|holds| !holds)).await.is_ok_and(|it| it.is_ok()) {
+                return Some(format!("the coordinator waits for {store}, which does not answer it"));
+            }
+        }
+        None
+    }
+
+    /// What this process's own call on a store shows.
+    pub async fn reach(&self, store: &str) -> Reach {
+        let turns = self.turns.clone();
+        let place = store.to_owned();
+        let call = async move {
+            // Other stores may hold every turn, which says nothing of this one.
+            let Ok(turn) = turns.turn_within(&place, PAUSE).await else { return Reach::Unknown };
+            turn.call(move || Reach::of(&place)).await
+        };
+        self.calls.join(store, None, store, CALL, call).await.unwrap_or(Reach::Silent)
+    }
+
+    fn watch(self: &Arc<Self>, leadership: &Arc<Leadership>, store: &str) -> Option<watch::Receiver<bool>> {
+        let mut watched = self.watched.lock();
+        if !watched.contains_key(store) && watched.len() < MOST_STORES {
+            let (verdict, holds) = watch::channel(true);
+            watched.insert(store.into(), Watched { named_at: Instant::now(), holds });
+            tokio::spawn(self.clone().follow(leadership.clone(), store.into(), verdict));
+        }
+        let watched = watched.get_mut(store)?;
+        watched.named_at = Instant::now();
+        Some(watched.holds.clone())
+    }
+
+    async fn follow(self: Arc<Self>, leadership: Arc<Leadership>, store: String, holds: watch::Sender<bool>) {
+        let rounds = async {
+            let mut cut = Cut::default();
+            while self.watched.lock()[&store].named_at.elapsed() < INTEREST {
+                cut.note(self.is_cut_off(&leadership, &store).await);
+                holds.send_replace(cut.holds_requests());
+                if cut.has_lasted() {
+                    leadership.note_cut_from(&store);
+                }
+                sleep(PAUSE).await;
+            }
+        };
+        tokio::select! { biased; () = leadership.closed() => {}, () = rounds => {} }
+        self.watched.lock().remove(&store);
+    }
+
+    async fn is_cut_off(&self, leadership: &Leadership, store: &str) -> bool {
+        if self.reach(store).await != Reach::Silent {
+            return false;
+        }
+        let request = Reaches(store.into());
+        let standbys = leadership.standbys();
+        let asked = standbys.iter().map(|standby| timeout(CALL, self.standbys.call(standby, &request)));
+        join_all(asked).await.iter().any(|answer| matches!(answer, Ok(Ok(true))))
+    }
+}
+
+/// Since when every round has found the leader cut off.
+#[derive(Default)]
+struct Cut(Option<Instant>);
+
+impl Cut {
+    fn note(&mut self, is_cut_off: bool) {
+        self.0 = is_cut_off.then(|| self.0.unwrap_or_else(Instant::now));
+    }
+
+    fn has_lasted(&self) -> bool {
+        self.0.is_some_and(|since| since.elapsed() >= PATIENCE)
+    }
+
+    fn holds_requests(&self) -> bool {
+        self.0.is_some_and(|since| since.elapsed() < PATIENCE + HANDOVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_unbroken_cut_counts_and_it_holds_requests_for_a_bounded_time() {
+        let mut cut = Cut::default();
+        for is_cut_off in [true, false, true] {
+            sleep(PATIENCE).await;
+            cut.note(is_cut_off);
+            assert_eq!((cut.has_lasted(), cut.holds_requests()), (false, is_cut_off));
+        }
+        for (time, holds) in [(PATIENCE, true), (HANDOVER, false)] {
+            sleep(time).await;
+            cut.note(true);
+            assert_eq!((cut.has_lasted(), cut.holds_requests()), (true, holds));
+        }
+    }
+}
