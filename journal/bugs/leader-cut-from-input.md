@@ -1,16 +1,27 @@
 # A leader that alone is cut off from S3 or a shared folder fails loads and exports
 
-**State:** open.
+**State:** open. It is mended for a leader that gets no answer and has a standby that does.
 
 **How it showed.** Beside [the same fault of a node](node-cut-from-s3-for-good.md) (P28). With a coordinator that had never reached S3, and nodes that could, a load failed after 4 s and an
 export after 16 s. One that has reached it before waits two and five minutes. The error names the endpoint, and nothing is lost.
 
 **Cause.** The leader itself lists and surveys a load's input, and prepares and publishes an export's folders.
 
-**What was tried.** Two mends were weighed, and neither was built. The leader could offer the lead when it cannot reach a store. But a user could then depose leader after leader by naming
-one that nobody reaches, unless a standby first proves that it does, and a lone coordinator would gain nothing. Or a node could do these steps for it. That suits the survey, but publishing
-is safe only because the one process that does it proves between two steps that it still leads.
+**Fix.** While requests name a bucket or a mount, a leader that has standbys makes one call there every two seconds (`crates/coordinator/src/stores.rs`): `HEAD` of a fixed key, or `statfs`
+of the mount point. No user's file is touched, and a user's path counts only if it is spelled within a root. Any answer will do, also "missing", "denied" or "slow down". If there is none, the
+standbys make the same call. If one of them has an answer, the requests wait, since they might fail. After 35 s of that the leader offers the lead, and clients repeat their requests to its
+successor. One coordinator does so at most once in five minutes, and that pause doubles. Requests wait for about a minute at most, and then go on as they did before.
 
-**Test.** `tests/known_issues/test_leader_cut_from_input.py`, which is expected to fail.
+**Test.** `tests/known_issues/test_leader_cut_from_input.py`. `test_a_leader_that_alone_cannot_reach_s3_gives_way` and `test_a_leader_on_which_alone_a_shared_folder_hangs_gives_way` fail
+without the fix. A third shows that no offer is made for a bucket that is missing or that no coordinator reaches. The one with a lone coordinator is expected to fail.
 
-**Cost.** None.
+**Cost.** A standby's hello has its address, and coordinators answer a new request. With standbys, the first request that names a store waits for one call there, or up to 10 s if the store
+answers nobody. The lead changes even if the load that names the store had been surveyed and no longer needed the leader. If no standby takes the offer, writes wait for 17 s.
+
+**What is left.**
+
+- A lone coordinator. A node could survey for it, but publishing is safe only because the one process that does it proves between two steps that it still leads.
+- A leader that has an answer, but a useless one: its credentials are refused, its folder is not mounted, or its file system is frozen and still answers `statfs`.
+- A hung mount that a path reaches only through a link, and a mount that hangs in the seconds after a call had an answer and fails the request at once.
+- Any standby may take the offer, not only the one that had an answer. If two of three are cut off, the lead can go to the second and back to the first, which then keeps it for minutes.
+- A standby counts a folder that is empty and no mount point as not mounted.

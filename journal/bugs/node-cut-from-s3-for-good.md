@@ -33,4 +33,4 @@ stayed within 96 MiB. A writer that woke after its export had ended changed noth
 - A machine that had recovered stayed on the list. So a load on two machines failed if one hung for a minute and the other lacked the folder, where it used to wait. If the list would hold most
   machines, the earlier ones are now tried again, in exports too.
 
-**What is left.** [The leader](leader-cut-from-input.md) must reach the store itself. Machines that take long to fail, and do so one after another, can still fail a load or an export if there are three.
+**What is left.** [The leader](leader-cut-from-input.md) must reach the store itself, or give way to a standby that does. Machines that take long to fail, and do so one after another, can still fail a load or an export if there are three.

@@ -6,9 +6,8 @@ import time
 
 import boto3
 import pytest
-from moto.server import ThreadedMotoServer
-
 from audit.testbed import network
+from moto.server import ThreadedMotoServer
 
 from .rigs import SCRATCH, Cluster, Machines, require, until, write_file
 

@@ -415,7 +415,8 @@ impl Leadership {
                     && self.experience.lock().offers_for_stores.try_make(BETWEEN_OFFERS_FOR_STORES)
                 {
                     warn!(store, "this leader gets no answer where a standby does, and lets one take over");
-                    offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;
+                    // No other offer follows for minutes, so a standby that is slow gets more time.
+                    offered_until = Instant::now() + self.failure_timeout * 2 + OFFER_SLACK;
                 }
                 if Instant::now() >= next_offer && self.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
