@@ -22,6 +22,6 @@ answers nobody. The lead changes even if the load that names the store had been 
 
 - A lone coordinator. A node could survey for it, but publishing is safe only because the one process that does it proves between two steps that it still leads.
 - A leader that has an answer, but a useless one: its credentials are refused, its folder is not mounted, or its file system is frozen and still answers `statfs`.
-- A hung mount that a path reaches only through a link, and a mount that hangs in the seconds after a call had an answer and fails the request at once.
+- A hung mount that a path reaches only through a link. Links are not followed to find the store.
 - Any standby may take the offer, not only the one that had an answer. If two of three are cut off, the lead can go to the second and back to the first, which then keeps it for minutes.
 - A standby counts a folder that is empty and no mount point as not mounted.
