@@ -37,9 +37,15 @@ def cut_from_s3(heads):
 def test_a_leader_that_alone_cannot_reach_s3_gives_way():
     start_s3(network.CLIENTS)
     cluster = Machines(2)
+    until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
+    end = time.monotonic() + 150
+    loads = []
     with cut_from_s3([until("a leader", cluster.leader)]):
-        load = cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=170)
-    assert load.returncode == 0, f"the load failed, or had not ended: {load.stderr[-200:]}"
+        while (left := end - time.monotonic()) > 0 and all(load.returncode for load in loads):
+            loads.append(cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=left))
+    assert loads[-1].returncode == 0, f"no load succeeded; the first said: {loads[0].stderr[-200:]}"
+    # A request is let through, and fails, if in one round no standby has an answer within five seconds.
+    require(len(loads) == 1, f"only a later load succeeded; the first said: {loads[0].stderr[-200:]}")
 
 
 @pytest.mark.slow

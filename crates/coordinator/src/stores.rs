@@ -27,7 +27,8 @@ const CALL: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_secs(2);
 /// For how long a leader is cut off before it offers the lead. It outlasts a request to S3 on one dead connection.
 const PATIENCE: Duration = Duration::from_secs(35);
-/// For how much longer requests wait for a successor. After that they take their chances here.
+/// For how much longer requests wait for a successor. After that they take their chances here. Both times together are under
+/// the minute after which a queued export is given up, since a request that waits does not count as asking for it.
 const HANDOVER: Duration = Duration::from_secs(20);
 /// A store is watched for so long after a request last named it.
 const INTEREST: Duration = Duration::from_secs(30);
@@ -53,9 +54,11 @@ pub struct Stores {
 
 struct Watched {
     named_at: Instant,
-    /// Whether requests must wait.
-    holds: watch::Receiver<bool>,
+    verdict: watch::Receiver<Verdict>,
 }
+
+/// What the latest round has found, once there has been one.
+type Verdict = Option<Cut>;
 
 impl Stores {
     pub fn new(standbys: Client, workers: Workers) -> Self {
@@ -72,8 +75,8 @@ impl Stores {
         let stores = BTreeSet::from_iter(paths.iter().map(|path| table.mount_of(path)));
         let watched = Vec::from_iter(stores.iter().filter_map(|it| Some((it, self.watch(leadership, it)?))));
         let deadline = Instant::now() + PAUSE;
-        for (store, mut holds) in watched {
-            if !timeout_at(deadline, holds.wait_for(|holds| !holds)).await.is_ok_and(|it| it.is_ok()) {
+        for (store, verdict) in watched {
+            if !lets_pass(verdict, deadline).await {
                 return Some(format!("the coordinator waits for {store}, which does not answer it"));
             }
         }
@@ -92,24 +95,33 @@ impl Stores {
         self.calls.join(store, None, store, CALL, call).await.unwrap_or(Reach::Silent)
     }
 
-    fn watch(self: &Arc<Self>, leadership: &Arc<Leadership>, store: &str) -> Option<watch::Receiver<bool>> {
+    fn watch(
+        self: &Arc<Self>,
+        leadership: &Arc<Leadership>,
+        store: &str,
+    ) -> Option<watch::Receiver<Verdict>> {
         let mut watched = self.watched.lock();
         if !watched.contains_key(store) && watched.len() < MOST_STORES {
-            let (verdict, holds) = watch::channel(true);
-            watched.insert(store.into(), Watched { named_at: Instant::now(), holds });
-            tokio::spawn(self.clone().follow(leadership.clone(), store.into(), verdict));
+            let (findings, verdict) = watch::channel(None);
+            watched.insert(store.into(), Watched { named_at: Instant::now(), verdict });
+            tokio::spawn(self.clone().follow(leadership.clone(), store.into(), findings));
         }
         let watched = watched.get_mut(store)?;
         watched.named_at = Instant::now();
-        Some(watched.holds.clone())
+        Some(watched.verdict.clone())
     }
 
-    async fn follow(self: Arc<Self>, leadership: Arc<Leadership>, store: String, holds: watch::Sender<bool>) {
+    async fn follow(
+        self: Arc<Self>,
+        leadership: Arc<Leadership>,
+        store: String,
+        findings: watch::Sender<Verdict>,
+    ) {
         let rounds = async {
             let mut cut = Cut::default();
             while self.watched.lock()[&store].named_at.elapsed() < INTEREST {
                 cut.note(self.is_cut_off(&leadership, &store).await);
-                holds.send_replace(cut.holds_requests());
+                findings.send_replace(Some(cut));
                 if cut.has_lasted() {
                     leadership.note_cut_from(&store);
                 }
@@ -131,8 +143,14 @@ impl Stores {
     }
 }
 
+/// Whether a request may go on by the `deadline`. A hold ends on time, however long the round under way takes.
+async fn lets_pass(mut verdict: watch::Receiver<Verdict>, deadline: Instant) -> bool {
+    let is_clear = |verdict: &Verdict| verdict.is_some_and(|cut| !cut.holds_requests());
+    timeout_at(deadline, verdict.wait_for(is_clear)).await.is_ok_and(|it| it.is_ok())
+}
+
 /// Since when every round has found the leader cut off.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Cut(Option<Instant>);
 
 impl Cut {
@@ -152,6 +170,16 @@ impl Cut {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hold_ends_within_a_minute_though_no_round_ends_then() {
+        let began = Instant::now();
+        let (_findings, verdict) = watch::channel(Some(Cut(Some(began))));
+        while !lets_pass(verdict.clone(), Instant::now() + PAUSE).await {
+            assert!(began.elapsed() < Duration::from_secs(58), "a queued export is about to be given up");
+        }
+        assert!(began.elapsed() >= PATIENCE + HANDOVER);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_an_unbroken_cut_counts_and_it_holds_requests_for_a_bounded_time() {

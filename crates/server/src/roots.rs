@@ -175,6 +175,18 @@ mod tests {
     }
 
     #[test]
+    fn a_user_has_only_the_stores_of_the_roots_watched() {
+        let roots = Roots(vec!["/shared/open".into(), "s3://bucket/graphs".into()]);
+        let within = ["/shared/open/edges", "s3://bucket/graphs/monday"].map(String::from);
+        let outside = ["/shared", "/shared/open-not", "s3://bucket", "s3://other/graphs"].map(String::from);
+        let all = [&within[..], &outside].concat();
+        let user = Caller::User("eve".into());
+        assert_eq!(roots.spelled_within(&user, all.clone()), within);
+        assert!(Roots::default().spelled_within(&user, all.clone()).is_empty());
+        assert_eq!(roots.spelled_within(&Caller::Operator, all.clone()), all);
+    }
+
+    #[test]
     fn a_prefix_opens_only_whole_segments_below_it() {
         let roots = Roots(vec!["s3://bucket/graphs".into()]);
         assert!(roots.admit("s3://bucket/graphs/monday").is_ok());

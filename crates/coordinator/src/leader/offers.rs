@@ -27,3 +27,20 @@ impl Offers {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::BETWEEN_OFFERS_FOR_STORES;
+
+    #[tokio::test(start_paused = true)]
+    async fn offers_for_stores_are_five_minutes_apart_and_grow_rarer() {
+        let mut offers = Offers::default();
+        let mut minutes = Vec::new();
+        for minute in 0..100 {
+            minutes.extend(offers.try_make(BETWEEN_OFFERS_FOR_STORES).then_some(minute));
+            tokio::time::sleep(Duration::from_secs(60)).await;
+        }
+        assert_eq!(minutes, [0, 5, 15, 35, 75]);
+    }
+}
