@@ -16,7 +16,17 @@ successor. One coordinator does so at most once in five minutes, and that pause 
 without the fix. A third shows that no offer is made for a bucket that is missing or that no coordinator reaches. The one with a lone coordinator is expected to fail.
 
 **Cost.** A standby's hello has its address, and coordinators answer a new request. With standbys, the first request that names a store waits for one call there, or up to 10 s if the store
-answers nobody. The lead changes even if the load that names the store had been surveyed and no longer needed the leader. If no standby takes the offer, writes wait for 17 s.
+answers nobody. The lead changes even if the load that names the store had been surveyed and no longer needed the leader. An offer holds up every user's requests, and the commits of jobs,
+for 17 s. That is so even if a standby takes it after 4 s, because the leader learns of that only when its offer ends.
+
+**Attempt to break it.** With real processes, the lead stayed where it was when S3 answered the leader alone with 503 or only after 20 s, when an outage for everybody ended 15 s later for the
+leader, and when a user kept naming a bucket outside the roots that only the leader could not reach. A paused standby slowed no ordinary load. The lead moved as it should with that standby, and
+over TLS. Two exports of six tables lost their leader's S3 midway, and had every row and no stray object, also 35 s after the old leader reached S3 again. Reading found these:
+
+- A hold ended only with a round, so it could last over a minute. A request that is held does not count as asking, so a queued export could be given up by a leader that may make no offer yet.
+  A hold now ends after 55 s (`a_hold_ends_within_a_minute_though_no_round_ends_then`).
+- The test with S3 would have failed on a host that stalls the standbys for 5 s, since a load is then let through and fails. It now loads again, and is inconclusive if only that succeeds.
+- The last two points below, which are not mended.
 
 **What is left.**
 
@@ -25,3 +35,5 @@ answers nobody. The lead changes even if the load that names the store had been 
 - A hung mount that a path reaches only through a link. Links are not followed to find the store.
 - Any standby may take the offer, not only the one that had an answer. If two of three are cut off, the lead can go to the second and back to the first, which then keeps it for minutes.
 - A standby counts a folder that is empty and no mount point as not mounted.
+- A call that hangs for good still counts after its folder has been mounted afresh. The leader then gives way though it is sound.
+- A standby whose credentials are refused counts as having an answer. It can take the lead from a leader whose outage would have passed, and then fails loads and exports there.
