@@ -98,6 +98,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 
 **Open**
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
+- [A try that arrives after its receipt has been pushed out counts as a new command](bugs/late-try-outlives-receipt.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
@@ -107,6 +108,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 **Mended**
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
 - [One read-only disk and one stale address failed twelve jobs](bugs/bad-disk-and-cut-fail-jobs.md)
+- [One wrong read deleted a blob for good, even its last copy](bugs/bad-read-deletes-last-copy.md)
 - [A keeper's base was not tried if its writes had eight gaps](bugs/base-behind-many-gaps.md)
 - [A user far back in a batch waits for more than a minute](bugs/batch-users-wait-in-line.md)
 - [A blank disk that was mounted late hid both copies](bugs/blank-mount-hides-data.md)
@@ -145,6 +147,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
 - [A user could forge the owner of an export folder](bugs/export-forges-owner.md)
+- [An export waited for ever on nodes that have no memory for work](bugs/export-never-starts-in-small-nodes.md)
 - [A link that was planted after the check could lead an export out of its root](bugs/export-root-link-race.md)
 - [An export waited for ever for memory](bugs/export-waits-behind-endless-jobs.md)
 - [A `result` that failed deleted the earlier copy](bugs/failed-result-deletes-copy.md)
@@ -250,6 +253,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A folder that was away for a second cost both copies](bugs/renamed-folder-deletes-data.md)
 - [Repair took nodes past their memory limit](bugs/repair-passes-memory-limit.md)
 - [A repeated `submit --out --key` deleted its own downloads](bugs/repeated-key-deletes-downloads.md)
+- [One `rm --graph` took effect twice, and deleted the snapshot that was loaded after it](bugs/repeated-rm-deletes-new-snapshot.md)
 - [A rerun that waited for its snapshot's load failed when the leader changed](bugs/rerun-during-load-and-new-leader.md)
 - [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
 - [A rerun of a batch during its load left a dependent job failed](bugs/rerun-leaves-dependant-failed.md)
@@ -260,6 +264,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
 - [One request that S3 did not answer failed an export, as `invalid`](bugs/s3-outage-fails-export.md)
+- [Passing faults of S3 were taken for the user's mistake](bugs/s3-passing-errors-fail-commands.md)
 - [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
 - [On two machines, a load was refused if the second booted late](bugs/second-of-two-machines-boots-late.md)
 - [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
