@@ -166,11 +166,14 @@ impl Ages {
         self.waiters.values().filter(|age| age.is_promised() && !age.is_first).count()
     }
 
-    /// What has run out of patience, the most urgent first.
+    /// What has run out of patience, the most urgent first. But a first turn for which room has been made goes before
+    /// those, or they would take that room.
     pub fn claims(&self) -> Vec<(Waiter, Age)> {
         let due = self.waiters.iter().filter(|(_, age)| age.waited >= age.patience || age.is_hurried);
         let mut claims: Vec<_> = due.map(|(waiter, age)| (waiter.clone(), age.clone())).collect();
-        claims.sort_by_key(|(_, age)| std::cmp::Reverse((age.urgency(), age.inherited)));
+        claims.sort_by_key(|(_, age)| {
+            std::cmp::Reverse((age.is_first && age.has_made_room, age.urgency(), age.inherited))
+        });
         claims
     }
 

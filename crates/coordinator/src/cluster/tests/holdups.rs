@@ -210,3 +210,38 @@ fn so_has_one_whose_checkpoints_alone_take_more_than_a_minute() {
     // This is expected to fail. See journal/bugs/turns-that-no-minute-holds.md.
     assert!(all_get_a_turn_in_time(40), "the turn is late");
 }
+
+/// Three users' passes have waited for minutes behind the operator's load, which has `left` seconds to go. Saving takes 10 s.
+fn with_overdue_passes(left: u64) -> Working {
+    let mut working = with_room_for_one_large_job();
+    working.saving = 10;
+    for (number, user) in ["ann", "bob", "eve"].into_iter().enumerate() {
+        working.submit("g", vec![(large(number, user), ENDLESS)], 0);
+    }
+    working.work(100);
+    let load = working.begin_load_of(None, 0, 400);
+    working.seconds_until(1000, |working| working.errands[load].attempts == 2).unwrap();
+    working.work(399 - left);
+    working
+}
+
+fn assert_a_visitor_starts_in_time(working: &mut Working) {
+    let job = working.submit("g", vec![(large(3, "visitor"), 1)], 0);
+    let waited = working.seconds_until(300, |working| working.rig.job(job).started_at.is_some()).unwrap();
+    assert!(waited <= 60 + working.saving, "the turn is late: after {waited} s");
+}
+
+#[test]
+fn room_that_is_made_for_a_first_turn_does_not_go_to_overdue_passes() {
+    let mut working = with_overdue_passes(200);
+    // This gives the load a preview, so that stopping it begins a new round.
+    working.submit("load0", vec![(large(0, "early"), 5)], 0);
+    assert_a_visitor_starts_in_time(&mut working);
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn overdue_passes_leave_time_for_a_first_turn() {
+    // This is expected to fail. See journal/bugs/overdue-passes-delay-first-turn.md.
+    assert_a_visitor_starts_in_time(&mut with_overdue_passes(49));
+}
