@@ -28,9 +28,10 @@ On two real nodes, `betweenness`, `communities`, `scc` and `triangles` saved in 
 peak was 83% of the limit. One that was over a quarter too large failed within a second, with the figure. No node had to stop a try, so that has been seen only in the state machine.
 
 The tests of random events passed on 150 fresh seeds. They never reach a try, so they were also run with just the room for one lane and up to 15% more vertices for each new leader. Of 48 seeds, 34 had tries, and none a panic, a spin
-or a late turn. In one, a load that had a turn every few minutes had not ended after an hour of such crowding. That variant was not kept, and the cause is not known.
+or a late turn. In one, a load that had a turn every few minutes had not ended after an hour of such crowding. That variant was not kept, but seed 387 of the next does the same, and there the hour is too short.
+Each change of leader makes the rig's loads read from the start. After the last, two loads had turns of 2 to 27 s, mostly five to eight minutes apart. Each turn took their reading further, and one had come to 99% and earned a protected turn.
 
-With a little more room, 4 seeds of 96 left a newcomer waiting for over the promised minute, and not because of this mend. In seed 5 [the room that was made for it went to other passes](room-for-first-turn-goes-to-others.md),
-and in seed 46 [overdue passes went first](overdue-passes-delay-first-turn.md). Seeds 123 and 200 come from the rig, whose snapshots have no edges, so that building a layout reserves next to no memory. Four layouts stood where
+With a little more room, five seeds of about 200 left a newcomer waiting for over the promised minute, and not because of this mend. In seed 5 [the room that was made for it went to other passes](room-for-first-turn-goes-to-others.md),
+and in seeds 46 and 359 [overdue passes went first](overdue-passes-delay-first-turn.md). Seeds 123 and 200 come from the rig, whose snapshots have no edges, so that building a layout reserves next to no memory. Four layouts stood where
 two fit, and the snapshots' jobs dropped and rebuilt each other's for 40 s and 17 s, in which nothing ran and nothing aged. Of 500 short random scripts on four such snapshots, 29 stalled in that way, some for the whole hour
 that they were given. Of several thousand with edges, and with builds that took from no time to 4 s, none did. That is no proof: nothing in `scheduler/round.rs` forbids the cycle.

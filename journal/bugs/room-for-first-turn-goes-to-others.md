@@ -15,4 +15,5 @@ The seed that showed it passes.
 
 **Cost.** A more urgent claim that could not make the room itself waits for that one turn. It may be another first turn.
 
-**Attempt to break it.** Only fresh seeds of the tests of random events. Overdue passes [still go first](overdue-passes-delay-first-turn.md) while no room has been made.
+**Attempt to break it.** Only fresh seeds: 100 of the tests of random events, which passed, and 120 in very little memory, of which two failed, as they do without the mend.
+Overdue passes [still go first](overdue-passes-delay-first-turn.md) while no room has been made.
