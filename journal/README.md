@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
+- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -261,6 +262,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
 - [A job that fitted was stopped, because the blobs that it had read were counted twice](bugs/room-counted-twice.md)
+- [Room that was made for a first turn went to other passes](bugs/room-for-first-turn-goes-to-others.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
 - [One request that S3 did not answer failed an export, as `invalid`](bugs/s3-outage-fails-export.md)
