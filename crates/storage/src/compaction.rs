@@ -65,7 +65,7 @@ impl PackStore {
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
         for pack in self.packs_where(|_| true) {
-            if pack.read_table(&*self.disk).is_err_and(|error| !is_exhaustion(&error)) {
+            if pack.check_table(&*self.disk).is_err_and(|error| !is_exhaustion(&error)) {
                 self.index.lock().condemn(pack);
             }
         }

@@ -58,7 +58,7 @@ impl Summary {
         self.stock.objects().next().is_some_and(|(object, _)| object.kind == Kind::Output)
     }
 
-    fn holds(&self, object: Object, shard: u32) -> bool {
+    pub fn holds(&self, object: Object, shard: u32) -> bool {
         self.stock.shards_of(object).binary_search_by_key(&shard, |copy| copy.shard).is_ok()
     }
 

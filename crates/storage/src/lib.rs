@@ -9,7 +9,8 @@
 //! - [`Scratch`] is space for what does not fit in memory and need not survive a crash.
 //!
 //! Inside a store, `pack_store` appends blobs to `pack` files, `index` and `table` find them again, and
-//! `compaction` deletes and merges. What the disk fails to read is `withheld`. `values` holds the node's few numbers,
+//! `compaction` deletes and merges, and `scrub` looks for damage.
+//! What the disk fails to read is `withheld`. `values` holds the node's few numbers,
 //! `tail` its latest notes, and `version` refuses a folder of another format. Between nodes, `upload` and `replicas` make the requests that
 //! `service` answers, and `spares` keeps two nodes from each dropping a copy on the strength of the other's.
 //! `sending` bounds the memory of the answers, and a large blob is read and copied in `slices`.
@@ -24,6 +25,7 @@ mod pack;
 mod pack_store;
 mod replicas;
 mod scratch;
+mod scrub;
 mod sending;
 mod service;
 mod slices;

@@ -12,9 +12,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
+use serde::de::DeserializeOwned;
 
 use crate::disk::{Disk, File};
 use crate::extent::damaged;
+use crate::slices::{CHECKED_AT_ONCE, COPIED_AT_ONCE};
 use crate::{BlobId, Extent, Slice};
 
 /// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps. No checksum
@@ -27,7 +29,8 @@ const FOOTER_BYTES: u64 = 16;
 const WRITE_BACK_BYTES: u64 = 4 << 20;
 
 /// Where each of a pack's blobs lies.
-pub(crate) type Table = Vec<(BlobId, Extent)>;
+pub(crate) type Table = Vec<Entry>;
+type Entry = (BlobId, Extent);
 
 /// A pack's number on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,18 +90,72 @@ impl PackId {
 
     fn read_table_ending_in(self, magic: &[u8; 4], disk: &dyn Disk) -> io::Result<Table> {
         let file = disk.open_to_read(&self.file())?;
-        let table_end = file.size()?.checked_sub(FOOTER_BYTES).ok_or(damaged("the file is too short"))?;
-        let mut footer = [0; FOOTER_BYTES as usize];
-        file.read_at(table_end, &mut footer)?;
-        let size = u64::from_le_bytes(footer[..8].try_into().expect("eight bytes"));
-        let checksum = u32::from_le_bytes(footer[8..12].try_into().expect("four bytes"));
-        let offset = table_end.checked_sub(size).filter(|_| footer.ends_with(magic));
-        let offset = offset.ok_or(damaged("the footer is not a pack's"))?;
-
-        let table = postcard::from_bytes::<Table>(&Extent { offset, size, checksum }.read(&*file)?).ok();
-        let table = table.filter(|table| table.iter().all(|(_, extent)| extent.ends_by(offset)));
-        table.ok_or(damaged("the table is malformed"))
+        let place = find_table(&*file, magic)?;
+        let mut table = Table::new();
+        let mut count = None;
+        let mut checksum = RunningChecksum::default();
+        let mut bytes = Vec::new();
+        for start in (0..place.size).step_by(CHECKED_AT_ONCE) {
+            let undecoded = bytes.len();
+            bytes.resize(undecoded + CHECKED_AT_ONCE.min((place.size - start) as usize), 0);
+            file.read_at(place.offset + start, &mut bytes[undecoded..])?;
+            checksum.add(&bytes[undecoded..]);
+            let mut rest = &bytes[..];
+            if start == 0 {
+                count = take::<usize>(&mut rest);
+            }
+            table.extend(std::iter::from_fn(|| take::<Entry>(&mut rest)));
+            bytes = rest.to_vec();
+        }
+        if checksum.value() != place.checksum {
+            return Err(damaged("the checksum does not match"));
+        }
+        let is_whole =
+            count == Some(table.len()) && table.iter().all(|(_, extent)| extent.ends_by(place.offset));
+        if is_whole { Ok(table) } else { Err(damaged("the table is malformed")) }
     }
+
+    /// Compares the table with its checksum, in little memory.
+    pub fn check_table(self, disk: &dyn Disk) -> io::Result<()> {
+        let file = disk.open_to_read(&self.file())?;
+        find_table(&*file, MAGIC)?.check(&*file)
+    }
+
+    /// Reads a few of the table's entries, from its byte `start` on, and says where the next begin if there are more.
+    /// No checksum vouches for them.
+    pub fn read_entries(self, disk: &dyn Disk, start: u64) -> io::Result<(Table, Option<u64>)> {
+        let file = disk.open_to_read(&self.file())?;
+        let place = find_table(&*file, MAGIC)?;
+        let mut bytes = vec![0; place.size.saturating_sub(start).min(CHECKED_AT_ONCE as u64) as usize];
+        file.read_at(place.offset + start, &mut bytes)?;
+        let mut rest = &bytes[..];
+        if start == 0 {
+            take::<usize>(&mut rest);
+        }
+        let mut entries = Table::from_iter(std::iter::from_fn(|| take(&mut rest)));
+        let next = start + (bytes.len() - rest.len()) as u64;
+        let has_more = next < place.size && !entries.is_empty();
+        entries.retain(|(_, extent)| extent.ends_by(place.offset));
+        Ok((entries, has_more.then_some(next)))
+    }
+}
+
+/// Takes one value from the front of `bytes`, if they hold all of it. A table is its number of entries, and then each.
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(value)
+}
+
+/// Where the footer says that the table is.
+fn find_table(file: &dyn File, magic: &[u8; 4]) -> io::Result<Extent> {
+    let table_end = file.size()?.checked_sub(FOOTER_BYTES).ok_or(damaged("the file is too short"))?;
+    let mut footer = [0; FOOTER_BYTES as usize];
+    file.read_at(table_end, &mut footer)?;
+    let size = u64::from_le_bytes(footer[..8].try_into().expect("eight bytes"));
+    let checksum = u32::from_le_bytes(footer[8..12].try_into().expect("four bytes"));
+    let offset = table_end.checked_sub(size).filter(|_| footer.ends_with(magic));
+    Ok(Extent { offset: offset.ok_or(damaged("the footer is not a pack's"))?, size, checksum })
 }
 
 /// A pack that is still being written. Dropping it deletes its file.
@@ -178,16 +235,10 @@ impl Draft {
 
     /// Makes the pack durable, under the number `id`. It takes the draft, because a failed fsync must never be tried again.
     pub fn seal(mut self, id: PackId) -> io::Result<Table> {
-        let mut tail = postcard::to_stdvec(&self.table).expect("a table can be encoded");
-        let size = tail.len() as u64;
-        let checksum = phantom_runtime::checksum(&tail);
-        tail.extend(size.to_le_bytes());
-        tail.extend(checksum.to_le_bytes());
-        tail.extend(MAGIC);
-        self.file.write_at(self.size, &tail)?;
+        self.write_table()?;
         self.file.sync()?;
         // Repair would otherwise put a copy back, again and again, on a disk that takes writes and fails every read.
-        self.file.read_at(self.size, &mut tail[..1])?;
+        self.file.read_at(self.size, &mut [0])?;
         // What the next start would not find is not saved.
         self.disk.check_place()?;
         self.disk.rename(&self.id.draft_file(), &id.file())?;
@@ -196,12 +247,69 @@ impl Draft {
         self.disk.sync().inspect_err(|_| drop(self.disk.remove(&id.file())))?;
         Ok(std::mem::take(&mut self.table))
     }
+
+    /// Writes the table, a little at a time, and the footer.
+    fn write_table(&self) -> io::Result<()> {
+        const ENCODABLE: &str = "a table can be encoded";
+        let mut bytes = postcard::to_stdvec(&self.table.len()).expect(ENCODABLE);
+        let mut written = 0;
+        let mut checksum = RunningChecksum::default();
+        for entry in &self.table {
+            bytes = postcard::to_extend(entry, bytes).expect(ENCODABLE);
+            if bytes.len() >= COPIED_AT_ONCE {
+                self.file.write_at(self.size + written, &bytes)?;
+                checksum.add(&bytes);
+                written += bytes.len() as u64;
+                bytes.clear();
+            }
+        }
+        checksum.add(&bytes);
+        let size = written + bytes.len() as u64;
+        bytes.extend(size.to_le_bytes());
+        bytes.extend(checksum.value().to_le_bytes());
+        bytes.extend(MAGIC);
+        self.file.write_at(self.size + written, &bytes)
+    }
 }
 
 impl Drop for Draft {
     fn drop(&mut self) {
         if self.disk.remove(&self.id.draft_file()).is_err() && !self.is_sealed {
             self.leftovers.lock().push(self.id.draft_file());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Kind, MemoryDisk, Object};
+
+    #[test]
+    fn a_table_that_is_written_and_read_in_parts_has_the_encoding_of_a_whole_one() {
+        for count in [0, 1, 100_000] {
+            let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+            let pack = PackId(0);
+            let mut draft = Draft::create(&disk, pack, Leftovers::default()).unwrap();
+            for piece in 0..count {
+                draft
+                    .append(Object { kind: Kind::Snapshot, run: 1, number: 0 }.blob(0, piece), b"x")
+                    .unwrap();
+            }
+            let table = draft.seal(pack).unwrap();
+            let file = disk.open_to_read(&pack.file()).unwrap();
+            let written = find_table(&*file, MAGIC).unwrap().read(&*file).unwrap();
+            assert!(written == postcard::to_stdvec(&table).unwrap());
+            assert!(pack.read_table(&*disk).unwrap() == table);
+
+            let mut listed = Table::new();
+            let mut next = Some(0);
+            while let Some(start) = next {
+                let (entries, after) = pack.read_entries(&*disk, start).unwrap();
+                listed.extend(entries);
+                next = after;
+            }
+            assert!(listed == table);
         }
     }
 }

@@ -271,16 +271,20 @@ impl Store {
         let mut damaged = Vec::new();
         let mut read = 0;
         for pack in self.inner.pack_store.packs_where(|_| true) {
-            for id in
-                self.blocking(move |inner| Ok(inner.pack_store.live_blobs(pack)?)).await.unwrap_or_default()
-            {
-                match self.check(id).await {
-                    Ok(size) => read += (size as usize).max(LEAST_READ),
-                    Err(Error::Damaged(id)) => damaged.push(id),
-                    Err(_) => {}
+            let mut next = Some(0);
+            while let Some(from) = next {
+                let part = self.blocking(move |inner| inner.pack_store.part_to_scrub(pack, from)).await;
+                let part = part.unwrap_or_default();
+                next = part.next;
+                for (id, place) in part.blobs {
+                    match self.reading(move |inner| inner.pack_store.scrub_blob(pack, id, place)).await {
+                        Ok(size) => read += (size as usize).max(LEAST_READ),
+                        Err(Error::Damaged(id)) => damaged.push(id),
+                        Err(_) => {}
+                    }
+                    let due = Duration::from_secs_f64(read as f64 / bytes_per_second as f64);
+                    tokio::time::sleep_until(start + due).await;
                 }
-                let due = Duration::from_secs_f64(read as f64 / bytes_per_second as f64);
-                tokio::time::sleep_until(start + due).await;
             }
         }
         damaged

@@ -1,6 +1,7 @@
 //! The tables that locate blobs in packs, and the cache that keeps the recently used ones in memory.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use lru::LruCache;
 
@@ -47,13 +48,15 @@ impl SortedTable {
 /// Evicts the table that was used longest ago.
 pub(crate) struct TableCache {
     tables: LruCache<u64, Arc<SortedTable>>,
+    /// Those that were in use when the cache was cleared. Reading one again would put it in memory twice.
+    cleared: BTreeMap<u64, Weak<SortedTable>>,
     bytes: usize,
     limit: usize,
 }
 
 impl Default for TableCache {
     fn default() -> Self {
-        Self { tables: LruCache::unbounded(), bytes: 0, limit: DEFAULT_BYTES }
+        Self { tables: LruCache::unbounded(), cleared: BTreeMap::new(), bytes: 0, limit: DEFAULT_BYTES }
     }
 }
 
@@ -63,6 +66,9 @@ impl TableCache {
     }
 
     pub fn get(&mut self, pack: PackId) -> Option<Arc<SortedTable>> {
+        if let Some(table) = self.cleared.remove(&pack.0).and_then(|table| table.upgrade()) {
+            self.insert(pack, table);
+        }
         self.tables.get(&pack.0).cloned()
     }
 
@@ -79,11 +85,32 @@ impl TableCache {
     }
 
     pub fn remove(&mut self, pack: PackId) {
+        self.cleared.remove(&pack.0);
         self.bytes -= self.tables.pop(&pack.0).map_or(0, |table| table.memory());
     }
 
     pub fn clear(&mut self) {
+        self.cleared.extend(self.tables.iter().map(|(&pack, table)| (pack, Arc::downgrade(table))));
         self.tables.clear();
+        self.cleared.retain(|_, table| table.strong_count() > 0);
         self.bytes = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cleared_table_is_found_only_while_somebody_uses_it() {
+        let mut cache = TableCache::default();
+        let table = Arc::new(SortedTable::new(Vec::new()));
+        cache.insert(PackId(0), table.clone());
+        cache.clear();
+        cache.clear();
+        assert!(cache.get(PackId(0)).is_some_and(|found| Arc::ptr_eq(&found, &table)));
+        cache.clear();
+        drop(table);
+        assert!(cache.get(PackId(0)).is_none());
     }
 }

@@ -177,6 +177,28 @@ async fn it_is_scrubbed_and_tried_again_in_little_memory() {
 }
 
 #[tokio::test]
+async fn the_table_of_very_many_blobs_is_handled_a_little_at_a_time_and_not_loaded_by_the_scrub() {
+    const COUNT: u64 = 100_000;
+    let Node { disk, store, .. } = node().await;
+    let blob = |piece| LARGE.object.blob(0, piece);
+    store.write(0, (0..COUNT).map(|piece| (blob(piece), Bytes::from_static(b"x"))).collect()).await.unwrap();
+    store.sync(0, vec![blob(0)]).await.unwrap();
+    disk.assert_little_at_once("sealing");
+
+    store.clear_cache();
+    assert_eq!(store.scrub(u64::MAX).await, []);
+    disk.assert_little_at_once("the scrub");
+    disk.watch.lock().read = 0;
+    assert_eq!(store.get(blob(0)).await.unwrap(), "x");
+    assert!(disk.watch.lock().read > LITTLE, "the scrub has loaded the table");
+    disk.assert_little_at_once("loading the table");
+
+    let rotten = [0, COUNT / 2, COUNT - 1];
+    rotten.iter().for_each(|piece| disk.disk.rot(8 * piece));
+    assert_eq!(store.scrub(u64::MAX).await, rotten.map(blob));
+}
+
+#[tokio::test]
 async fn it_moves_to_another_pack_in_little_memory() {
     let holder = holder().await;
     holder.rewrite_pack().await.unwrap();

@@ -1,0 +1,25 @@
+# The table of a wide snapshot's pack took a node past `--memory`
+
+**State:** mended.
+
+**How it showed.** `a_table_of_very_many_columns_is_loaded_or_refused_within_the_limit` failed once in CI: a node with a limit of
+112 MiB reached 136. In 64 more runs on a busy host one node reached 113.
+
+**Cause.** A snapshot of 12,000 columns leaves a pack of 435,000 blobs on a node. Its table takes 27 MiB in memory and 8 MiB on the disk,
+and is handled by the threads that serve the disk, which no limit stops.
+
+- The scrub read a whole copy of it only to check it, kept a list of all its blobs, and looked each up. A node that dropped the table to
+  make room for a load thus read it again, when the load might have filled that room. 27 MiB above the point at which work is stopped is 136.
+- Sealing the pack and reading its table each held the 8 MiB beside the 27.
+- A table that was dropped from the cache while one thread used it was read a second time by the next.
+
+**Fix.** A table is written, read and checked a part at a time. The scrub goes through a table of more than 8,192 live blobs on the disk,
+and looks a blob up only if it is not sound where the table lists it. A table that is still in use is found again after the cache was
+cleared. The format is unchanged.
+
+**Test.** `the_table_of_very_many_blobs_is_handled_a_little_at_a_time_and_not_loaded_by_the_scrub` in `crates/storage/tests/large_blobs.rs`,
+and the tests in `pack.rs` and `table.rs` of that crate.
+
+**Cost.** In such a pack the scrub also reads dead copies of blobs whose shard still lives there.
+
+**What is left.** Reading, syncing or deleting a blob of such a pack still loads its whole table, without first making room for it.
