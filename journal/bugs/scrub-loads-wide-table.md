@@ -3,7 +3,8 @@
 **State:** mended.
 
 **How it showed.** `a_table_of_very_many_columns_is_loaded_or_refused_within_the_limit` failed once in CI: a node with a limit of
-112 MiB reached 136. In 64 more runs on a busy host one node reached 113.
+112 MiB reached 136. In 64 more runs on a busy host one node reached 113. When a second load of 12,000 columns was near the
+limit just as the scrub began, 20 s after the start, five runs reached 111 to 120.
 
 **Cause.** A snapshot of 12,000 columns leaves a pack of 435,000 blobs on a node. Its table takes 27 MiB in memory and 8 MiB on the disk,
 and is handled by the threads that serve the disk, which no limit stops.
@@ -18,7 +19,8 @@ and looks a blob up only if it is not sound where the table lists it. A table th
 cleared. The format is unchanged.
 
 **Test.** `the_table_of_very_many_blobs_is_handled_a_little_at_a_time_and_not_loaded_by_the_scrub` in `crates/storage/tests/large_blobs.rs`,
-and the tests in `pack.rs` and `table.rs` of that crate.
+and the tests in `pack.rs` and `table.rs` of that crate. With the fix, 64 runs of the first case peaked at 98 to 107 MiB, and five of the
+second at 101 to 104. Its second load, which had been refused, succeeded.
 
 **Cost.** In such a pack the scrub also reads dead copies of blobs whose shard still lives there.
 
