@@ -25,3 +25,4 @@ second at 101 to 104. Its second load, which had been refused, succeeded.
 **Cost.** In such a pack the scrub also reads dead copies of blobs whose shard still lives there.
 
 **What is left.** Reading, syncing or deleting a blob of such a pack still loads its whole table, without first making room for it.
+So does the scrub, for a blob in it that is not sound.

@@ -5,7 +5,7 @@
 //!
 //! | module | is |
 //! |---|---|
-//! | `service`, `exporter`, `rows`, `retention`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
+//! | `service`, `exporter`, `rows`, `retention`, `sessions`, `stores`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, calls that test a mount or a bucket, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries` | the state as clients see it |
 //! | `activity` | how busy the cluster has been, and each batch's timeline |
@@ -15,7 +15,7 @@
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
 //! | `witnesses`, `keepers` | which nodes have written down how far the catalogue has come, and which keep its latest writes |
-//! | `tables` | the catalogue's snapshots, jobs, tokens and quotas |
+//! | `tables` | the catalogue's snapshots, jobs, tokens, quotas and receipts |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
@@ -45,6 +45,7 @@ mod sessions;
 mod single_flight;
 mod sizing;
 mod source;
+mod stores;
 mod tables;
 mod view;
 mod witnesses;
@@ -55,8 +56,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_algorithms::Registry;
-use phantom_api::{Error, ErrorKind, Process, Result};
+use phantom_api::{Command, Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
+use phantom_io::tables::Reach;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
 use phantom_transport::{Address, Client, Listener, Network, Server};
@@ -66,6 +68,7 @@ use crate::leader::{Experience, Leadership};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
+use crate::stores::{Reaches, Stores};
 pub use crate::tables::{is_of_another_cluster, prepare_restore};
 
 /// One coordinator's settings.
@@ -104,12 +107,16 @@ pub struct Coordinator {
     survey_turns: Arc<Mounts>,
     /// The turns in which exports' folders are prepared and published.
     export_turns: Arc<Mounts>,
+    /// The mounts and buckets that loads and exports name.
+    stores: Arc<Stores>,
     /// Held while a large job is checked and written again.
     large_rerun: Arc<tokio::sync::Mutex<()>>,
     /// For asking nodes for a few rows.
     nodes: Client,
     algorithms: Registry,
     workers: Workers,
+    /// The command that this handle's call is a try of.
+    command: Option<Command>,
 }
 
 impl Coordinator {
@@ -137,10 +144,12 @@ pub fn start(
         plans: SingleFlight::new().into(),
         survey_turns: Mounts::new(service::SURVEYS, workers.clone()).into(),
         export_turns: Mounts::new(exporter::CALLS, workers.clone()).into(),
+        stores: Stores::new(Client::new(network.clone()), workers.clone()).into(),
         large_rerun: Arc::default(),
         nodes: Client::new(network.clone()),
         algorithms: config.algorithms,
         workers,
+        command: None,
     };
     let answering = coordinator.clone();
     let leading = coordinator.clone();
@@ -150,6 +159,11 @@ pub fn start(
     let noted_callers = callers.clone();
     let server = Server::new().sessions(move |orders, reports| {
         sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
+    });
+    let stores = coordinator.stores.clone();
+    let server = server.handle(move |Reaches(store), _| {
+        let stores = stores.clone();
+        async move { (stores.reach(&store).await == Reach::Answers, Vec::new()) }
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);
     // Nodes that are looking for a leader will show it what the store has forgotten, and give that back.

@@ -14,11 +14,12 @@ use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each connection")]
 pub enum Hello {
     /// From a node.
     Node(NodeHello),
-    /// From a standby coordinator, which sends nothing else but [`Report::Callers`], as its heartbeats.
-    Standby(Process),
+    /// From a standby coordinator at this address. It sends nothing else but [`Report::Callers`], as its heartbeats.
+    Standby(Process, Address),
 }
 
 /// Who a node is, and what it has.

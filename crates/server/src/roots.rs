@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use phantom_api::{ErrorKind, Result};
 use phantom_runtime::mounts::{LazyRoots, MountTable};
 
+use crate::access::Caller;
+
 /// How the name of the file begins that gives a folder in an export root to a user.
 const MARK_PREFIX: &str = ".owner-";
 
@@ -38,6 +40,14 @@ impl Roots {
                  the operator adds one with --load-root"
             ))
         })
+    }
+
+    /// Those of the `paths` that the `caller` may name, to judge by their spelling. It asks no mount.
+    pub(crate) fn spelled_within(&self, caller: &Caller, mut paths: Vec<String>) -> Vec<String> {
+        if caller.user().is_some() {
+            paths.retain(|path| self.0.iter().any(|root| Path::new(path).starts_with(root)));
+        }
+        paths
     }
 
     fn describe(&self) -> String {
@@ -162,6 +172,18 @@ mod tests {
         }
         let roots = Roots(vec![dir.path().display().to_string()]);
         assert!(roots.admit(&level(0).display().to_string()).is_ok());
+    }
+
+    #[test]
+    fn a_user_has_only_the_stores_of_the_roots_watched() {
+        let roots = Roots(vec!["/shared/open".into(), "s3://bucket/graphs".into()]);
+        let within = ["/shared/open/edges", "s3://bucket/graphs/monday"].map(String::from);
+        let outside = ["/shared", "/shared/open-not", "s3://bucket", "s3://other/graphs"].map(String::from);
+        let all = [&within[..], &outside].concat();
+        let user = Caller::User("eve".into());
+        assert_eq!(roots.spelled_within(&user, all.clone()), within);
+        assert!(Roots::default().spelled_within(&user, all.clone()).is_empty());
+        assert_eq!(roots.spelled_within(&Caller::Operator, all.clone()), all);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! It is written as `N.draft` and becomes `N.pack` only after its fsync, so a pack is never torn, and a
-//! mismatched checksum always means damage.
+//! mismatched checksum means damage or a wrong read.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use phantom_runtime::RunningChecksum;
 use serde::de::DeserializeOwned;
 
 use crate::disk::{Disk, File};
-use crate::extent::damaged;
+use crate::extent::{damaged, read_steadily};
 use crate::slices::{CHECKED_AT_ONCE, COPIED_AT_ONCE};
 use crate::{BlobId, Extent, Slice};
 
@@ -59,6 +59,13 @@ impl PackId {
         }
     }
 
+    /// Has the next reads of its file go to the device.
+    pub fn drop_cached(self, disk: &dyn Disk) {
+        if let Ok(file) = disk.open_to_read(&self.file()) {
+            file.drop_cached();
+        }
+    }
+
     /// The version that the file ends in, unless it cannot be read or does not end as any pack does.
     pub fn version(self, disk: &dyn Disk) -> Option<u8> {
         let [letters @ .., version] = self.magic(disk)?;
@@ -79,7 +86,8 @@ impl PackId {
     fn magic(self, disk: &dyn Disk) -> Option<[u8; 4]> {
         let file = disk.open_to_read(&self.file()).ok()?;
         let mut magic = [0; MAGIC.len()];
-        file.read_at(file.size().ok()?.checked_sub(MAGIC.len() as u64)?, &mut magic).ok()?;
+        let offset = file.size().ok()?.checked_sub(MAGIC.len() as u64)?;
+        read_steadily(&*file, offset, &mut magic, |magic| magic == MAGIC).ok()?;
         Some(magic)
     }
 

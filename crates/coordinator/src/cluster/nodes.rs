@@ -24,7 +24,9 @@ impl Cluster {
     /// Opens a session, or turns it away.
     pub fn hello(&mut self, session: SessionId, hello: Hello) {
         let hello = match hello {
-            Hello::Standby(process) => return self.coordinators.connect(session, process, &mut self.cx),
+            Hello::Standby(process, address) => {
+                return self.coordinators.connect(session, process, address, &mut self.cx);
+            }
             Hello::Node(hello) => hello,
         };
         self.coordinators.note_own_caller(&hello.process.id);
@@ -78,6 +80,11 @@ impl Cluster {
             Some(node) => self.fail_node(node),
             None => self.cx.hang_up(session),
         }
+    }
+
+    /// Where the standbys that are heard can be called.
+    pub fn standbys(&self) -> Vec<phantom_transport::Address> {
+        self.coordinators.addresses()
     }
 
     /// Whether this leader cannot keep its nodes, and another might.
@@ -244,10 +251,25 @@ impl Cluster {
         self.members.note_withholding(node, stock.is_withholding);
         let fault = self.replication.finish_task(node, stock, fault, &mut self.cx);
         self.sweep(node, stock);
+        self.discard_rotten_packs(node, stock);
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
         if let Fault::Disk(address, reason) = fault {
             self.on_disk_fault(&address, &reason);
+        }
+    }
+
+    /// A pack whose table fails its checksum may hold the last copy of anything, and may yet be read. So it is kept while
+    /// anything lacks a copy, and while the catalogue may not list all that needs one.
+    fn discard_rotten_packs(&mut self, node: NodeId, stock: &Stock) {
+        if !stock.rotten_packs.is_empty()
+            && self.members.is_assembled()
+            && self.members.doubt_about_catalogue().is_none()
+            && self.tables.lists_everything()
+            && self.replication.under_replicated(&self.members) == 0
+            && let Some(session) = self.members.roster().session_of(node)
+        {
+            self.cx.send_after_commit(session, Order::Discard(stock.rotten_packs.clone()));
         }
     }
 

@@ -34,8 +34,12 @@ impl Membership {
 
     /// Whether a disk began to fail reads so lately that its copies may yet come back.
     fn expects_copies(&self) -> bool {
-        let mut onsets = self.roster.iter().filter_map(|(_, node)| node.session.as_ref()?.withholds_since);
-        onsets.any(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
+        self.roster.iter().any(|(id, _)| self.expects_copies_from(id))
+    }
+
+    pub fn expects_copies_from(&self, id: NodeId) -> bool {
+        let onset = self.roster.get(id).and_then(|node| node.session.as_ref()?.withholds_since);
+        onset.is_some_and(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
     }
 
     /// Takes a node's word on whether it has copies that its disk fails to read.
@@ -83,9 +87,14 @@ impl Membership {
             .then_some("only one machine is up yet, which cannot show that the catalogue has not gone back; start another, if need be a new one")
     }
 
+    /// Whether this leader has heard from every node.
+    pub fn has_heard_all(&self) -> bool {
+        self.roster.iter().all(|(_, node)| !node.is_unheard())
+    }
+
     /// Whether every node has been heard, or else enough machines to work with, and the rest have had their time.
     fn has_heard_all_that_it_can(&self) -> bool {
-        self.roster.iter().all(|(_, node)| !node.is_unheard())
+        self.has_heard_all()
             || (!self.is_taking_over() && self.machines_where(|node| !node.is_unheard()) >= self.copies)
     }
 

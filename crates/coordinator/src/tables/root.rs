@@ -180,6 +180,10 @@ impl Root {
         self.record.history.stamps.back().map(|drawn| *drawn.end())
     }
 
+    pub fn has_stamped_this_term(&self) -> bool {
+        self.latest_stamp().is_some_and(|stamp| stamp.term() == self.term)
+    }
+
     /// Checks that the stamp which a joining node remembers is one that this catalogue drew.
     pub fn check_stamp_of(&mut self, hello: &NodeHello) {
         self.latest_shown =
@@ -251,6 +255,10 @@ impl Root {
     pub fn may_have_forgotten(&self, object: Object) -> bool {
         let is_from_before = self.restored_in.is_some_and(|term| RunId(object.run).term() <= term);
         is_from_before && object.kind != Kind::Checkpoint
+    }
+
+    pub fn may_have_forgotten_any(&self) -> bool {
+        self.restored_in.is_some()
     }
 
     /// Tells the operator how many of a node's `unlisted` objects are kept only because of a restore.

@@ -8,6 +8,7 @@ mod attestation;
 mod backfill;
 mod bounds;
 mod calls;
+mod commands;
 mod commits;
 mod copies;
 mod crashes;
@@ -155,6 +156,10 @@ struct Rig {
     sums: BTreeMap<RunId, BTreeMap<usize, Sum>>,
     /// The passes that have been asked for a checkpoint.
     asked_to_save: Vec<RunId>,
+    /// The packs with rotten tables that nodes list.
+    rotten_packs: BTreeMap<usize, Vec<u64>>,
+    /// The nodes that say that they have more than they can read.
+    withholding: Range<usize>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -194,6 +199,8 @@ impl Rig {
             hung: 0..0,
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
+            rotten_packs: BTreeMap::new(),
+            withholding: 0..0,
             versions: BTreeMap::new(),
             passes,
         };
@@ -292,6 +299,12 @@ impl Rig {
     fn tell(&mut self, node: usize, report: Report) {
         let session = self.sessions[node];
         self.act(|cluster| cluster.hear(session, report));
+    }
+
+    /// Moves a node's outputs into a pack whose table is rotten.
+    fn rot_outputs(&mut self, node: usize) {
+        self.disks[node].retain(|(object, _), _| object.kind != Kind::Output);
+        self.rotten_packs.insert(node, vec![7]);
     }
 
     fn root(&self) -> Value {

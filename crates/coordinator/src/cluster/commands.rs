@@ -1,0 +1,78 @@
+//! Lets each command take effect once, however often and however late its requests arrive. See [`Receipts`].
+//!
+//! A request with no [`Ticket`] takes effect whenever it arrives.
+//!
+//! [`Receipts`]: crate::tables::Receipts
+
+use phantom_api::{BatchId, ErrorKind, Result};
+
+use super::Cluster;
+use crate::admission::CheckedBatch;
+use crate::queries::jobs;
+use crate::tables::{Subject, Ticket};
+
+impl Cluster {
+    /// Makes a change, unless another try of the same command has made it or been refused.
+    pub fn once(
+        &mut self,
+        ticket: Option<&Ticket>,
+        change: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.answer_once(ticket, |cluster| change(cluster).map(|()| String::new())).map(drop)
+    }
+
+    /// As [`Self::once`], for a change with a short answer, which every try is given.
+    pub fn answer_once(
+        &mut self,
+        ticket: Option<&Ticket>,
+        change: impl FnOnce(&mut Self) -> Result<String>,
+    ) -> Result<String> {
+        if let Some(outcome) = self.view().outcome_of(ticket) {
+            return outcome;
+        }
+        ticket.map_or(Ok(()), |ticket| self.tables.receipts.allow(ticket, &self.cx))?;
+        let outcome = change(self);
+        match (&outcome, ticket) {
+            (Err(refusal), Some(ticket)) => self.settle(ticket, Err(refusal.clone())),
+            _ => self.note_outcome(ticket, outcome.clone()),
+        }
+        outcome
+    }
+
+    /// As [`Self::accept`], but a batch that has been removed is not queued again by the command that submitted it.
+    pub fn accept_once(&mut self, ticket: Option<&Ticket>, checked: CheckedBatch) -> Result<BatchId> {
+        if let Some(outcome) = self.view().outcome_of(ticket) {
+            let id = outcome?;
+            let removed =
+                || ErrorKind::NotFound.because(format!("batch {id} was accepted, and has been removed"));
+            return jobs::repeated_batch(self.view(), &checked)?.ok_or_else(removed);
+        }
+        let mut batch = None;
+        self.answer_once(ticket, |cluster| Ok(batch.insert(cluster.accept(checked)?).to_string()))?;
+        Ok(batch.expect("it has been accepted"))
+    }
+
+    /// Keeps the outcome of a command that has changed nothing in the catalogue. Where a write could do harm, only this
+    /// leader remembers it.
+    pub fn settle(&mut self, ticket: &Ticket, outcome: Result<()>) {
+        // A term's first stamp keeps an absent node from giving back what the store has forgotten.
+        let might_fork = !self.tables.root.has_stamped_this_term() && !self.members.has_heard_all();
+        let may_write = self.check_writable().is_ok() && !might_fork && !self.tables.room.is_exhausted;
+        if self.add_receipt(ticket, outcome.map(|()| String::new()), may_write) {
+            self.stamp();
+        }
+    }
+
+    /// Adds a command's receipt to the write that is being put together for its effect.
+    pub(super) fn note_outcome(&mut self, ticket: Option<&Ticket>, outcome: Result<String>) {
+        if let Some(ticket) = ticket {
+            self.add_receipt(ticket, outcome, true);
+        }
+    }
+
+    /// Says whether it wrote.
+    fn add_receipt(&mut self, ticket: &Ticket, outcome: Result<String>, may_write: bool) -> bool {
+        let is_gone = matches!(ticket.subject, Subject::Job(id) if self.tables.jobs.job(id).is_err());
+        !is_gone && self.tables.receipts.note(ticket, outcome, self.tables.room, may_write, &mut self.cx)
+    }
+}
