@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One request that S3 did not answer failed an export, as `invalid`](bugs/s3-outage-fails-export.md)
 - [Passing faults of S3 were taken for the user's mistake](bugs/s3-passing-errors-fail-commands.md)
 - [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
+- [The table of a wide snapshot's pack took a node past `--memory`](bugs/scrub-loads-wide-table.md)
 - [On two machines, a load was refused if the second booted late](bugs/second-of-two-machines-boots-late.md)
 - [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
 - [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
