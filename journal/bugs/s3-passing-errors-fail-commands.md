@@ -21,3 +21,14 @@ A machine without certificates is told so 10 s later for each try. A download th
 
 **Attempt to break it.** When one removal in thirteen was refused for its key, an export began its turn again and again, and had not ended after a minute.
 Such a removal is now repeated by itself for 4 s, like any request that fails.
+
+A second attempt compared some fifty mistaken commands before and after the fix. These still fail at once: a missing bucket or key, denied or expired
+credentials, a wrong region, a closed or malformed endpoint, a removal that is denied for its key, a corrupt file, and an object that has changed or shrunk. It found two faults.
+
+- An object whose `Content-Disposition` is not ASCII, or a server that ignores `Range`, was waited for although no try could differ. Both fail at once again
+  (`an_object_that_is_always_served_in_a_way_that_cannot_be_read_is_no_outage` in `s3.rs`).
+- Each step of a download had five minutes of its own, so `submit --out` with 200 jobs, eight at a time, would have taken two hours to report an outage that lasts.
+  Once a step has given up, no other waits in the next five minutes (`an_outage_that_one_step_has_given_up_on_is_not_waited_out_again` in `outage.rs`).
+  A read and a copy out of a turn keep their own patience, as before.
+
+A web page in the place of a listing is still waited for by a process that S3 has answered, since a proxy may send one for a while.

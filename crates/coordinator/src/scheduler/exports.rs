@@ -115,8 +115,12 @@ fn try_to_start(view: View, export: &Export) -> Step {
     let nodes = members.ring().nodes();
     let roster = members.roster();
     // The estimate is generous, and a node stops an export that does not fit, so a tight limit is no reason to refuse.
-    // It asks for no more than idle nodes have, even if that is nothing.
     let each = writer_bytes(&export.plan).min(memory::budget(nodes, roster) / 2);
+    // With nothing to promise, any number would run at once, and a node has no room even for what it cannot stop.
+    if each == 0 {
+        let shortfall = memory::shortfall(writer_bytes(&export.plan), nodes, roster);
+        return Step::Fail(ErrorKind::Refused.because(format!("the export does not fit: {shortfall}")));
+    }
     match layouts::make_room(view, nodes, each, None) {
         Err(decision) => Step::MakeRoom(decision),
         Ok(false) => {
@@ -127,7 +131,7 @@ fn try_to_start(view: View, export: &Export) -> Step {
             let threads = nodes.iter().map(|&node| roster.threads(node)).max().unwrap_or(1);
             let has_run_short = matches!(export.last_fault, Some(Fault::OutOfMemory(_)));
             let spare = if has_run_short { 0 } else { view.runs.ledger().free(nodes, roster) / 2 };
-            let writers = (spare / each.max(1)).clamp(1, threads.max(1) as u64);
+            let writers = (spare / each).clamp(1, threads.max(1) as u64);
             Step::Start { assignment, writers: writers as usize, memory: writers * each }
         }
     }

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use parking_lot::Mutex;
+
 use crate::tables::Error;
 
 /// An endpoint that has never answered is probably wrong, so it gets only so many tries and so much time.
@@ -57,7 +59,8 @@ impl Outage {
 
     /// Repeats a `step` of a download, for as long as it meets an outage of an endpoint that has answered.
     pub(super) fn wait_out<T>(step: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-        repeat(Self::PATIENCE, step, |error| matches!(error, Error::Outage(_, it) if it.has_answered))
+        static WAITS: Waits = Waits { patience: Outage::PATIENCE, gave_up_at: Mutex::new(None) };
+        WAITS.wait_out(step)
     }
 
     /// Whether to try again, after so many `tries` of which the first failed so long `ago`.
@@ -66,6 +69,25 @@ impl Outage {
             true => ago < Self::PATIENCE,
             false => tries < TRIES_AT_A_STRANGER || ago < PATIENCE_WITH_A_STRANGER,
         }
+    }
+}
+
+/// What the steps of one command share. It may have hundreds of folders, and must not wait out one outage for each in turn.
+struct Waits {
+    patience: Duration,
+    /// When a step last gave up. For [`Outage::PATIENCE`] from then on, no step waits.
+    gave_up_at: Mutex<Option<Instant>>,
+}
+
+impl Waits {
+    fn wait_out<T>(&self, step: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        let is_outage = |error: &Error| matches!(error, Error::Outage(_, it) if it.has_answered);
+        let may_wait = || self.gave_up_at.lock().is_none_or(|at| at.elapsed() >= Outage::PATIENCE);
+        let outcome = repeat(self.patience, step, |error| is_outage(error) && may_wait());
+        if outcome.as_ref().is_err_and(is_outage) && may_wait() {
+            *self.gave_up_at.lock() = Some(Instant::now());
+        }
+        outcome
     }
 }
 
@@ -85,5 +107,26 @@ fn repeat<T, E>(
             }
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn an_outage_that_one_step_has_given_up_on_is_not_waited_out_again() {
+        let waits = Waits { patience: Outage::PAUSE, gave_up_at: Mutex::default() };
+        let tries = Cell::new(0);
+        let step = || {
+            tries.set(tries.get() + 1);
+            Err::<(), _>(Error::Outage("folder".into(), Outage { reason: "busy".into(), has_answered: true }))
+        };
+        waits.wait_out(step).unwrap_err();
+        tries.set(0);
+        waits.wait_out(step).unwrap_err();
+        assert_eq!(tries.get(), 1);
     }
 }

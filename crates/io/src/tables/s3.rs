@@ -41,6 +41,9 @@ const PASSING_CODES: [&str; 6] = [
     "ServiceUnavailable",
     "SlowDown",
 ];
+/// How the library reports answers that have no error's status, and would be the same at every try.
+const LASTING_ANSWERS: [&str; 3] =
+    ["redirect without LOCATION", "non-partial response", "header contained non UTF-8 characters"];
 
 /// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
 static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
@@ -378,7 +381,7 @@ fn explain(error: object_store::Error) -> io::Error {
     // A copy or a removal can fail after its status has been sent, and 501 is for a call that the server will never know.
     let is_busy = code.is_some_and(|code| PASSING_CODES.contains(&code))
         || status.is_some_and(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..));
-    let is_refused = code.is_some() || status.is_some() || text.contains("redirect without LOCATION");
+    let is_refused = code.is_some() || status.is_some() || LASTING_ANSWERS.iter().any(|it| text.contains(it));
     let is_misused = !matches!(error, object_store::Error::Generic { .. })
         || http.is_some_and(|error| error.kind() == HttpErrorKind::InvalidRequest);
     if !is_busy && (is_refused || is_misused) {
@@ -418,15 +421,14 @@ mod tests {
         }
     }
 
-    /// What becomes of a listing or a removal that is answered with this `body`, of which so many bytes are `lost`.
-    fn outage_after(is_removal: bool, status: u16, body: &str, lost: usize) -> Option<Outage> {
+    /// A client of a server that gives this `answer`, once.
+    fn answered_with(answer: String) -> AmazonS3 {
         use std::io::Write;
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let builder = configure("bucket", ClientOptions::new())
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_skip_signature(true)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        let answer = format!("HTTP/1.1 {status} X\r\nContent-Length: {}\r\n\r\n{body}", body.len() + lost);
         std::thread::spawn(move || {
             let (mut stream, _) = listener.accept()?;
             stream.peek(&mut [0])?;
@@ -434,7 +436,13 @@ mod tests {
             stream.shutdown(std::net::Shutdown::Write)?;
             io::copy(&mut stream, &mut io::sink())
         });
-        let store = builder.build().unwrap();
+        builder.build().unwrap()
+    }
+
+    /// What becomes of a listing or a removal that is answered with this `body`, of which so many bytes are `lost`.
+    fn outage_after(is_removal: bool, status: u16, body: &str, lost: usize) -> Option<Outage> {
+        let answer = format!("HTTP/1.1 {status} X\r\nContent-Length: {}\r\n\r\n{body}", body.len() + lost);
+        let store = answered_with(answer);
         let outcome = wait(async move {
             match is_removal {
                 true => store.delete(&"key".into()).await,
@@ -461,5 +469,16 @@ mod tests {
         }
         let half_configured = AmazonS3Builder::new().with_bucket_name("bucket").with_access_key_id("id");
         assert_eq!(Outage::behind(&explain_setup(half_configured.build().unwrap_err())), None);
+    }
+
+    #[test]
+    fn an_object_that_is_always_served_in_a_way_that_cannot_be_read_is_no_outage() {
+        let named = "206 X\r\nContent-Range: bytes 0-1/2\r\nContent-Disposition: inline; filename=\"é.csv\"";
+        for (head, clue) in [("200 X", "non-partial"), (named, "Content-Disposition")] {
+            let store = answered_with(format!("HTTP/1.1 {head}\r\nContent-Length: 2\r\n\r\n12"));
+            let error = explain(wait(async move { store.get_range(&"key".into(), 0..2).await }).unwrap_err());
+            assert!(error.to_string().contains(clue), "{error}");
+            assert_eq!(Outage::behind(&error), None);
+        }
     }
 }

@@ -42,7 +42,17 @@ fn with_a_tiny_node() -> Rig {
 }
 
 #[test]
-fn an_export_starts_on_a_node_that_has_no_memory_to_promise_and_fails_if_it_does_not_fit() {
+fn an_export_is_not_started_on_a_node_that_has_no_memory_to_promise() {
+    let mut rig = with_a_tiny_node();
+    let key = export_one_file(&mut rig);
+    rig.wait(1);
+    assert!(rig.cluster.runs.attempt_at(&Work::Export(key.clone())).is_none());
+    let refusal = rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err();
+    assert!(refusal.message.contains("the limit is 24 MiB; raise --memory"), "{refusal}");
+}
+
+#[test]
+fn an_export_does_not_wait_for_memory_that_an_idle_node_lacks() {
     let mut rig = with_a_tiny_node();
     let key = export_one_file(&mut rig);
     rig.wait(1);
