@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A node in a crash loop restarted a load for ever](bugs/flapping-node-restarts-load.md)
 - [An exchange held more buffers than its limit](bugs/flood-passes-buffer-limit.md)
 - [A load that named one folder 20,000 times had no answer](bugs/folder-named-many-times.md)
+- [An S3 server that named another key in its answer to a removal ended the process](bugs/foreign-key-in-removal-aborts.md)
 - [Another program's `result.parquet` was deleted](bugs/foreign-result-file-deleted.md)
 - [A token that etcd had forgotten was called wrong, and a waiting command failed](bugs/forgotten-token-is-called-wrong.md)
 - [A leader that woke left `_SUCCESS` beside part of a table, or beside none](bugs/frozen-leader-guts-table.md)

@@ -33,5 +33,5 @@ Receipts are bounded for each caller and subject, as [the API](../../docs/api.md
 - Receipts for jobs counted against no quota, so `cancel` let a user take several times the room of their jobs. A caller now keeps 8,192.
 - Exports, and the receipts that refusals pushed out, spent the reserve that a full disk keeps for `rm`. They now write nothing there.
 
-Reading found no way to reach another caller's receipt, whose name is a hash that covers the caller, the method and the path. A token follows from its salt only with the operator's token.
+Reading found no way to reach another caller's receipt, whose name is a hash that covers the caller, the method and the path. A token follows from its salt only with the operator's token. But a backup that has such a receipt lets its reader test guesses of that token, so it must be a random one, as those that Phantom makes are.
 A repeated `token issue` may return a token that has been revoked since, as its first answer would have been, and does not make it valid again.

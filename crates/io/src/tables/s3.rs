@@ -4,9 +4,12 @@
 //! process. They never travel in a plan.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -20,6 +23,7 @@ use object_store::{
     BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, HeaderMap, ObjectMeta, ObjectStore,
     ObjectStoreExt, RetryConfig, RetryError,
 };
+use phantom_runtime::contain;
 use phantom_runtime::memory::is_overdue;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinHandle;
@@ -175,7 +179,7 @@ impl Object {
         wait(async move {
             let start = Instant::now();
             loop {
-                match self.store.delete(&self.key).await.map_err(explain) {
+                match remove(&*self.store, &self.key).await {
                     Err(error) if Outage::behind(&error).is_some() && start.elapsed() < RETRY_TIMEOUT => {
                         tokio::time::sleep(RETRY_TIMEOUT / 20).await;
                     }
@@ -370,6 +374,16 @@ fn start<T: Send + 'static>(
     (RUNTIME.spawn(async move { reply.send(request.await).is_ok() }), outcome)
 }
 
+/// Removes one object. The library panics if the answer has an error for a key that it did not send.
+async fn remove(store: &dyn ObjectStore, key: &Path) -> io::Result<()> {
+    let mut request = pin!(store.delete(key));
+    poll_fn(|context| match contain(|| request.as_mut().poll(context)) {
+        Ok(poll) => poll.map_err(explain),
+        Err(_) => Poll::Ready(Err(io::Error::other("the server's answer to a removal cannot be understood"))),
+    })
+    .await
+}
+
 /// Says what to do. A refusal's body is left out, because it repeats the key id and the signature.
 ///
 /// An error is an [`Outage`] unless it is known to be a mistake: S3 has refused the request, or it could not be made.
@@ -483,6 +497,15 @@ mod tests {
         }
         let half_configured = AmazonS3Builder::new().with_bucket_name("bucket").with_access_key_id("id");
         assert_eq!(Outage::behind(&explain_setup(half_configured.build().unwrap_err())), None);
+    }
+
+    #[test]
+    fn an_error_for_a_key_that_was_not_sent_fails_the_removal_and_not_the_process() {
+        let error = "<Error><Key>other</Key><Code>AccessDenied</Code><Message>No.</Message></Error>";
+        let body = format!("<DeleteResult>{error}</DeleteResult>");
+        let store = answered_with(format!("HTTP/1.1 200 X\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
+        let error = wait(async move { remove(&store, &"key".into()).await }).unwrap_err();
+        assert!(error.to_string().contains("cannot be understood"), "{error}");
     }
 
     #[test]
