@@ -26,6 +26,7 @@ over TLS. Two exports of six tables lost their leader's S3 midway, and had every
 - A hold ended only with a round, so it could last over a minute. A request that is held does not count as asking, so a queued export could be given up by a leader that may make no offer yet.
   A hold now ends after 55 s (`a_hold_ends_within_a_minute_though_no_round_ends_then`).
 - The test with S3 would have failed on a host that stalls the standbys for 5 s, since a load is then let through and fails. It now loads again, and is inconclusive if only that succeeds.
+  In that form it still fails without the fix. It would skip, and not fail, if only the holding of requests broke.
 - The last two points below, which are not mended.
 
 **What is left.**

@@ -35,3 +35,8 @@ Receipts are bounded for each caller and subject, as [the API](../../docs/api.md
 
 Reading found no way to reach another caller's receipt, whose name is a hash that covers the caller, the method and the path. A token follows from its salt only with the operator's token.
 A repeated `token issue` may return a token that has been revoked since, as its first answer would have been, and does not make it valid again.
+
+A second attempt only read those four mends, and found no fault beyond [the open one](late-try-outlives-receipt.md). That now has one more case: a refused `rm` that was kept in memory, because a node
+was unheard, is not written by the `load` that follows, so a late try that reaches a later term removes the new snapshot. The two tests that changed with the mends were less strict than before. Neither
+filled another caller's pool of removals any more, nor held removals to 256, or 32 on a full store. `another_callers_removals_neither_hold_back_a_removal_nor_push_out_its_receipt` and
+`few_receipts_of_removals_are_kept_once_they_are_no_longer_recent` now do, and pass.

@@ -24,5 +24,14 @@ second at 101 to 104. Its second load, which had been refused, succeeded.
 
 **Cost.** In such a pack the scrub also reads dead copies of blobs whose shard still lives there.
 
+**Attempt to break it.** It found one fault, which the fix had caused. A table was decoded before its checksum was compared, and no checksum covers its size in the footer. With one
+flipped bit there, 64 MiB of blobs passed for the table. Zeros decoded as entries, for which 2 GB were allocated in all. Bytes that do not decode were copied again with each part, 26 GB in all, which
+grows with the square of the size. A start reads every table in the same way. A table of more than one part (256 KiB) is now checked first, at the cost of reading it twice.
+`crates/storage/tests/rotten_footer.rs` failed before, after 17 s.
+
+The rest was only read. An entry across the end of a part is carried over, the encoding is that of 9fc7536, and a table counts only with its checksum and its number of entries. A pack that is removed
+takes its cleared table with it, and no process gives a number out twice. Two gaps were read and not shown. After a failed read of a large table the scrub skips the rest of that pack until its next round.
+And while the rewrite of an earlier pack keeps failing, as on a full disk, a large pack with a rotten table goes on counting as a copy until something loads that table.
+
 **What is left.** Reading, syncing or deleting a blob of such a pack still loads its whole table, without first making room for it.
 So does the scrub, for a blob in it that is not sound.

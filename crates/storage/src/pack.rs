@@ -99,6 +99,10 @@ impl PackId {
     fn read_table_ending_in(self, magic: &[u8; 4], disk: &dyn Disk) -> io::Result<Table> {
         let file = disk.open_to_read(&self.file())?;
         let place = find_table(&*file, magic)?;
+        // A rotten size can take in most of the pack. Decoding that would take several times as much memory, or minutes.
+        if place.size > CHECKED_AT_ONCE as u64 {
+            place.check(&*file)?;
+        }
         let mut table = Table::new();
         let mut count = None;
         let mut checksum = RunningChecksum::default();

@@ -116,6 +116,32 @@ fn a_repeated_removal_spares_the_next_snapshot_however_much_its_caller_has_remov
 }
 
 #[test]
+fn another_callers_removals_neither_hold_back_a_removal_nor_push_out_its_receipt() {
+    let mut rig = Rig::new(3, None);
+    let removal = ticket("", 0, Subject::Removal);
+    remove(&mut rig, &removal, "g").unwrap();
+    rig.load("second");
+    flood(&mut rig, "eve", 0..4096, Subject::Removal);
+    flood(&mut rig, "", 1..2, Subject::Removal);
+    rig.now += Duration::from_secs(21 * 60);
+    flood(&mut rig, "eve", 4096..4100, Subject::Removal);
+    remove(&mut rig, &removal, "g").unwrap();
+    assert_eq!(rig.cluster.graphs().len(), 1);
+}
+
+#[test]
+fn few_receipts_of_removals_are_kept_once_they_are_no_longer_recent() {
+    for (room, most) in [(Room::UNBOUNDED, 256), (Room { bytes: 0, is_exhausted: true }, 32)] {
+        let mut rig = Rig::new(3, None);
+        rig.cluster.note_room(room);
+        flood(&mut rig, "eve", 0..most + 8, Subject::Removal);
+        rig.now += Duration::from_secs(21 * 60);
+        flood(&mut rig, "eve", 1000..1020, Subject::Removal);
+        assert_eq!(receipts(&rig), most);
+    }
+}
+
+#[test]
 fn a_users_receipts_do_not_grow_with_their_jobs() {
     let mut rig = Rig::new(3, None);
     rig.cluster.note_room(Room { bytes: 1 << 19, is_exhausted: false });
