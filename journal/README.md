@@ -222,6 +222,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Nanoseconds were dropped in silence](bugs/nanoseconds-truncated.md)
 - [Each new leader counted every wait from zero](bugs/new-leader-resets-waits.md)
 - [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
+- [A leader that had no file descriptors for a moment failed exports](bugs/no-descriptors-fail-export.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
 - [A machine that stayed cut off from S3 failed loads that the others could do](bugs/node-cut-from-s3-for-good.md)
 - [A node from before a restore stopped the recovery from an etcd that had forgotten the restore](bugs/old-node-stops-recovery.md)

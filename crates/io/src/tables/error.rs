@@ -15,7 +15,7 @@ pub enum Error {
         /// What is wrong there.
         reason: String,
     },
-    /// S3 could not be written to, for a reason that may pass.
+    /// S3 or a folder could not be written to, for a reason that may pass.
     #[error("{0}: cannot write there: {1}")]
     Outage(String, Outage),
     /// The options do not suit the files.

@@ -15,6 +15,8 @@ const PATIENCE_WITH_A_STRANGER: Duration = Duration::from_secs(10);
 const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 
 /// A request to S3 failed, and not by a known mistake. The request may have been served, or may yet be.
+///
+/// A publisher that has run out of file descriptors is treated alike.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{reason}")]
 pub struct Outage {

@@ -15,6 +15,8 @@ mod turn;
 
 use std::io;
 
+use rustix::io::Errno;
+
 pub(super) use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
 pub use origin::{LABEL_KEY, Origin, Shape};
 pub(super) use place::{Kind, Place, for_each};
@@ -38,6 +40,10 @@ pub(super) const STAGED_PREFIX: &str = ".staged-";
 pub(super) fn cannot_write(path: &str, error: io::Error) -> Error {
     match Outage::behind(&error) {
         Some(outage) => Error::Outage(path.to_owned(), outage.clone()),
+        // Other connections and files have the process's descriptors for now.
+        None if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+            Error::Outage(path.to_owned(), Outage { reason: error.to_string(), has_answered: true })
+        }
         None => Error::at(path, format!("cannot write there: {error}")),
     }
 }

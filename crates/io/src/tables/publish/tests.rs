@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_format::columns::{Column, Field, Kind};
+use rustix::io::Errno;
 use serde_json::json;
 
 use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, Place, SUCCESS_FILE};
 use crate::tables::staging::Folder;
-use crate::tables::{ParquetWriter, output};
+use crate::tables::{Error, ParquetWriter, output};
 
 const SHARDS: u32 = 2;
 
@@ -452,4 +453,12 @@ fn a_command_that_wakes_at_any_step_of_setting_a_table_aside_takes_no_copy_that_
             }
         }
     });
+}
+
+#[test]
+fn a_want_of_descriptors_is_waited_out_and_a_refusal_is_not() {
+    for (errno, may_pass) in [(Errno::MFILE, true), (Errno::NFILE, true), (Errno::ACCESS, false)] {
+        let error = super::cannot_write("out", errno.into());
+        assert_eq!(matches!(error, Error::Outage(_, outage) if outage.has_answered), may_pass, "{errno}");
+    }
 }
