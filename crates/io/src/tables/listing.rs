@@ -23,6 +23,9 @@ const DEEPEST_FOLDER: usize = 32;
 /// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
 const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
 
+/// How the names of compressed files end. Each of these formats has a header, even if nothing follows it.
+const COMPRESSED: [&str; 6] = ["gz", "gzip", "bz2", "xz", "zst", "lz4"];
+
 /// The folders that have been listed, by their inodes, and those that may be.
 #[derive(Default)]
 struct Walked {
@@ -86,6 +89,7 @@ fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
     files.sort();
     lake::refuse_tables(path, &files)?;
     unfinished::refuse(path, &files)?;
+    refuse_emptied(path, &files)?;
 
     files.retain(|file| !file.below(path).split('/').any(is_hidden));
     if s3::is_s3(path) {
@@ -96,6 +100,30 @@ fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
         return Err(Error::at(path, "there are no files here"));
     }
     Ok(files)
+}
+
+/// Fails if a compressed data file among the sorted `files` has no bytes. It would be read as text without rows.
+fn refuse_emptied(path: &str, files: &[File]) -> Result<(), Error> {
+    for file in files.iter().filter(|file| file.len == 0 && !file.below(path).split('/').any(is_hidden)) {
+        let Some((_, extension)) = file.path.rsplit_once('.') else { continue };
+        if !COMPRESSED.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
+            continue;
+        }
+        if s3::is_s3(path) {
+            // The object may stand in for a folder. A listing drops the slash that usually ends such a key.
+            let folder = format!("{file}/");
+            let next = files.get(files.partition_point(|other| other.path < folder));
+            let exists = || s3::Object::at(&file.path)?.exists();
+            if next.is_some_and(|next| next.path.starts_with(&folder))
+                || !exists().map_err(|error| Error::at(file, error))?
+            {
+                continue;
+            }
+        }
+        let reason = "it has no bytes, so it was cut short: a compressed file has some even without rows";
+        return Err(Error::at(file, format!("{reason}; write it again or remove it")));
+    }
+    Ok(())
 }
 
 /// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.

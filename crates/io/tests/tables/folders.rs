@@ -173,3 +173,20 @@ fn a_folder_is_not_listed_for_each_of_countless_paths_that_lead_to_it() {
     assert_eq!(rows(&load(links[..10].to_vec())).unwrap(), ["1 2"]);
     assert_refused(&load(links), "name each folder once");
 }
+
+#[test]
+fn a_compressed_part_of_no_bytes_is_refused_and_other_empty_files_are_not() {
+    for name in ["e/b.csv.gz", "e/day=2/b.GZ", "e/b.tsv.zst"] {
+        let files = Files::new(&[("e/a.csv", b"1,2"), (name, b"")]);
+        assert_refused(&files.input(), &format!("{name}: it has no bytes"));
+    }
+    let no_rows = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast()).finish().unwrap();
+    let files = Files::new(&[
+        ("e/out.csv.gz/a.csv", b"1,2"),
+        ("e/out.csv.gz/b.csv", b""),
+        ("e/c.csv.gz", &no_rows),
+        ("e/.d.csv.gz", b""),
+        ("e/_SUCCESS", b""),
+    ]);
+    assert_eq!(rows(&files.input()).unwrap(), ["1 2"]);
+}

@@ -221,3 +221,33 @@ fn a_footer_of_gigabytes_is_refused_unread() {
     file.write_all_at(&tail(1 << 30), 4 + (1 << 30)).unwrap();
     assert_refused(&files.input(), "its footer has more than");
 }
+
+#[test]
+fn files_that_were_joined_into_one_are_refused() {
+    for has_filters in [false, true] {
+        let file = |ids: std::ops::Range<i64>| {
+            let properties = WriterProperties::builder().set_max_row_group_row_count(Some(10));
+            write_with(properties.set_bloom_filter_enabled(has_filters).build(), vec![("id", ints(ids))])
+        };
+        let ends = [vec![10..20], vec![10..20, 20..30], vec![0..0]];
+        for (first, rest) in
+            [0..10, 30..60].into_iter().flat_map(|first| ends.clone().map(|rest| (first.clone(), rest)))
+        {
+            let joined = Vec::from_iter([first].into_iter().chain(rest).flat_map(file));
+            assert_refused(&Files::new(&[("e", b""), ("v", &joined)]).input(), "several files joined");
+        }
+    }
+}
+
+#[test]
+fn padding_before_the_footer_is_not_taken_for_another_file() {
+    let magic = Arc::new(StringArray::from(vec!["PAR1PAR1"; 20]));
+    let properties = WriterProperties::builder().set_dictionary_enabled(false).build();
+    let file = write_with(properties, vec![("id", ints(0..20)), ("name", magic)]);
+    let length = u32::from_le_bytes(*file[..file.len() - 4].last_chunk().unwrap());
+    let (groups, footer) = file.split_at(file.len() - 8 - length as usize);
+    for padding in 0..file.len() {
+        let padded = [groups, &vec![0; padding], footer].concat();
+        assert_eq!(rows(&Files::new(&[("e", b""), ("v", &padded)]).input()).unwrap().len(), 20);
+    }
+}

@@ -38,16 +38,22 @@ const LARGEST_FOOTER: usize = 100 << 20;
 /// A survey holds both, and must stay inside the 128 MiB that a load's request may take.
 const LARGEST_FOOTER_WITH_SCHEMA: usize = 108 << 20;
 
+/// A file begins and ends with this.
+const MAGIC: [u8; 4] = *b"PAR1";
+
 pub struct Footer {
     pub metadata: Arc<ParquetMetaData>,
     /// The writer's Arrow hints are ignored, so dictionaries, views and large strings all read as plain types.
     pub schema: Schema,
+    /// Where in the file it begins.
+    start: u64,
 }
 
 impl Footer {
     pub fn read(file: &File, handle: &Handle) -> Result<Self, Error> {
         let place = locate(file, handle)?;
-        let length = (place.end - place.start) as usize;
+        let start = place.start;
+        let length = (place.end - start) as usize;
         memory::check(length, file, || "its footer".to_owned())?;
         let bytes = handle.read(place).map_err(|error| Error::at(file, error))?;
         let outline = outline(file, &bytes)?;
@@ -59,7 +65,7 @@ impl Footer {
                 .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
             let metadata = ParquetMetaDataReader::decode_metadata_with_options(&bytes, Some(&options))?;
             let schema = parquet_to_arrow_schema(metadata.file_metadata().schema_descr(), None)?;
-            Ok::<_, ParquetError>(Self { metadata: Arc::new(metadata), schema })
+            Ok::<_, ParquetError>(Self { metadata: Arc::new(metadata), schema, start })
         })
     }
 
@@ -68,6 +74,43 @@ impl Footer {
         let columns = self.metadata.file_metadata().schema_descr().columns();
         columns.iter().position(|column| column.path().parts() == [name])
     }
+
+    /// Fails if this is the footer of the last of several files that were joined into one.
+    pub fn refuse_joined(&self, file: &File, handle: &Handle) -> Result<(), Error> {
+        let chunks = self.metadata.row_groups().iter().flat_map(|group| group.columns());
+        let parts = chunks.flat_map(|chunk| {
+            let first_page = chunk.dictionary_page_offset().filter(|&offset| offset > 0);
+            [
+                first_page.or(Some(chunk.data_page_offset())).zip(Some(chunk.compressed_size())),
+                chunk.column_index_offset().zip(chunk.column_index_length().map(i64::from)),
+                chunk.offset_index_offset().zip(chunk.offset_index_length().map(i64::from)),
+                chunk.bloom_filter_offset().zip(chunk.bloom_filter_length().map(i64::from)),
+            ]
+        });
+        let ends = parts.flatten().map(|(offset, length)| offset.saturating_add(length).max(0) as u64);
+        refuse_seam(file, handle, self.start.saturating_sub(ends.fold(MAGIC.len() as u64, u64::max)))
+    }
+}
+
+/// Fails if one file ends and another begins at `seam`, which is how many bytes the footer leaves unaccounted for.
+///
+/// A footer counts offsets from the start of its own file, so the last of several would describe the first one's rows.
+/// Writers leave such bytes too, as padding or metadata, so their number proves nothing by itself.
+fn refuse_seam(file: &File, handle: &Handle, seam: u64) -> Result<(), Error> {
+    let read = |start, length| handle.read(start..start + length).map_err(|error| Error::at(file, error));
+    let Some(footer_end) = seam.checked_sub(FOOTER_SIZE as u64) else { return Ok(()) };
+    let around = read(footer_end, (FOOTER_SIZE + MAGIC.len()) as u64)?;
+    let ([length, MAGIC, MAGIC], _) = around.as_chunks() else { return Ok(()) };
+    let Some(footer_start) = footer_end.checked_sub(u32::from_le_bytes(*length).into()) else {
+        return Ok(());
+    };
+    // In Thrift, a footer begins with version 1 or 2 and then a list.
+    if matches!(read(footer_start, 3)?[..], [0x15, 2 | 4, 0x19]) {
+        let reason =
+            "it is several files joined into one, which Parquet does not allow; load them as a folder";
+        return Err(Error::at(file, reason));
+    }
+    Ok(())
 }
 
 /// Where a file's footer is.
@@ -107,8 +150,12 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
         weight.allow_heavy(file)?;
     }
     let file = &file.based_on(place.start..file.len)?;
-    let footer = handle.read(place).map_err(|error| Error::at(file, error))?;
+    let footer = handle.read(place.clone()).map_err(|error| Error::at(file, error))?;
     let outline = outline(file, &footer)?;
+    if outline.groups == 0 {
+        // Any other file is checked by the reader of its first split.
+        refuse_seam(file, &handle, place.start.saturating_sub(MAGIC.len() as u64))?;
+    }
     if outline.schema_bytes > LIGHT_BYTES {
         weight.allow_heavy(file)?;
     }

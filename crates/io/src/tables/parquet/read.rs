@@ -49,6 +49,9 @@ impl Reader {
         if groups.end > footer.metadata.num_row_groups() {
             return Err(Error::at(split, CHANGED));
         }
+        if groups.start == 0 {
+            footer.refuse_joined(&split.file, &handle)?;
+        }
         let earlier = footer.metadata.row_groups()[..groups.start].iter();
         let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
         let schema = footer.metadata.file_metadata().schema_descr();
