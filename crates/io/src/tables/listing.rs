@@ -23,8 +23,8 @@ const DEEPEST_FOLDER: usize = 32;
 /// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
 const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
 
-/// How the names of compressed files end. Each of these formats has a header, even if nothing follows it.
-const COMPRESSED: [&str; 6] = ["gz", "gzip", "bz2", "xz", "zst", "lz4"];
+/// The extensions of formats that always have a header, even if nothing follows it.
+const NEVER_EMPTY: [&str; 7] = ["parquet", "gz", "gzip", "bz2", "xz", "zst", "lz4"];
 
 /// The folders that have been listed, by their inodes, and those that may be.
 #[derive(Default)]
@@ -102,11 +102,11 @@ fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
     Ok(files)
 }
 
-/// Fails if a compressed data file among the sorted `files` has no bytes. It would be read as text without rows.
+/// Fails if a data file among the sorted `files` has no bytes though its format needs some. It would be passed over.
 fn refuse_emptied(path: &str, files: &[File]) -> Result<(), Error> {
     for file in files.iter().filter(|file| file.len == 0 && !file.below(path).split('/').any(is_hidden)) {
         let Some((_, extension)) = file.path.rsplit_once('.') else { continue };
-        if !COMPRESSED.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
+        if !NEVER_EMPTY.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
             continue;
         }
         if s3::is_s3(path) {
@@ -120,7 +120,7 @@ fn refuse_emptied(path: &str, files: &[File]) -> Result<(), Error> {
                 continue;
             }
         }
-        let reason = "it has no bytes, so it was cut short: a compressed file has some even without rows";
+        let reason = "it has no bytes, so it was cut short: a file of this format has some even without rows";
         return Err(Error::at(file, format!("{reason}; write it again or remove it")));
     }
     Ok(())

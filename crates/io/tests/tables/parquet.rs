@@ -225,15 +225,12 @@ fn a_footer_of_gigabytes_is_refused_unread() {
 #[test]
 fn files_that_were_joined_into_one_are_refused() {
     for has_filters in [false, true] {
-        let file = |ids: std::ops::Range<i64>| {
+        let file = |&rows: &i64| {
             let properties = WriterProperties::builder().set_max_row_group_row_count(Some(10));
-            write_with(properties.set_bloom_filter_enabled(has_filters).build(), vec![("id", ints(ids))])
+            write_with(properties.set_bloom_filter_enabled(has_filters).build(), vec![("id", ints(0..rows))])
         };
-        let ends = [vec![10..20], vec![10..20, 20..30], vec![0..0]];
-        for (first, rest) in
-            [0..10, 30..60].into_iter().flat_map(|first| ends.clone().map(|rest| (first.clone(), rest)))
-        {
-            let joined = Vec::from_iter([first].into_iter().chain(rest).flat_map(file));
+        for sizes in [&[10, 10][..], &[10, 10, 10], &[30, 10], &[10, 30], &[10, 0]] {
+            let joined = Vec::from_iter(sizes.iter().flat_map(file));
             assert_refused(&Files::new(&[("e", b""), ("v", &joined)]).input(), "several files joined");
         }
     }
