@@ -98,6 +98,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 
 **Open**
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
+- [Joined Parquet files can still load as one of them, if the last has bytes that its footer does not name](bugs/joined-parquet-with-gap-loads.md)
 - [A try that arrives after its receipt has been pushed out counts as a new command](bugs/late-try-outlives-receipt.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
@@ -140,6 +141,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A drain never ended if its node died](bugs/drain-waits-for-dead-node.md)
 - [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
 - [An edge filter was copied for each split](bugs/edge-filter-copied-per-split.md)
+- [A compressed part of no bytes loaded as a part without rows](bugs/empty-gzip-part-loads.md)
 - [Laying out vertices that have no message slot took twice the estimate](bugs/empty-rows-swell-layout.md)
 - [Endless jobs rode into the slots that other users were given](bugs/endless-riders-take-every-slot.md)
 - [The memory that `estimate` gives did not admit the job](bugs/estimate-does-not-admit.md)
@@ -183,6 +185,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
 - [A plain export and a joined one in one folder read as both tables](bugs/join-beside-plain-export.md)
 - [`export --batch --join` left out the columns of removed jobs](bugs/join-omits-removed-jobs.md)
+- [Of Parquet files joined with `cat`, only one's rows were loaded](bugs/joined-parquet-drops-rows.md)
 - [Keepers had a forgotten write, and the cluster stopped all the same](bugs/keepers-are-not-asked.md)
 - [The cluster went on without a forgotten write that its keepers had, and stopped when the only node with its stamp returned](bugs/keepers-name-their-last-write.md)
 - [Keepers with no room for a base were counted, while machines with room had nothing](bugs/keepers-without-room.md)

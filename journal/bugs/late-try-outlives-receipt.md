@@ -7,6 +7,7 @@ Meanwhile the same caller makes 256 submissions and removes the batch. The late 
 any. A load, an export or an operator's command takes effect again after 4,096 of its kind within 20 minutes. A full store keeps an eighth of those numbers.
 
 A refusal that [only its leader remembers](../../docs/api.md#riding-through-failures) is forgotten with that leader's term, and a restore forgets the receipts that are later than its backup.
+So a refused `rm --graph` that arrives late, in a later term, can remove a snapshot that has been loaded under that name since. That was found by reading, and has not been shown.
 
 **Cause.** Receipts are bounded, so that no user can fill the catalogue with them.
 

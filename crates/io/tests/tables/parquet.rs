@@ -248,3 +248,14 @@ fn padding_before_the_footer_is_not_taken_for_another_file() {
         assert_eq!(rows(&Files::new(&[("e", b""), ("v", &padded)]).input()).unwrap().len(), 20);
     }
 }
+
+/// An open bug: see `journal/bugs/joined-parquet-with-gap-loads.md`.
+#[test]
+#[should_panic = "it loads"]
+fn joined_files_are_refused_though_the_last_has_padding() {
+    let file = write_with(WriterProperties::default(), vec![("id", ints(0..20))]);
+    let length = u32::from_le_bytes(*file[..file.len() - 4].last_chunk().unwrap());
+    let (groups, footer) = file.split_at(file.len() - 8 - length as usize);
+    let joined = [&file, groups, &[0; 16], footer].concat();
+    assert!(rows(&Files::new(&[("e", b""), ("v", &joined)]).input()).is_err(), "it loads");
+}
