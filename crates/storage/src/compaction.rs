@@ -98,7 +98,7 @@ impl PackStore {
         packs
     }
 
-    fn collect_garbage(&self) -> Result<()> {
+    pub fn collect_garbage(&self) -> Result<()> {
         let mut leftovers = std::mem::take(&mut *self.leftovers.lock());
         leftovers.retain(|name| self.remove_file(name).is_err());
         self.leftovers.lock().append(&mut leftovers);

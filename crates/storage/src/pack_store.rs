@@ -16,7 +16,7 @@ use crate::extent::{is_damage, is_exhaustion, is_out_of_reach};
 use crate::index::Index;
 use crate::pack::{Draft, Leftovers, PackId};
 use crate::table::{SortedTable, TableCache};
-use crate::{BlobId, Disk, Error, Kind, Object, Result, Slice};
+use crate::{BlobId, Disk, Error, Extent, Kind, Object, Result, Slice};
 
 /// Packs whose numbers differ by so many wait for each other's tables.
 const TABLE_TURNS: usize = 64;
@@ -82,7 +82,7 @@ impl PackStore {
         };
         for &pack in &packs {
             match pack.read_table(&*disk) {
-                Ok(table) => pack_store.add(pack, SortedTable::new(table))?,
+                Ok(table) => pack_store.enter(pack, SortedTable::new(table), true)?,
                 Err(error) if is_out_of_reach(&error) || is_damage(&error) => {
                     warn!(file = pack.file(), %error, "skipping a pack that cannot be read");
                     let mut index = pack_store.index.lock();
@@ -282,6 +282,12 @@ impl PackStore {
     /// Enters a pack into the index, in place of any earlier copies of its blobs. A live copy in a higher pack, which was
     /// sealed at the same time, stays instead, because a restart would believe that one.
     pub fn add(&self, pack: PackId, table: SortedTable) -> io::Result<()> {
+        self.enter(pack, table, false)
+    }
+
+    /// As [`Self::add`]. A pack that `was_found` on the disk may be a stray copy that no scrub has read, so its damaged blobs
+    /// replace no sound ones.
+    fn enter(&self, pack: PackId, table: SortedTable, was_found: bool) -> io::Result<()> {
         let _adding = self.adding.lock();
         let mut overlapping = BTreeSet::new();
         for shard in table.entries.chunk_by(|(a, _), (b, _)| (a.object, a.shard) == (b.object, b.shard)) {
@@ -292,13 +298,21 @@ impl PackStore {
         for other in overlapping {
             others.extend(self.table(other)?.map(|table| (other, table)));
         }
+        let mut worse = BTreeSet::new();
+        for (other, other_table) in others.iter().filter(|_| was_found) {
+            worse.extend(self.worse_copies(pack, &table, *other, other_table));
+        }
         let table = Arc::new(table);
         self.tables.lock().insert(pack, table.clone());
         let mut index = self.index.lock();
         index.add(pack, &table);
+        if !worse.is_empty() {
+            warn!(file = pack.file(), blobs = worse.len(), "ignoring damaged copies of sound blobs");
+            index.kill(pack, &table, |id| worse.contains(&id));
+        }
         for (other, other_table) in others {
             if other < pack {
-                index.kill(other, &other_table, |id| table.position(id).is_some());
+                index.kill(other, &other_table, |id| table.position(id).is_some() && !worse.contains(&id));
             } else {
                 let entries = other_table.entries.iter().enumerate();
                 let live = entries.filter(|&(position, _)| index.is_live(other, position));
@@ -307,6 +321,26 @@ impl PackStore {
             }
         }
         Ok(())
+    }
+
+    /// The blobs that fail their check in a `pack`, and whose same bytes are live and sound in an `other`.
+    fn worse_copies(
+        &self,
+        pack: PackId,
+        table: &SortedTable,
+        other: PackId,
+        other_table: &SortedTable,
+    ) -> Vec<BlobId> {
+        let is_sound = |pack: PackId, extent: Extent| {
+            self.disk.open_to_read(&pack.file()).and_then(|file| extent.check(&*file)).is_ok()
+        };
+        let worse = |(position, &(id, theirs)): (usize, &(BlobId, Extent))| {
+            let (_, own) = table.entries[table.position(id)?];
+            let is_live = self.index.lock().is_live(other, position);
+            let is_same = (own.size, own.checksum) == (theirs.size, theirs.checksum);
+            (is_live && is_same && !is_sound(pack, own) && is_sound(other, theirs)).then_some(id)
+        };
+        other_table.entries.iter().enumerate().filter_map(worse).collect()
     }
 
     fn group(&self, key: Object) -> Arc<Group> {
@@ -329,6 +363,27 @@ impl Group {
 mod tests {
     use super::*;
     use crate::{Kind, MemoryDisk};
+
+    #[test]
+    fn a_start_keeps_the_sound_one_of_two_copies_whichever_pack_is_higher() {
+        let blobs = [0, 1].map(|piece| Object { kind: Kind::Output, run: 1, number: 0 }.blob(0, piece));
+        for damaged in 0..2 {
+            let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+            for pack in [0, 1].map(PackId) {
+                let mut draft = Draft::create(&disk, pack, Leftovers::default()).unwrap();
+                blobs.iter().for_each(|&blob| draft.append(blob, b"twice").unwrap());
+                draft.seal(pack).unwrap();
+            }
+            disk.open(&PackId(damaged).file()).unwrap().write_at(0, b"x").unwrap();
+            for _restart in 0..2 {
+                let store = PackStore::open(disk.clone()).unwrap();
+                store.collect_garbage().unwrap();
+                for blob in blobs {
+                    assert_eq!(store.read(blob, 0, usize::MAX).unwrap().bytes, &b"twice"[..]);
+                }
+            }
+        }
+    }
 
     #[test]
     fn of_two_packs_that_are_sealed_at_once_the_higher_keeps_a_blob_that_both_have() {
