@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
+- [A node with the least memory that is accepted can just pass it](bugs/smallest-node-passes-limit.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -291,6 +292,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Nodes that were stopped before their disks were mounted left their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
 - [A load that had been stopped held up all later work on its nodes](bugs/stopped-load-stalls-jobs.md)
 - [A stranger's health checks slowed every job](bugs/stranger-slows-supersteps.md)
+- [A damaged duplicate of a pack replaced the sound one at a restart](bugs/stray-pack-replaces-sound-copy.md)
 - [A machine that paused for seconds at a time was never found](bugs/stuttering-machine-never-found.md)
 - [A new leader called every result lost before its nodes had found it](bugs/successor-calls-results-lost.md)
 - [A job that ran alone shut out all others](bugs/suspect-job-blocks-all.md)

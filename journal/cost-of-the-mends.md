@@ -22,3 +22,17 @@ Each cell is a median and a range. Memory is the sum of all processes' peaks, an
 
 So the mends take about 1% more processor time, and the rest cannot be told from noise. Two earlier comparisons, at `c63bd89` and `8916969`, found the rough night 3% slower. The timed runs were not verified.
 Recovery, downloads, exports, etcd and larger graphs were not timed. [Nights in scarce memory](bugs/long-turns-cut-short.md) have figures of their own.
+
+The comparison was repeated after the later mends, which send blobs in slices and keep receipts of commands:
+
+| graph | | `9fc7536` | `007a536` |
+|---|---|---|---|
+| payments | load, s | 2.36 (2.27 to 2.47) | 2.36 (2.34 to 2.39) |
+| | night, s | 4.02 (3.97 to 4.03) | 4.05 (4.03 to 4.14) |
+| | memory, MiB | 1,530 (1,522 to 1,563) | 1,588 (1,559 to 1,608) |
+| rough | load, s | 2.48 (2.34 to 2.50) | 2.45 (2.40 to 2.51) |
+| | night, s | 6.68 (6.53 to 6.84) | 6.71 (6.52 to 6.98) |
+| | memory, MiB | 1,737 (1,734 to 1,765) | 1,770 (1,741 to 1,770) |
+| both | core-seconds | 354 (340 to 354) | 357 (353 to 357) |
+
+That is about 1% more processor time again, and perhaps 2 to 4% more memory, though the ranges overlap.
