@@ -13,4 +13,5 @@ The coordinator removes objects with the same code. No real server is known to d
 
 **Cost.** None known.
 
-**Attempt to break it.** None was made.
+**Attempt to break it.** A stand-in answered an export's removals with an error for another key, and for an empty one. The export failed with the new message, no process ended, and it succeeded once the server was sound.
+With a key that cannot be parsed, the export was still trying after 15 s. Downloads were not tried.

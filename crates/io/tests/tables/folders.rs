@@ -190,3 +190,11 @@ fn a_compressed_part_of_no_bytes_is_refused_and_other_empty_files_are_not() {
     ]);
     assert_eq!(rows(&files.input()).unwrap(), ["1 2"]);
 }
+
+/// An open bug: see `journal/bugs/emptied-part-of-another-name-loads.md`.
+#[test]
+#[should_panic = "it loads"]
+fn an_emptied_part_is_refused_whatever_its_format_is_called() {
+    let files = Files::new(&[("e/a.csv", b"1,2"), ("e/b.csv.bgz", b"")]);
+    assert!(rows(&files.input()).is_err(), "it loads");
+}
