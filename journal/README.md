@@ -98,6 +98,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 
 **Open**
 - [A part that has lost all its bytes is passed over if its extension is an unusual one](bugs/emptied-part-of-another-name-loads.md)
+- [A mount that hangs on nodes holds up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
 - [Joined Parquet files can still load as one of them, if the last has bytes that its footer does not name](bugs/joined-parquet-with-gap-loads.md)
 - [A try that arrives after its receipt has been pushed out counts as a new command](bugs/late-try-outlives-receipt.md)
