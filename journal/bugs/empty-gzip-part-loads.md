@@ -19,4 +19,4 @@ failed before. S3 was tried by hand, with and without placeholders.
 **Limits.** Plain text of no bytes is valid, and cannot be told from a file that lost them.
 
 **Attempt to break it.** Gzip files without rows from Python, DuckDB and PyArrow still load, as do hidden files and placeholders in S3. Those cut to 0, 1, 2 or 10 bytes are refused.
-[Other extensions](emptied-part-of-another-name-loads.md) are still passed over.
+[Other extensions](emptied-part-of-another-name-loads.md) were still passed over, and are now refused too.

@@ -15,7 +15,6 @@ A gap alone proves nothing, since writers leave padding and metadata there.
 
 **Cost.** A file that has such a gap takes one more read of 12 bytes.
 
-**Limits.** The seam is [missed](joined-parquet-with-gap-loads.md) if the last file has a gap of its own, as when a writer puts a column's metadata after its pages or
-gives no length for a Bloom filter. A search around the offset would find it, but would also find files that are stored as values.
+**Limits.** The seam was missed if the last file had a gap of its own. [It is now searched for](joined-parquet-with-gap-loads.md).
 
 **Attempt to break it.** Valid files from PyArrow, DuckDB and Polars load, also those without rows and one that holds joined files as values. All of 14 joins were refused. Files from Spark were not tried.

@@ -24,7 +24,10 @@ const DEEPEST_FOLDER: usize = 32;
 const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
 
 /// The extensions of formats that always have a header, even if nothing follows it.
-const NEVER_EMPTY: [&str; 7] = ["parquet", "gz", "gzip", "bz2", "xz", "zst", "lz4"];
+const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
+
+/// Hadoop stands in for a folder in S3 with an empty object whose name ends in this.
+const FOLDER_MARKER: &str = "_$folder$";
 
 /// The folders that have been listed, by their inodes, and those that may be.
 #[derive(Default)]
@@ -42,18 +45,20 @@ struct Walked {
 pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
+    let mut empty = Vec::new();
     let roots = roots.map(LazyRoots::existing);
     let mut walked = Walked { roots, ..Walked::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
     for path in paths.iter().filter(|&path| listed.insert(Path::new(path))) {
-        let mut found = list_one(path, &mut walked)?;
+        let mut found = list_one(path, &mut walked, &mut empty)?;
         found.retain(|file| seen.insert(identity(file)));
         if let Some(roots) = walked.roots.as_ref().filter(|_| !s3::is_s3(path)) {
             confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
         }
         files.append(&mut found);
     }
+    refuse_emptied_beside(&empty, &files)?;
     Ok(files)
 }
 
@@ -70,8 +75,8 @@ fn identity(file: &File) -> PathBuf {
     fs::canonicalize(&file.path).unwrap_or_else(|_| PathBuf::from(&file.path))
 }
 
-/// The file at `path`, or the data files anywhere below it, sorted.
-fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
+/// The file at `path`, or the data files anywhere below it, sorted. Those without bytes are added to `empty`.
+fn list_one(path: &str, walked: &mut Walked, empty: &mut Vec<File>) -> Result<Vec<File>, Error> {
     let mut files = Vec::new();
     if s3::is_s3(path) {
         let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
@@ -89,7 +94,13 @@ fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
     files.sort();
     lake::refuse_tables(path, &files)?;
     unfinished::refuse(path, &files)?;
-    refuse_emptied(path, &files)?;
+    for file in without_bytes(path, &files) {
+        if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension)) {
+            refuse_emptied(file)?;
+        } else {
+            empty.push(file.clone());
+        }
+    }
 
     files.retain(|file| !file.below(path).split('/').any(is_hidden));
     if s3::is_s3(path) {
@@ -102,28 +113,46 @@ fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
     Ok(files)
 }
 
-/// Fails if a data file among the sorted `files` has no bytes though its format needs some. It would be passed over.
-fn refuse_emptied(path: &str, files: &[File]) -> Result<(), Error> {
-    for file in files.iter().filter(|file| file.len == 0 && !file.below(path).split('/').any(is_hidden)) {
-        let Some((_, extension)) = file.path.rsplit_once('.') else { continue };
-        if !NEVER_EMPTY.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
-            continue;
+/// The data files among the sorted `files` that have no bytes, apart from objects that stand in for folders.
+fn without_bytes<'a>(path: &'a str, files: &'a [File]) -> impl Iterator<Item = &'a File> {
+    let is_folder = |file: &File| {
+        let folder = format!("{file}/");
+        let next = files.get(files.partition_point(|other| other.path < folder));
+        file.path.ends_with(FOLDER_MARKER) || next.is_some_and(|next| next.path.starts_with(&folder))
+    };
+    let empty = files.iter().filter(|file| file.len == 0);
+    empty.filter(move |file| !file.below(path).split('/').any(is_hidden) && !is_folder(file))
+}
+
+fn extension(file: &File) -> Option<String> {
+    Path::new(&file.path).extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase())
+}
+
+/// Fails if one of the `empty` files has the extension of one of `files` that is Parquet or gzip, or lacks one as that does.
+fn refuse_emptied_beside(empty: &[File], files: &[File]) -> Result<(), Error> {
+    let mut by_extension = BTreeMap::<_, Vec<_>>::new();
+    for file in empty {
+        by_extension.entry(extension(file)).or_default().push(file);
+    }
+    for file in files.iter().filter(|file| file.len > 0) {
+        if let Some(alike) = by_extension.remove(&extension(file))
+            && matches!(file.head(4)?[..], [b'P', b'A', b'R', b'1'] | [0x1f, 0x8b, ..])
+        {
+            alike.into_iter().try_for_each(refuse_emptied)?;
         }
-        if s3::is_s3(path) {
-            // The object may stand in for a folder. A listing drops the slash that usually ends such a key.
-            let folder = format!("{file}/");
-            let next = files.get(files.partition_point(|other| other.path < folder));
-            let exists = || s3::Object::at(&file.path)?.exists();
-            if next.is_some_and(|next| next.path.starts_with(&folder))
-                || !exists().map_err(|error| Error::at(file, error))?
-            {
-                continue;
-            }
-        }
-        let reason = "it has no bytes, so it was cut short: a file of this format has some even without rows";
-        return Err(Error::at(file, format!("{reason}; write it again or remove it")));
     }
     Ok(())
+}
+
+/// Fails for a file that has no bytes though its format needs some. It would be passed over.
+fn refuse_emptied(file: &File) -> Result<(), Error> {
+    // An object may stand in for an empty folder. A listing drops the slash that ends such a key.
+    let exists = || s3::Object::at(&file.path)?.exists();
+    if s3::is_s3(&file.path) && !exists().map_err(|error| Error::at(file, error))? {
+        return Ok(());
+    }
+    let reason = "it has no bytes, so it was cut short: a file of this format has some even without rows";
+    Err(Error::at(file, format!("{reason}; write it again or remove it")))
 }
 
 /// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.

@@ -191,10 +191,13 @@ fn a_compressed_part_of_no_bytes_is_refused_and_other_empty_files_are_not() {
     assert_eq!(rows(&files.input()).unwrap(), ["1 2"]);
 }
 
-/// An open bug: see `journal/bugs/emptied-part-of-another-name-loads.md`.
 #[test]
-#[should_panic = "it loads"]
 fn an_emptied_part_is_refused_whatever_its_format_is_called() {
-    let files = Files::new(&[("e/a.csv", b"1,2"), ("e/b.csv.bgz", b"")]);
-    assert!(rows(&files.input()).is_err(), "it loads");
+    for name in ["e/b.csv.bgz", "e/b.pq", "e/b.parq", "e/b.snappy", "e/b.deflate", "e/b.csv.zstd"] {
+        let files = Files::new(&[("e/a.csv", b"1,2"), (name, b"")]);
+        assert_refused(&files.input(), &format!("{name}: it has no bytes"));
+    }
+    let no_rows = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast()).finish().unwrap();
+    let files = Files::new(&[("e/a.packed", &no_rows), ("e/b.packed", b"")]);
+    assert_refused(&files.input(), "b.packed: it has no bytes");
 }

@@ -17,9 +17,10 @@ fn typed(input: Input, column: &str, kind: Kind) -> Input {
 /// A table whose last line is `odd`, and beyond the samples: many files leave each a small one.
 fn beyond_samples(table: &str, header: &str, usual: &str, odd: &str) -> Files {
     let text = gzip(&format!("{header}\n{}{odd}\n", format!("{usual}\n").repeat(40_000)));
-    let names = Vec::from_iter((0..600).map(|number| format!("{table}/{number}")));
+    let names = Vec::from_iter((0..599).map(|number| format!("{table}/{number}.csv")));
     let mut files = Vec::from_iter(names.iter().map(|name| (name.as_str(), &b""[..])));
-    files[599].1 = &text;
+    let last = format!("{table}/599.csv.gz");
+    files.push((&last, &text));
     files.extend((table == "v").then_some(("e", &b""[..])));
     Files::new(&files)
 }

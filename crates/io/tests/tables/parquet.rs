@@ -249,13 +249,45 @@ fn padding_before_the_footer_is_not_taken_for_another_file() {
     }
 }
 
-/// An open bug: see `journal/bugs/joined-parquet-with-gap-loads.md`.
-#[test]
-#[should_panic = "it loads"]
-fn joined_files_are_refused_though_the_last_has_padding() {
-    let file = write_with(WriterProperties::default(), vec![("id", ints(0..20))]);
+/// A file of `rows` ids, cut before its footer.
+fn groups_and_footer(rows: i64) -> (Vec<u8>, Vec<u8>) {
+    let mut file = write_with(WriterProperties::default(), vec![("id", ints(0..rows))]);
     let length = u32::from_le_bytes(*file[..file.len() - 4].last_chunk().unwrap());
-    let (groups, footer) = file.split_at(file.len() - 8 - length as usize);
-    let joined = [&file, groups, &[0; 16], footer].concat();
-    assert!(rows(&Files::new(&[("e", b""), ("v", &joined)]).input()).is_err(), "it loads");
+    let footer = file.split_off(file.len() - 8 - length as usize);
+    (file, footer)
+}
+
+#[test]
+fn joined_files_are_refused_though_the_last_has_padding() {
+    let (first_groups, first_footer) = groups_and_footer(20);
+    // Some of these put the seam across the end of what is read at a time.
+    let paddings = [1, 16, 4096, 1 << 20].into_iter().chain((256 << 10) - 24..(256 << 10) + 4);
+    for (padding, rows) in paddings.flat_map(|padding| [(padding, 20), (padding, 0), (padding, 2000)]) {
+        let (groups, footer) = groups_and_footer(rows);
+        let joined = [&first_groups[..], &first_footer, &groups, &vec![0; padding], &footer].concat();
+        assert_refused(&Files::new(&[("e", b""), ("v", &joined)]).input(), "several files joined");
+    }
+}
+
+#[test]
+fn a_gap_that_is_too_large_to_search_is_refused() {
+    use std::os::unix::fs::FileExt;
+
+    let (groups, footer) = groups_and_footer(20);
+    let files = Files::new(&[("e", b""), ("v", &[&groups[..], &footer, &groups].concat())]);
+    let file = std::fs::File::options().write(true).open(files.path("v")).unwrap();
+    file.write_all_at(&footer, 1 << 30).unwrap();
+    assert_refused(&files.input(), "its footer does not account for");
+}
+
+#[test]
+fn an_emptied_part_is_refused_if_it_is_named_like_the_parquet_beside_it() {
+    let file = write_with(WriterProperties::default(), vec![("id", ints(0..20))]);
+    for (sound, emptied) in [("v/a.data", "v/day=2/b.data"), ("v/000000_0", "v/000001_0")] {
+        let files = Files::new(&[("e", b""), (sound, &file), (emptied, b"")]);
+        assert_refused(&files.input(), &format!("{emptied}: it has no bytes"));
+    }
+    let marked =
+        [("e", &b""[..]), ("v/day=1/000000_0", &file), ("v/day=1_$folder$", b""), ("v/all.done", b"")];
+    assert_eq!(rows(&Files::new(&marked).input()).unwrap().len(), 20);
 }

@@ -40,6 +40,14 @@ const LARGEST_FOOTER_WITH_SCHEMA: usize = 108 << 20;
 
 /// A file begins and ends with this.
 const MAGIC: [u8; 4] = *b"PAR1";
+/// Where two files meet: the length of a footer, and the magic twice.
+const SEAM_BYTES: usize = FOOTER_SIZE + MAGIC.len();
+/// The most that a footer may leave unaccounted for. Java's largest Bloom filter, whose length it may not give, fits in this.
+const LARGEST_GAP: u64 = 129 << 20;
+/// How much of a file is searched for a seam at a time.
+const SEARCH_BYTES: u64 = 256 << 10;
+/// Each place that looks like a seam costs a read, so a file with more of them than this is taken to have one.
+const MOST_LIKENESSES: u32 = 256;
 
 pub struct Footer {
     pub metadata: Arc<ParquetMetaData>,
@@ -84,7 +92,7 @@ impl Footer {
                 first_page.or(Some(chunk.data_page_offset())).zip(Some(chunk.compressed_size())),
                 chunk.column_index_offset().zip(chunk.column_index_length().map(i64::from)),
                 chunk.offset_index_offset().zip(chunk.offset_index_length().map(i64::from)),
-                chunk.bloom_filter_offset().zip(chunk.bloom_filter_length().map(i64::from)),
+                chunk.bloom_filter_offset().zip(Some(chunk.bloom_filter_length().map_or(0, i64::from))),
             ]
         });
         let ends = parts.flatten().map(|(offset, length)| offset.saturating_add(length).max(0) as u64);
@@ -92,23 +100,32 @@ impl Footer {
     }
 }
 
-/// Fails if one file ends and another begins at `seam`, which is how many bytes the footer leaves unaccounted for.
+/// Fails if one file ends and another begins within the first `gap` bytes, which is how many the footer does not account for.
 ///
 /// A footer counts offsets from the start of its own file, so the last of several would describe the first one's rows.
-/// Writers leave such bytes too, as padding or metadata, so their number proves nothing by itself.
-fn refuse_seam(file: &File, handle: &Handle, seam: u64) -> Result<(), Error> {
-    let read = |start, length| handle.read(start..start + length).map_err(|error| Error::at(file, error));
-    let Some(footer_end) = seam.checked_sub(FOOTER_SIZE as u64) else { return Ok(()) };
-    let around = read(footer_end, (FOOTER_SIZE + MAGIC.len()) as u64)?;
-    let ([length, MAGIC, MAGIC], _) = around.as_chunks() else { return Ok(()) };
-    let Some(footer_start) = footer_end.checked_sub(u32::from_le_bytes(*length).into()) else {
-        return Ok(());
-    };
-    // In Thrift, a footer begins with version 1 or 2 and then a list.
-    if matches!(read(footer_start, 3)?[..], [0x15, 2 | 4, 0x19]) {
-        let reason =
-            "it is several files joined into one, which Parquet does not allow; load them as a folder";
-        return Err(Error::at(file, reason));
+/// The gap is then all the earlier files, and whatever padding or metadata the last has. A sound file can have those too.
+fn refuse_seam(file: &File, handle: &Handle, gap: u64) -> Result<(), Error> {
+    let read = |range| handle.read(range).map_err(|error| Error::at(file, error));
+    let first = gap.saturating_sub(LARGEST_GAP);
+    let mut end = gap + MAGIC.len() as u64;
+    let mut likenesses = 0;
+    while end - first >= SEAM_BYTES as u64 {
+        let start = end.saturating_sub(SEARCH_BYTES).max(first);
+        for (offset, bytes) in read(start..end)?.windows(SEAM_BYTES).enumerate().rev() {
+            let ([length, MAGIC, MAGIC], _) = bytes.as_chunks() else { continue };
+            let footer_end = start + offset as u64;
+            let Some(footer) = footer_end.checked_sub(u32::from_le_bytes(*length).into()) else { continue };
+            likenesses += 1;
+            // In Thrift, a footer begins with version 1 or 2 and then a list.
+            if likenesses > MOST_LIKENESSES || matches!(read(footer..footer + 3)?[..], [0x15, 2 | 4, 0x19]) {
+                let reason = "it is several files joined into one, which Parquet does not allow";
+                return Err(Error::at(file, format!("{reason}; load them as a folder")));
+            }
+        }
+        end = start + SEAM_BYTES as u64 - 1;
+    }
+    if gap > LARGEST_GAP {
+        return Err(damaged(file, format!("its footer does not account for {gap} of its bytes")));
     }
     Ok(())
 }
