@@ -2,7 +2,9 @@
 
 import numbers
 import sys
+import warnings
 from collections.abc import Mapping, Sequence
+from datetime import date, datetime, time
 from typing import Any
 
 import pyarrow as pa
@@ -17,6 +19,12 @@ def is_networkx(data: object) -> bool:
 def _is_a(data: object, library: str, name: str) -> bool:
     # Nobody can hold a library's object without having imported it, so it need not be imported here.
     return library in sys.modules and isinstance(data, getattr(sys.modules[library], name))
+
+
+def refuse_table(data: object, wanted: str) -> None:
+    """Raises for a table that is given as a list: going through one gives its labels, not its values."""
+    if hasattr(data, "columns") or getattr(data, "ndim", 1) > 1:
+        raise InvalidInput(f"a {type(data).__name__} cannot be a list of {wanted}; give one of its columns")
 
 
 def to_arrow(data: Any) -> pa.Table:
@@ -53,6 +61,12 @@ def _table(id_names: Sequence[str], id_type: pa.DataType, rows: Sequence[tuple[A
     attributes: list[Mapping[Any, Any]] = [row[-1] for row in rows]
     names = dict.fromkeys(name for row in attributes for name in row)
     columns = {str(name): [row.get(name) for row in attributes] for name in names}
+    for name, values in columns.items():
+        if name in id_names:
+            warnings.warn(f"the attribute `{name}` was left out; rename it to keep it", stacklevel=4)
+        # Arrow goes by the first value, and would cut the later ones to their days.
+        if any(isinstance(value, datetime) for value in values):
+            values[:] = [datetime.combine(v, time()) if type(v) is date else v for v in values]
     try:
         ids = {name: pa.array([row[i] for row in rows], id_type) for i, name in enumerate(id_names)}
     except OverflowError as error:

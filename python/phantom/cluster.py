@@ -52,6 +52,9 @@ class Cluster:
         or a list of any of these. `edges` may also be a NetworkX graph.
         The other arguments are the flags of `phantom load`.
         """
+        if not isinstance(edge_where, str | None):
+            # False, or a list with nothing in it, would leave the flag out and load every edge.
+            raise InvalidInput(f"`edge_where` is SQL in a string, not a {type(edge_where).__name__}")
         if _tables.is_networkx(edges):
             edges, nodes = _tables.from_networkx(edges)
             vertices = nodes if vertices is None else vertices

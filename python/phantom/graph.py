@@ -9,8 +9,9 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+from . import _tables
 from ._command import Command, StrPath
-from .errors import InvalidInput
+from .errors import InvalidInput, NotFound
 from .jobs import Batch, Id, Job
 
 Sources = Id | Iterable[Id]
@@ -34,13 +35,17 @@ class Graph:
     columns: Mapping[str, str]
     """Each vertex property's kind, by name."""
     _command: Command = field(repr=False, compare=False)
+    _load_seconds: float = field(repr=False, compare=False)
+    """It tells this snapshot from a later one of the same name."""
     _loaded_by: str | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def _from_json(cls, command: Command, graph: Mapping[str, Any]) -> Graph:
         columns = {column["name"]: column["kind"] for column in graph["columns"]}
         counts = {name: graph[name] for name in ("vertices", "edges", "repeated_edges", "self_loops")}
-        return cls(name=graph["name"], columns=columns, _command=command, **counts)
+        return cls(
+            graph["name"], columns=columns, _command=command, _load_seconds=graph["load_seconds"], **counts
+        )
 
     def bfs(
         self,
@@ -171,11 +176,19 @@ class Graph:
         `groups` is how many groups of nodes each hold the graph. By default the scheduler chooses.
         """
         flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
+        self._raise_if_replaced()
         return _submit(self._command, self.name, jobs, {**flags, "loaded_by": self._loaded_by})
 
     def remove(self) -> None:
         """Removes the snapshot. Results computed on it stay readable."""
+        self._raise_if_replaced()
         self._command("rm", graph=self.name)
+
+    def _raise_if_replaced(self) -> None:
+        for graph in self._command("graphs"):
+            now = Graph._from_json(self._command, graph)
+            if now.name == self.name and (now != self or now._load_seconds != self._load_seconds):
+                raise NotFound(f"this snapshot was removed; `cluster.graph({self.name!r})` gives the new one")
 
     def _run(self, algorithm: str, **fields: Any) -> Job:
         line = {name: value for name, value in fields.items() if value is not None}
@@ -206,7 +219,8 @@ def _plain(value: Any) -> Any:
         return value.id
     if hasattr(value, "as_py"):
         return value.as_py()
-    if isinstance(value, Iterable):
+    if isinstance(value, Iterable) and not isinstance(value, bytes | bytearray):
+        _tables.refuse_table(value, "sources")
         return list(value)
     if hasattr(value, "item"):
         return value.item()

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from . import _tables
 from ._command import Command, StrPath
 from .errors import InvalidInput, JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
 
@@ -187,6 +188,7 @@ class Job:
 def _ids(given: Iterable[Any]) -> list[Id]:
     """Ids as plain values. A missing one, such as a source's `parent`, is no vertex's and is left out."""
     ids: list[Id] = []
+    _tables.refuse_table(given, "ids")
     for value in [given] if isinstance(given, str | bytes) else given:
         if hasattr(value, "as_py"):
             value = value.as_py()

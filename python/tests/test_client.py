@@ -1,5 +1,6 @@
 """The client loads what analysts have, gives NetworkX's answers, and fails with typed errors."""
 
+import datetime
 import gc
 import json
 import os
@@ -243,3 +244,33 @@ def test_the_catalogue_is_backed_up_to_a_private_file(cluster, tmp_path):
     cluster.back_up_catalogue(tmp_path / "backup")
     assert (tmp_path / "backup").read_bytes().startswith(b"phantom catalogue")
     assert (tmp_path / "backup").stat().st_mode & 0o077 == 0
+
+
+def test_a_table_is_not_taken_for_its_labels(cluster, name):
+    graph = cluster.load(name, {"src": [0, 97], "dst": [1, 98]})
+    for sources in [pd.DataFrame([[97]]), b"a"]:
+        with pytest.raises(phantom.InvalidInput):
+            graph.bfs(sources)
+    with pytest.raises(phantom.InvalidInput, match="one of its columns"):
+        graph.cc().to_arrow(ids=pd.DataFrame([[97], [98]]))
+    with pytest.raises(phantom.InvalidInput, match="is SQL in a string"):
+        cluster.load(f"{name}-all", EDGES, edge_where=False)
+
+
+def test_a_graph_does_not_stand_for_a_later_snapshot_of_its_name(cluster, name):
+    old = cluster.load(name, {"src": [1], "dst": [2]})
+    old.remove()
+    new = cluster.load(name, {"src": [3], "dst": [4]})
+    for use in [old.cc, old.remove]:
+        with pytest.raises(phantom.NotFound, match="was removed"):
+            use()
+    assert sorted(new.cc().to_arrow()["id"].to_pylist()) == [3, 4]
+
+
+def test_no_attribute_of_a_networkx_graph_is_lost_in_silence(cluster, name):
+    given = nx.DiGraph([(1, 2)])
+    given.nodes[1].update(id=77, seen=datetime.date(2026, 1, 1))
+    given.nodes[2].update(seen=datetime.datetime(2026, 1, 1, 12))
+    with pytest.warns(UserWarning, match="`id` was left out"):
+        graph = cluster.load(name, given)
+    assert graph.cc(where="seen > '2026-01-01 06:00'").to_arrow()["id"].to_pylist() == [2]

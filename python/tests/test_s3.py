@@ -359,3 +359,19 @@ def test_a_prefix_in_an_export_root_belongs_to_the_first_user_who_exports_into_i
                 intruder.export(f"s3://graphs/shared/{folder}")
         assert keys(s3, "shared/") == before
         intruder.export("s3://graphs/shared/team-2")
+
+
+@pytest.mark.parametrize("drafts", [".spark-staging-1", ".hive-staging_hive_1", "__magic"])
+def test_the_drafts_of_a_partition_are_seen_at_the_root_of_its_table(s3, cluster, drafts):
+    s3.put_object(Bucket="graphs", Key=f"staged{drafts}/day=1/a.csv", Body=b"1,2")
+    s3.put_object(Bucket="graphs", Key=f"staged{drafts}/{drafts}/day=1/b.csv", Body=b"3,4")
+    with pytest.raises(phantom.InvalidInput, match="still writing"):
+        cluster.load("staged", f"s3://graphs/staged{drafts}/day=1")
+
+
+def test_a_name_that_is_both_an_object_and_a_folder_must_say_which_it_means(s3, cluster):
+    s3.put_object(Bucket="graphs", Key="both", Body=b"1,2")
+    s3.put_object(Bucket="graphs", Key="both/a.csv", Body=b"3,4\n4,5")
+    with pytest.raises(phantom.InvalidInput, match="both an object and a folder"):
+        cluster.load("both", "s3://graphs/both")
+    assert cluster.load("both", "s3://graphs/both/").edges == 2

@@ -131,6 +131,7 @@ fn names_may_be_qualified_or_quoted_and_comments_are_blank() {
         ("cores.core >= 5", &[0, 4]),
         ("\"cores\".\"core\" IS NULL", &[1, 3]),
         ("`n` == 2 /* two */ OR (n) = -(1) -- or minus one", &[0, 1]),
+        ("n = 2 -- two\r OR n = -1", &[0, 1]),
         ("n NOT BETWEEN .5 AND 2.e0", &[0, 3, 4]),
     ]);
 }
@@ -215,6 +216,7 @@ fn a_mistake_is_named() {
         ("rsk > 1", "unknown column `rsk`"),
         ("user > 1", "`user` (text) cannot be compared with 1"),
         ("date = 'today'", "cannot be compared"),
+        ("date = DATE '2026-01-01 12:00'", "has a time of day"),
         ("n", "cannot be compared"),
         ("abs(n) > 1", "unexpected abs"),
         ("n > 1; DROP TABLE t", "unexpected ;"),

@@ -85,6 +85,14 @@ impl Operand {
                 Token::Text(text) if here.is("DATE") || here.is("TIMESTAMP") => {
                     let not_a_time = || Error(format!("'{text:.60}' is not an ISO 8601 date or time"));
                     let micros = Exact::of_time(text).ok_or_else(not_a_time)?;
+                    // Other dialects of SQL drop the time.
+                    if here.is("DATE")
+                        && text.split([' ', 'T']).next().and_then(Exact::of_time).as_ref() != Some(&micros)
+                    {
+                        return Err(Error(format!(
+                            "DATE '{text:.60}' has a time of day; leave it out, or write TIMESTAMP"
+                        )));
+                    }
                     tokens.advance()?;
                     Literal::Time(micros)
                 }

@@ -124,7 +124,7 @@ fn skip_blanks(mut text: &str) -> Result<&str, Error> {
     loop {
         text = text.trim_start();
         if let Some(comment) = text.strip_prefix("--") {
-            text = comment.split_once('\n').map_or("", |(_, after)| after);
+            text = comment.split_once(['\n', '\r']).map_or("", |(_, after)| after);
         } else if let Some(comment) = text.strip_prefix("/*") {
             // Dialects of SQL disagree on whether comments nest, so one that could be read both ways is refused.
             let ended = comment.split_once("*/").filter(|(inside, _)| !inside.contains("/*"));

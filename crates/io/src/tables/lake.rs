@@ -25,23 +25,26 @@ const PAIMON: &str = "a Paimon table";
 
 /// Fails if `path`, below which `files` were listed, is a table with a log, holds one, or lies inside one.
 pub fn refuse_tables(path: &str, files: &[File]) -> Result<(), Error> {
-    let refusal = |place: &str, table: &str| {
-        let reason = format!(
-            "this belongs to {table}, whose files also hold deleted and uncommitted rows, and Phantom cannot \
-             read its log; write the table's current rows to plain Parquet, and load that"
-        );
-        Error::at(place, reason)
-    };
     for file in files {
         let name = file.path.rsplit('/').next().unwrap_or_default();
         if let Some(table) = file.below(path).split('/').chain([name]).find_map(table_marked_by) {
             return Err(refusal(&file.path, table));
         }
     }
-    if let Some(table) = enclosing_table(path)? {
-        return Err(refusal(path, table));
-    }
-    Ok(())
+    refuse_enclosed(path)
+}
+
+/// Fails if `path` lies inside a table with a log.
+pub fn refuse_enclosed(path: &str) -> Result<(), Error> {
+    enclosing_table(path)?.map_or(Ok(()), |table| Err(refusal(path, table)))
+}
+
+fn refusal(place: &str, table: &str) -> Error {
+    let reason = format!(
+        "this belongs to {table}, whose files also hold deleted and uncommitted rows, and Phantom cannot \
+         read its log; write the table's current rows to plain Parquet, and load that"
+    );
+    Error::at(place, reason)
 }
 
 /// The kind of table in which a file or a folder has this name.
@@ -52,24 +55,41 @@ fn table_marked_by(name: &str) -> Option<&'static str> {
     };
     if let Some((_, table)) = LOG_FOLDERS.iter().find(|(folder, _)| *folder == name) {
         Some(table)
-    } else if name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz") {
+    } else if name.ends_with(".metadata.json")
+        || name.ends_with(".metadata.json.gz")
+        || is_iceberg_manifest(name)
+    {
         Some(ICEBERG)
-    } else if name.starts_with("manifest-list-") {
+    } else if name.starts_with("manifest-list-")
+        || name.strip_prefix("manifest-").is_some_and(starts_with_uuid)
+    {
         Some(PAIMON)
     } else if name.starts_with("ducklake-") && name.ends_with(".parquet") {
         Some("a DuckLake table")
-    } else if name == "_orc_acid_version" || is_numbered("delete_delta_", 7) || is_hive_delta(name) {
+    } else if name == "_orc_acid_version" || is_numbered("delete_delta_", 7) || is_hive_folder(name) {
         Some("a transactional Hive table")
     } else {
         None
     }
 }
 
-/// Hive names the folder of a range of transactions `delta_0000001_0000002`.
-fn is_hive_delta(name: &str) -> bool {
+/// Iceberg's manifests are `UUID-m0.avro`, and its lists of them `snap-….avro`. A long history has thousands of each.
+fn is_iceberg_manifest(name: &str) -> bool {
+    let Some(stem) = name.strip_suffix(".avro") else { return false };
+    stem.starts_with("snap-") || stem.trim_end_matches(|letter: char| letter.is_ascii_digit()).ends_with("-m")
+}
+
+fn starts_with_uuid(name: &str) -> bool {
+    let is_hex = |part: &&str| part.bytes().all(|byte| byte.is_ascii_hexdigit());
+    name.split('-').take(5).filter(is_hex).map(str::len).eq([8, 4, 4, 4, 12])
+}
+
+/// Hive names the folder of a range of transactions `delta_0000001_0000002`, and that of all up to one `base_0000002`.
+fn is_hive_folder(name: &str) -> bool {
     let is_transaction = |part: &str| part.len() == 7 && part.bytes().all(|byte| byte.is_ascii_digit());
     let parts: Vec<_> = name.splitn(4, '_').collect();
     matches!(parts[..], ["delta", first, last, ..] if is_transaction(first) && is_transaction(last))
+        || matches!(parts[..], ["base", last, ..] if is_transaction(last))
 }
 
 /// The kind of table whose root is one of the folders above `path`.
@@ -104,16 +124,42 @@ pub fn names_in(folder: &Path) -> Result<Vec<String>, Error> {
         true => s3::first_names(&url, MOST_NAMES),
         false => fs::read_dir(folder).and_then(|entries| entries.take(MOST_NAMES).map(name).collect()),
     };
+    unless_unreadable(&url, names)
+}
+
+/// A name directly in `folder` that starts with one of `prefixes`, however many others there are.
+pub fn name_starting(folder: &Path, prefixes: &[&str]) -> Result<Option<String>, Error> {
+    let url = folder.to_string_lossy();
+    let find = || {
+        if s3::is_s3(&url) {
+            return prefixes
+                .iter()
+                .find_map(|prefix| s3::name_starting(&url, prefix).transpose())
+                .transpose();
+        }
+        for entry in fs::read_dir(folder)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    };
+    unless_unreadable(&url, find())
+}
+
+/// What was `found` in the folder at `url`, or nothing if that is missing or forbidden.
+fn unless_unreadable<T: Default>(url: &str, found: io::Result<T>) -> Result<T, Error> {
     let is_fault = |error: &io::Error| match Errno::from_io_error(error) {
         Some(
             Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::PERM | Errno::LOOP | Errno::NAMETOOLONG,
         ) => false,
         errno => errno.is_some() || Outage::behind(error).is_some(),
     };
-    match names {
+    match found {
         Err(error) if is_fault(&error) => {
-            Err(Error::at(&*url, format!("cannot tell whether this belongs to the input's table: {error}")))
+            Err(Error::at(url, format!("cannot tell whether this belongs to the input's table: {error}")))
         }
-        names => Ok(names.unwrap_or_default()),
+        found => Ok(found.unwrap_or_default()),
     }
 }

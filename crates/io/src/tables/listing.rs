@@ -56,6 +56,7 @@ pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Err
         if let Some(roots) = walked.roots.as_ref().filter(|_| !s3::is_s3(path)) {
             confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
         }
+        refuse_linked(path, &found)?;
         files.append(&mut found);
     }
     refuse_emptied_beside(&empty, &files)?;
@@ -68,6 +69,23 @@ fn confine(files: &mut [File], roots: &LazyRoots) -> Option<()> {
         file.root = Some(roots.holding(&resolved)?.to_str()?.to_owned());
     }
     Some(())
+}
+
+/// Judges the places to which links below `path` have led, as if they had been named themselves.
+fn refuse_linked(path: &str, files: &[File]) -> Result<(), Error> {
+    let Ok(resolved) = fs::canonicalize(path) else { return Ok(()) };
+    let mut folders = BTreeMap::<PathBuf, Vec<File>>::new();
+    for file in files {
+        let place = identity(file);
+        if let Some(folder) = place.parent().filter(|_| place != resolved.join(file.below(path))) {
+            folders.entry(folder.to_owned()).or_default().push(file.clone());
+        }
+    }
+    for (folder, files) in folders {
+        lake::refuse_enclosed(&files[0].path)?;
+        unfinished::refuse_unfinished_partition(&folder.to_string_lossy(), &files)?;
+    }
+    Ok(())
 }
 
 /// Something that is equal for all spellings of one file's path.
@@ -156,7 +174,7 @@ fn refuse_emptied(file: &File) -> Result<(), Error> {
 }
 
 /// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
-fn is_hidden(name: &str) -> bool {
+pub fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_'])
 }
 

@@ -69,6 +69,8 @@ impl Input {
         warnings.extend(Warning::first_of_each(notes.warnings()));
         warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
         warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
+        warnings.extend(warnings::about_case(&edges, &edge_fields[2..]));
+        warnings.extend(warnings::about_case(&vertices, &vertex_fields[1..]));
         let table = |fields: Vec<Field>, ids, filter| {
             let decimals = BTreeSet::from_iter(fields.iter().filter_map(|field| decimal::owner(&field.name)));
             let is_chosen = |number, name: &String| match number < ids {
@@ -150,10 +152,19 @@ impl Input {
         }
         let mut kinds = Vec::new();
         let sampled = sampled(surveys, name);
+        let mut first_unit = None;
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
                 Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Duration(unit) => {
+                    let &mut (first, its_unit) = first_unit.get_or_insert((file, unit));
+                    if unit != its_unit {
+                        let reason = format!("`{name}` counts {unit} here, but {its_unit} in {first}");
+                        return Err(Error::at(file, reason));
+                    }
+                    kinds.push((file, Kind::Int));
+                }
                 Evidence::Sampled(_) => {}
                 Evidence::Unsupported => return Ok(None),
             }
@@ -179,7 +190,7 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
     let mut sampled = Sample::default();
     for &(file, Found { name, kind, .. }) in columns {
         match kind {
-            Evidence::Declared(Kind::Int) => int_file = Some(file),
+            Evidence::Declared(Kind::Int) | Evidence::Duration(_) => int_file = Some(file),
             Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {

@@ -49,6 +49,9 @@ const PASSING_CODES: [&str; 6] = [
 const LASTING_ANSWERS: [&str; 3] =
     ["redirect without LOCATION", "non-partial response", "header contained non UTF-8 characters"];
 
+/// How many keys are looked at for one that starts in some way. One request lists more.
+const NEAR_NAMES: usize = 100;
+
 /// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
 static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
 
@@ -60,6 +63,7 @@ pub fn is_s3(path: &str) -> bool {
 /// The URL, size and version of the object at `url`, or else of all those below it.
 pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
     let Object { store, key, .. } = Object::at(url)?;
+    let is_folder = url.ends_with('/') || key.is_root();
     let url = url.trim_end_matches('/').to_owned();
     wait(async move {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
@@ -69,6 +73,11 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
         if below.is_empty() && !key.is_root() {
             let object = Outage::ride_out(false, || store.head(&key).map_err(explain)).await?;
             return Ok(vec![(url, object.size, version(&object))]);
+        }
+        if !is_folder && store.head(&key).await.is_ok_and(|object| object.size > 0) {
+            return Err(io::Error::other(
+                "it is both an object and a folder; end it with a slash to mean the folder",
+            ));
         }
         let objects = below.iter().map(|object| {
             let name = object.location.as_ref()[key.as_ref().len()..].trim_start_matches('/');
@@ -112,6 +121,22 @@ pub(crate) fn first_names(url: &str, count: usize) -> io::Result<Vec<String>> {
             names.try_collect().map_err(explain)
         };
         Outage::ride_out(false, list).await
+    })
+}
+
+/// The first name of an object or a folder directly below `url` that starts with `prefix`.
+pub(crate) fn name_starting(url: &str, prefix: &str) -> io::Result<Option<String>> {
+    let Object { store, key, .. } = Object::at(url)?;
+    // Only keys after the offset are listed, so it must be a little less than the prefix.
+    let offset = key.clone().join(&prefix[..prefix.len() - 1]);
+    let prefix = prefix.to_owned();
+    wait(async move {
+        let list =
+            || store.list_with_offset(Some(&key), &offset).take(NEAR_NAMES).try_collect().map_err(explain);
+        let objects: Vec<ObjectMeta> = Outage::ride_out(false, list).await?;
+        let name =
+            |object: &ObjectMeta| Some(object.location.prefix_match(&key)?.next()?.as_ref().to_owned());
+        Ok(objects.iter().filter_map(name).find(|name| name.starts_with(&prefix)))
     })
 }
 

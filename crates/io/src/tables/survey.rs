@@ -71,6 +71,8 @@ pub enum Evidence {
     Declared(Kind),
     /// The file declares decimals that have a fraction.
     Decimal,
+    /// The file declares integers, and its writer says that they count this unit of time.
+    Duration(&'static str),
     /// Values were sampled; there may have been none.
     Sampled(Sample),
     /// The file declares a type that no [`Kind`] holds.

@@ -141,6 +141,7 @@ impl Found {
         self.name == other.name
             && match (&self.kind, &other.kind) {
                 (Evidence::Declared(mine), Evidence::Declared(theirs)) => mine == theirs,
+                (Evidence::Duration(mine), Evidence::Duration(theirs)) => mine == theirs,
                 (mine, theirs) => discriminant(mine) == discriminant(theirs),
             }
     }

@@ -7,11 +7,24 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
+use serde::Deserialize;
+
 use crate::tables::file::File;
+use crate::tables::listing::is_hidden;
 use crate::tables::{Error, lake};
 
 const DRAFTS: &str = "_temporary";
-const STAGED_DRAFTS: &str = ".spark-staging-";
+/// How the folders of other committers' drafts begin.
+const STAGED_DRAFTS: [&str; 3] = [".spark-staging-", ".hive-staging", "__magic"];
+/// How a name ends while `hdfs dfs -put` is writing it.
+const HDFS_COPY: &str = "._COPYING_";
+/// How the name of a file ends while rclone, WinSCP, a browser or Flume is writing it.
+const PARTIAL: [&str; 4] = [".partial", ".filepart", ".crdownload", ".tmp"];
+/// So does it if this follows the extension of its format. By itself it may well name a finished piece.
+const PART: &str = ".part";
+const FORMATS: [&str; 5] = [".csv", ".tsv", ".txt", ".gz", ".parquet"];
+/// The most that is read of a record of a commit.
+const LARGEST_COMMIT: u64 = 16 << 20;
 /// A job's drafts are this deep at most, unless the table has very many levels of partitions.
 const DEEPEST_DRAFT: usize = 16;
 
@@ -26,11 +39,11 @@ pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
             let is_unfinished = match name.strip_prefix("_started_") {
                 Some(write) => !exists(format!("{folder}_committed_{write}")),
                 None if name == DRAFTS => !is_left_over(Path::new(folder), files),
-                // The first two are the drafts of other committers, and the last is a file that `hdfs dfs -put` is writing.
                 None => {
-                    name.starts_with(STAGED_DRAFTS)
-                        || name.starts_with("__magic")
-                        || name.ends_with("._COPYING_")
+                    let is_file = offset + name.len() == file.path.len();
+                    STAGED_DRAFTS.iter().any(|start| name.starts_with(start))
+                        || name.ends_with(HDFS_COPY)
+                        || (is_file && !below.split('/').any(is_hidden) && is_partial(name))
                 }
             };
             if is_unfinished {
@@ -39,11 +52,59 @@ pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
             offset += name.len() + 1;
         }
     }
+    refuse_replaced(files)?;
     refuse_unfinished_partition(path, files)
 }
 
+fn is_partial(name: &str) -> bool {
+    PARTIAL.iter().any(|end| name.ends_with(end))
+        || name.strip_suffix(PART).is_some_and(|stem| FORMATS.iter().any(|format| stem.ends_with(format)))
+}
+
+/// Fails if one of the sorted `files` has been replaced by a later write. Databricks keeps such a file until it vacuums the
+/// folder, and only lists it in that write's `_committed_…`.
+fn refuse_replaced(files: &[File]) -> Result<(), Error> {
+    #[derive(Deserialize)]
+    struct Commit {
+        removed: Vec<String>,
+    }
+
+    for file in files {
+        let Some((folder, _)) =
+            file.path.rsplit_once('/').filter(|(_, name)| name.starts_with("_committed_"))
+        else {
+            continue;
+        };
+        // A walk does not look at hidden files.
+        let record = match fs::symlink_metadata(&file.path) {
+            Ok(metadata) if metadata.is_file() => File::on_disk(&file.path, &metadata),
+            Ok(_) => continue,
+            Err(_) => file.clone(),
+        };
+        let record = record.head(LARGEST_COMMIT)?;
+        let removed = match serde_json::from_slice(&record) {
+            Ok(Commit { removed }) => removed,
+            Err(_) if record.is_empty() => continue,
+            Err(_) => {
+                return Err(Error::at(
+                    file,
+                    "it should say which files here count, and cannot be understood",
+                ));
+            }
+        };
+        for path in removed.iter().map(|name| format!("{folder}/{name}")) {
+            if files.binary_search_by(|file| file.path.cmp(&path)).is_ok() {
+                let reason =
+                    format!("{file} says that it has been replaced; vacuum the folder, or remove it");
+                return Err(Error::at(path, reason));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// The drafts of a partition such as `table/day=1` are at the root of its table.
-fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> {
+pub fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> {
     let is_partition =
         |folder: &&Path| folder.file_name().is_some_and(|name| name.to_string_lossy().contains('='));
     // A link such as `latest` may lead to a partition, and so may a partition to another disk.
@@ -64,7 +125,7 @@ fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> 
 /// The name of a folder of drafts at the `root` of a table.
 fn drafts_in(root: &Path) -> Result<Option<String>, Error> {
     Ok(match lake::names_in(&root.join(DRAFTS))?.is_empty() {
-        true => lake::names_in(root)?.into_iter().find(|name| name.starts_with(STAGED_DRAFTS)),
+        true => lake::name_starting(root, &STAGED_DRAFTS)?,
         false => Some(DRAFTS.to_owned()),
     })
 }

@@ -2,12 +2,14 @@
 //!
 //! A plan warns of what its samples met. Readers look at every line, and warn of whatever the plan has not.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use phantom_format::columns::{Field, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::tables::csv::value::Sample;
+use crate::tables::file::File;
 use crate::tables::survey::{self, IdColumn, Survey};
 use crate::tables::{IdKind, Input, Notes};
 
@@ -40,6 +42,14 @@ pub enum Topic {
     QuotedNull,
     /// A number in a column of floats has more digits than those keep.
     LongNumber,
+    /// An id in the first row holds another delimiter.
+    Delimiter,
+    /// A line within quotes looks like a row.
+    QuotedRow,
+    /// An id starts with a byte order mark.
+    ByteOrderMark,
+    /// A word for NULL is read as text.
+    NullText,
 }
 
 /// A doubt about one line. They are ordered by their doubt and then by their place, whoever read them first.
@@ -70,6 +80,35 @@ impl Warning {
         let flags = ids.iter().map(|id| format!("--{}", id.flag)).collect::<Vec<_>>().join(" and ");
         let text = format!("{line:?} is read as a row; if it is a header, name its ids with {flags}");
         Self::at(ids.len(), Topic::Header, file, 0, text)
+    }
+
+    pub(crate) fn delimiter(ids: usize, file: impl Display, line: &str, delimiter: u8) -> Self {
+        let delimiter = char::from(delimiter);
+        let text = format!(
+            "{line:?} is cut into fields at {delimiter:?}; if another character parts them, give the file a header"
+        );
+        Self::at(ids, Topic::Delimiter, file, 0, text)
+    }
+
+    pub(crate) fn quoted_row(ids: usize, file: impl Display, offset: u64, line: &str) -> Self {
+        let text = format!(
+            "{line:?} is read as part of a quoted field, of the row at byte {offset}; if it is a row, a stray quote has joined them"
+        );
+        Self::at(ids, Topic::QuotedRow, file, offset, text)
+    }
+
+    pub(crate) fn byte_order_mark(ids: usize, file: impl Display, offset: u64) -> Self {
+        let text = format!(
+            "the byte order mark at byte {offset} is read as part of an id; if files were joined there, load them as a folder"
+        );
+        Self::at(ids, Topic::ByteOrderMark, file, offset, text)
+    }
+
+    pub(crate) fn null_text(ids: usize, file: impl Display, offset: u64, name: &str, word: &str) -> Self {
+        let text = format!(
+            "{word:?} in `{name:.200}` is read as text like any other; if it means NULL, leave the field empty"
+        );
+        Self::at(ids, Topic::NullText, file, offset, text)
     }
 
     pub(crate) fn repeated_header(ids: usize, file: impl Display, offset: u64) -> Self {
@@ -128,6 +167,27 @@ pub fn note_null_ids(surveys: &[Survey], id_columns: &[IdColumn], ids: IdKind, n
 pub fn about_left_out(names: &[String]) -> Vec<String> {
     let warn = |name| format!("the column `{name:.200}` was left out; a property cannot have its type");
     first_few(names.iter().map(warn), "were left out, since a property cannot have their types")
+}
+
+/// Names those of a table's `properties` that another of its files spells in other capitals.
+pub fn about_case(surveys: &[Survey], properties: &[Field]) -> Vec<String> {
+    fn folded(name: &str) -> impl Iterator<Item = char> {
+        name.chars().flat_map(char::to_lowercase)
+    }
+    let read = BTreeSet::from_iter(properties.iter().map(|field| &field.name));
+    let columns =
+        surveys.iter().flat_map(|survey| survey.columns.iter().map(|found| (&found.name, &survey.file)));
+    let mut columns = Vec::from_iter(columns);
+    columns.sort_by(|(a, _), (b, _)| folded(a).cmp(folded(b)));
+    let warn = |alike: &[(&String, &File)]| {
+        let (name, file) = alike.iter().find(|(name, _)| read.contains(name))?;
+        let is_in_file = |other| alike.iter().any(|(name, place)| name == other && place == file);
+        let (other, other_file) =
+            alike.iter().take(MOST_COLUMNS_NAMED).find(|(other, _)| !is_in_file(other))?;
+        Some(format!("`{name:.200}` of {file} and `{other:.200}` of {other_file} are read as two columns"))
+    };
+    let groups = columns.chunk_by(|(a, _), (b, _)| folded(a).eq(folded(b)));
+    first_few(groups.filter_map(warn), "are spelled in two ways")
 }
 
 /// The first of some `warnings` about columns, and then how many others `suffered` the same.

@@ -201,3 +201,64 @@ fn an_emptied_part_is_refused_whatever_its_format_is_called() {
     let files = Files::new(&[("e/a.packed", &no_rows), ("e/b.packed", b"")]);
     assert_refused(&files.input(), "b.packed: it has no bytes");
 }
+
+#[test]
+fn links_do_not_hide_that_a_file_is_in_a_table_with_a_log_or_an_unfinished_one() {
+    for (mark, clue) in [("t/_delta_log/0.json", "Delta"), ("t/_temporary/0/day=1/b.csv", "still writing")] {
+        for target in ["t/day=1", "t/day=1/a.csv"] {
+            let files = Files::new(&[(mark, b"{}"), ("t/day=1/a.csv", b"1,2"), ("e/.keep", b"")]);
+            std::os::unix::fs::symlink(files.path(target), files.path("e/monday")).unwrap();
+            assert_refused(&files.input(), clue);
+        }
+    }
+}
+
+#[test]
+fn a_table_is_known_by_the_most_common_of_its_marks() {
+    const UUID: &str = "0b5e6c1a-52f3-4c7e-9d1b-7a0c3e8f2d64";
+    for (mark, table) in [
+        (format!("metadata/{UUID}-m12.avro"), "Iceberg"),
+        (format!("metadata/snap-7-1-{UUID}.avro"), "Iceberg"),
+        (format!("manifest/manifest-{UUID}-0"), "Paimon"),
+        ("e/base_0000002/000000_0".to_owned(), "Hive"),
+    ] {
+        assert_refused(&Files::new(&[(&mark, b"3,4"), ("e/a.csv", b"1,2")]).input(), table);
+    }
+    assert_eq!(rows(&Files::new(&[("e/base_20260101/a.csv", b"1,2")]).input()).unwrap(), ["1 2"]);
+}
+
+#[test]
+fn the_drafts_of_a_partition_are_found_among_thousands_of_others() {
+    let files = Files::new(&[("t/day=1/a.csv", b"1,2")]);
+    (2..5000).for_each(|day| std::fs::create_dir(files.path(&format!("t/day={day}"))).unwrap());
+    let input = Input { edges: vec![files.path("t/day=1")], ..Input::default() };
+    for drafts in [".spark-staging-1", ".spark-staging-2", ".hive-staging_hive_1", "__magic"] {
+        let drafts = files.path(&format!("t/{drafts}"));
+        std::fs::create_dir(&drafts).unwrap();
+        assert_refused(&input, "still writing");
+        std::fs::remove_dir(&drafts).unwrap();
+    }
+    assert_eq!(rows(&input).unwrap(), ["1 2"]);
+}
+
+#[test]
+fn a_file_that_is_still_being_copied_is_refused() {
+    for name in ["e/b.csv.partial", "e/b.csv.part", "e/b.filepart", "e/b.crdownload", "e/FlumeData.1.tmp"] {
+        assert_refused(&Files::new(&[("e/a.csv", b"1,2"), (name, b"3,4")]).input(), "still writing");
+    }
+    let files = Files::new(&[("e/00.part", b"1,2"), ("e/run.tmp/b.csv", b"3,4"), ("e/.c.csv.tmp", b"5,")]);
+    assert_eq!(rows(&files.input()).unwrap(), ["1 2", "3 4"]);
+}
+
+#[test]
+fn a_file_that_a_later_commit_has_replaced_is_refused() {
+    let commit = br#"{"added":["part-0-tid-2.csv"],"removed":["part-0-tid-1.csv"]}"#;
+    let files = Files::new(&[
+        ("e/part-0-tid-1.csv", b"1,2"),
+        ("e/part-0-tid-2.csv", b"3,4"),
+        ("e/_committed_2", commit),
+    ]);
+    assert_refused(&files.input(), "has been replaced");
+    std::fs::remove_file(files.path("e/part-0-tid-1.csv")).unwrap();
+    assert_eq!(rows(&files.input()).unwrap(), ["3 4"]);
+}

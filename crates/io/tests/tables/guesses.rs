@@ -222,3 +222,85 @@ fn a_carriage_return_ends_a_line_unless_it_is_in_quotes() {
     assert_eq!(rows(&vertices("id,x\r1,\"a\rb\r\nc\"").input()).unwrap(), ["1 'a\rb\r\nc'"]);
     assert_refused(&edges("1,2\r3,4\r\n\r5\r").input(), "line 4: expected 2 fields");
 }
+
+#[test]
+fn zeros_where_rows_were_never_written_are_refused() {
+    let hole = "\0".repeat(512);
+    for text in [
+        format!("src,dst,amount\n1,2,5\n2,3,1{hole}0\n9,10,3\n"),
+        format!("src,dst\n1,2\n# a remark{hole}\n9,10\n"),
+        "src,dst\nann,bob\nbob,c\0\0\0".to_owned(),
+    ] {
+        assert_refused(&edges(&text).input(), "line 3: it has a run of zero bytes");
+        assert_refused(&edges(gzip(&text)).input(), "line 3: it has a run of zero bytes");
+    }
+    let padded = format!("src,dst,memo\n1,2,x\n2,3,y{}\n", "\0".repeat(100));
+    assert_eq!(rows(&edges(padded).input()).unwrap(), ["1 2", "2 3"]);
+}
+
+#[test]
+fn a_delimiter_that_may_be_the_wrong_one_is_warned_of() {
+    for text in ["1;2;0,5;1,5\n2;3;0,7;2,5\n", "1|2|Smith, John, 5\n", "1 2 {'w': 3, 'a': 4}\n"] {
+        assert_warned(&edges(text).input(), "is cut into fields at ','");
+    }
+    for text in ["New York,Los Angeles,5\n", "\"a;1\",\"b;2\",5\n", "src,dst\na;1,b;2\n", "1,2,a;b\n"] {
+        assert_eq!(warnings(&edges(text).input()), [""; 0], "{text:?}");
+    }
+}
+
+#[test]
+fn rows_between_two_stray_quotes_are_warned_of() {
+    for text in [
+        "src\tdst\tmemo\n1\t2\t\"big\n2\t3\tok\n4\t5\tpizza 12\"\n5\t6\tx\n",
+        "src,dst,memo,amount\n1,2,\",5\n2,3,\",6\n",
+        "src,dst,memo\r\nann,bob,\"\r\nbob,cy,\"\r\n",
+    ] {
+        assert_warned(&edges(text).input(), "is read as part of a quoted field");
+    }
+    let address = "src,dst,memo\n1,2,\"Flat 1\nHigh Street, Leeds, England\n\"\n";
+    assert_eq!(warnings(&edges(address).input()), [""; 0]);
+}
+
+#[test]
+fn the_start_of_a_file_that_was_joined_to_another_is_warned_of() {
+    assert_warned(&edges("\u{feff}a,b,1\nb,c,2\n\u{feff}c,a,3\n").input(), "byte order mark at byte 15");
+    for text in
+        ["src,dst\na,b\ndst,src\nb,c", "src,dst\na,b\nSRC,DST\nb,c", "src,dst,n\na,b,c\nn,src,dst\nb,c,d"]
+    {
+        assert_warned(&edges(text).input(), "repeats the header");
+    }
+    assert_eq!(warnings(&vertices("id,state\nann,ID").input()), [""; 0]);
+}
+
+#[test]
+fn other_programs_words_for_null_are_warned_of() {
+    for word in ["None", "nan", "NaN", "<NA>", "Null", "#N/A"] {
+        assert_warned(&edges(format!("src,dst\nann,bob\ncy,{word}")).input(), "in `dst` is read as an id");
+    }
+    for word in ["\\N", "NULL"] {
+        let files = vertices(format!("id,land\n1,GB\n2,{word}"));
+        assert_warned(&files.input(), "in `land` is read as text like any other");
+        assert_eq!(warnings(&typed(files.input(), "land", Kind::Text)), [""; 0]);
+    }
+    assert_eq!(warnings(&vertices("id,land\n1,GB\n2,NA\n3,\"NULL\"").input()), [""; 0]);
+}
+
+#[test]
+fn a_column_that_files_spell_in_other_capitals_is_warned_of() {
+    let files = Files::new(&[("e/a", b"src,dst,amount\n1,2,10"), ("e/b", b"src,dst,Amount\n2,3,10")]);
+    assert_warned(&Input { edge_filter: Some("amount > 5".into()), ..files.input() }, "as two columns");
+    assert_eq!(warnings(&files.input()), [""; 0]);
+    let files = Files::new(&[("e", b""), ("v/a", b"id,risk\n1,5"), ("v/b", b"id,RISK\n2,6")]);
+    assert_warned(&files.input(), "as two columns");
+    assert_eq!(warnings(&vertices("id,x,X\n1,2,3").input()), [""; 0]);
+}
+
+#[test]
+fn a_number_that_no_float_comes_near_is_refused_unless_floats_were_chosen() {
+    for number in ["1E999", "-1e999", "1e-999"] {
+        let files = vertices(format!("id,x\n1,0.5\n2,{number}"));
+        assert_refused(&files.input(), "would lose its size");
+        assert!(rows(&typed(files.input(), "x", Kind::Float)).is_ok());
+    }
+    assert!(rows(&vertices("id,x\n1,0e999\n2,1e308\n3,5e-324\n4,inf").input()).is_ok());
+}

@@ -291,3 +291,12 @@ fn an_emptied_part_is_refused_if_it_is_named_like_the_parquet_beside_it() {
         [("e", &b""[..]), ("v/day=1/000000_0", &file), ("v/day=1_$folder$", b""), ("v/all.done", b"")];
     assert_eq!(rows(&Files::new(&marked).input()).unwrap().len(), 20);
 }
+
+#[test]
+fn durations_in_different_units_are_not_made_one_column() {
+    let seconds = write(vec![("id", ints([1])), ("age", Arc::new(DurationSecondArray::from(vec![2])))]);
+    let micros = write(vec![("id", ints([2])), ("age", Arc::new(DurationMicrosecondArray::from(vec![9])))]);
+    let mixed = Files::new(&[("e", b""), ("v/a", &seconds), ("v/b", &micros)]);
+    assert_refused(&mixed.input(), "`age` counts microseconds here, but seconds in");
+    assert_eq!(rows(&Files::new(&[("e", b""), ("v", &seconds)]).input()).unwrap(), ["1 2"]);
+}

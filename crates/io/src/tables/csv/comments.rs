@@ -50,11 +50,15 @@ impl<'a> Comment<'a> {
     pub fn looks_like_row(&self, numeric: &[bool]) -> bool {
         let width = numeric.len();
         let has_width = self.fields.len() == width || (self.is_open && self.fields.len() < width);
+        has_width && (!self.is_prose() || (width > 1 && self.delimiter != b' ' && self.has_numbers(numeric)))
+    }
+
+    /// Whether those of its fields that are in `numeric` columns could be numbers.
+    pub fn has_numbers(&self, numeric: &[bool]) -> bool {
         let fits = |(&text, is_numeric): (_, &bool)| {
             !is_numeric || value::may_be_number(Cell { text, quoted: false })
         };
-        let has_values = || width > 1 && self.delimiter != b' ' && self.fields.iter().zip(numeric).all(fits);
-        has_width && (!self.is_prose() || has_values())
+        self.fields.iter().zip(numeric).all(fits)
     }
 
     /// The names that it would give as a header that has been commented out.

@@ -22,6 +22,8 @@ use serde::{Deserialize, Serialize};
 pub use read::Reader;
 pub use survey::{agree_on_nulls, survey};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// How one file is written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dialect {

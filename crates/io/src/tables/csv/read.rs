@@ -6,8 +6,9 @@ use std::sync::Arc;
 use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
 use phantom_runtime::memory::with_room;
 
+use super::comments::Comment;
 use super::records::{Cell, Records, excerpt};
-use super::{Dialect, boundary, value};
+use super::{BYTE_ORDER_MARK, Dialect, boundary, value};
 use crate::tables::file::File;
 use crate::tables::split::{Batches, Table};
 use crate::tables::warnings::{Doubt, Topic, Warning};
@@ -15,6 +16,8 @@ use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Notes, Split};
 
 /// The most that a column takes apart from its values, while it is built and once it is finished.
 const COLUMN_BYTES: usize = 512;
+/// A row is taken for a header if it has the ids' names and so many of the first, in any order.
+const NAMES_COMPARED: usize = 8;
 
 pub struct Reader {
     records: Records,
@@ -29,6 +32,8 @@ pub struct Reader {
     visible: usize,
     /// The fields of floats that might round a value unasked.
     rounding: Vec<usize>,
+    /// The properties that are text though the user did not say so.
+    guessed_text: Vec<usize>,
     end: u64,
     is_finished: bool,
     notes: Notes,
@@ -49,6 +54,9 @@ impl Reader {
             dialect.names.iter().position(|name| name == wanted)
         };
         let may_round = |Field { name, kind }: &Field| *kind == Kind::Float && !table.chosen.contains(name);
+        let is_guessed_text = |field: &Field| {
+            field.kind == Kind::Text && field.is_visible() && !table.chosen.contains(&field.name)
+        };
         Ok(Self {
             records,
             file: file.clone(),
@@ -58,6 +66,9 @@ impl Reader {
             chosen: table.fields.iter().map(|field| table.chosen.contains(&field.name)).collect(),
             visible: table.fields.iter().take_while(|field| field.is_visible()).count(),
             rounding: (0..table.fields.len()).filter(|&number| may_round(&table.fields[number])).collect(),
+            guessed_text: (table.ids..table.fields.len())
+                .filter(|&number| is_guessed_text(&table.fields[number]))
+                .collect(),
             end: range.end,
             is_finished: false,
             notes: notes.clone(),
@@ -96,9 +107,11 @@ impl Reader {
             else {
                 continue;
             };
-            let is_name = |(cell, name): (Cell, &String)| name.is_empty() || cell.text == name.as_bytes();
-            let is_header = || records.cells().zip(dialect.names.iter()).all(is_name);
-            if !text.is_empty() && value::spells_null(text) {
+            if text.starts_with(BYTE_ORDER_MARK) {
+                if self.raised.insert(Doubt { ids, topic: Topic::ByteOrderMark }) {
+                    self.notes.add(Warning::byte_order_mark(ids, &file, records.start));
+                }
+            } else if !text.is_empty() && value::may_mean_null(text) {
                 if self.raised.insert(Doubt { ids, topic: Topic::NullId(number) }) {
                     self.notes.add(Warning::null_id(
                         ids,
@@ -108,12 +121,53 @@ impl Reader {
                         &excerpt(text),
                     ));
                 }
-            } else if text == field.name.as_bytes()
-                && is_header()
-                && self.raised.insert(Doubt { ids, topic: Topic::RepeatedHeader })
-            {
-                self.notes.add(Warning::repeated_header(ids, &file, records.start));
             }
+        }
+        let is_there =
+            |name: &String| records.cells().any(|cell| cell.text.eq_ignore_ascii_case(name.as_bytes()));
+        let names = dialect.names.iter().filter(|name| !name.is_empty()).take(NAMES_COMPARED);
+        if self.table.fields[..ids].iter().map(|field| &field.name).chain(names).all(is_there)
+            && self.raised.insert(Doubt { ids, topic: Topic::RepeatedHeader })
+        {
+            self.notes.add(Warning::repeated_header(ids, &file, records.start));
+        }
+    }
+
+    /// Looks for a line in a quoted field of the current record that would be a row, had the quotes been meant as text.
+    fn doubt_quotes(&mut self) {
+        let ids = self.table.ids;
+        let Dialect { delimiter, numeric, .. } = &*self.dialect;
+        let row_in = |(position, cell): (usize, Cell)| {
+            let mut lines = cell.text.split(|byte| b"\r\n".contains(byte));
+            lines.next();
+            let is_row = |line: &[u8], width: usize| {
+                let line = Comment::new(line, *delimiter);
+                width > 1 && line.fields.len() == width && line.has_numbers(numeric)
+            };
+            // The row in which the field ends goes on after it.
+            let last = lines.next_back().filter(|line| is_row(line, position + 1));
+            lines.find(|line| is_row(line, numeric.len())).or(last).map(excerpt)
+        };
+        if let Some(line) = self.records.cells().enumerate().find_map(row_in)
+            && self.raised.insert(Doubt { ids, topic: Topic::QuotedRow })
+        {
+            self.notes.add(Warning::quoted_row(ids, &self.file, self.records.start, &line));
+        }
+    }
+
+    /// Looks for a database's word for NULL in the current record, in a column that was only guessed to be text.
+    fn doubt_text(&mut self) {
+        let ids = self.table.ids;
+        let null = |&number: &usize| {
+            let cell = self.records.cell(self.positions[number]?);
+            (!cell.quoted && matches!(cell.text, b"\\N" | b"NULL" | b"null"))
+                .then(|| (number, excerpt(cell.text)))
+        };
+        let Some((number, word)) = self.guessed_text.iter().find_map(null) else { return };
+        self.guessed_text.clear();
+        if self.raised.insert(Doubt { ids, topic: Topic::NullText }) {
+            let name = &self.table.fields[number].name;
+            self.notes.add(Warning::null_text(ids, &self.file, self.records.start, name, &word));
         }
     }
 
@@ -192,6 +246,10 @@ impl Reader {
             if self.dialect.quotes_nulls {
                 self.doubt_nulls();
             }
+            if self.records.last_line > self.records.start {
+                self.doubt_quotes();
+            }
+            self.doubt_text();
             self.doubt_floats();
             rows += 1;
             // A field of one digit, or one that this file lacks, still takes eight bytes in its column.

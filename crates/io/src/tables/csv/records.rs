@@ -24,6 +24,8 @@ const RECORD_PIECE: u64 = 1 << 20;
 const LIGHT_RECORD: usize = 256 << 10;
 /// How many copies of a record are held on its way to a shard: its text, its column, a message and a stored chunk.
 const RECORD_COPIES: usize = 4;
+/// Half of a disk's sector of zeros, which is more than a padded field has.
+const HOLE: [u8; 256] = [0; 256];
 
 /// One field of the current record.
 #[derive(Clone, Copy)]
@@ -254,12 +256,16 @@ impl Records {
     /// Adds a line to the current record. Returns false at the end of the file.
     fn read_line(&mut self) -> Result<bool, Error> {
         self.last_line = self.end;
+        let before = self.text.len();
         loop {
             let is_whole = self.read_piece().map_err(|error| self.error(error))?;
             if self.text.len() >= LIGHT_RECORD {
                 self.admit_long_record()?;
             }
             if is_whole {
+                if has_hole(&self.text[before..]) {
+                    return Err(self.malformed("it has a run of zero bytes, so it was not written whole"));
+                }
                 return Ok(self.end > self.last_line);
             }
         }
@@ -296,6 +302,12 @@ impl Records {
         let row = || format!("the row at byte {}, which may have a quote left open,", self.start);
         memory::check(RECORD_COPIES * self.text.len(), &self.file, row)
     }
+}
+
+/// Whether a `line` has zeros where a crash or an unfinished download has left rows out: within it, or up to the file's end.
+#[inline]
+fn has_hole(line: &[u8]) -> bool {
+    line.last() == Some(&0) || (line.len() >= HOLE.len() && memchr::memmem::find(line, &HOLE).is_some())
 }
 
 /// The file's text from `offset` on.

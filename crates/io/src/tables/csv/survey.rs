@@ -6,9 +6,9 @@ use std::sync::Arc;
 use phantom_format::columns::Kind;
 
 use super::comments::Comment;
-use super::records::{self, Records};
+use super::records::{self, Cell, Records};
 use super::value::Sample;
-use super::{Dialect, headers};
+use super::{BYTE_ORDER_MARK, Dialect, headers};
 use crate::tables::Error;
 use crate::tables::file::File;
 use crate::tables::split::Format;
@@ -58,6 +58,7 @@ pub fn survey(
     let first_samples = std::mem::replace(&mut sampler.columns, vec![Sample::default(); records.width()]);
     let first: Vec<_> = records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect();
     let quotes_all = records.cells().all(|cell| cell.quoted);
+    let has_other_delimiter = records.cells().take(ids.len()).any(looks_like_fields);
     let first_start = records.start;
     let first_end = records.end;
     let delimiter = records.delimiter;
@@ -85,6 +86,9 @@ pub fn survey(
     }
     if header.is_none() && first_samples.iter().all(|cell| cell.numbers == 0) {
         reading.notes.add(Warning::header(ids, file, &first_line));
+    }
+    if header.is_none() && has_other_delimiter {
+        reading.notes.add(Warning::delimiter(ids.len(), file, &first_line, delimiter));
     }
     if let Some((offset, line)) = &sampler.possible_row {
         reading.notes.add(Warning::comment(ids.len(), file, *offset, line));
@@ -222,9 +226,18 @@ fn delimiter(line: &str) -> u8 {
     b"\t,;| ".iter().copied().find(is_used).unwrap_or(b',')
 }
 
+/// Whether an `id` may be several fields, of a line that should have been cut at another delimiter. Names have spaces in them,
+/// but seldom a number beside those.
+fn looks_like_fields(id: Cell) -> bool {
+    let mut words = id.text.split(|&byte| byte == b' ');
+    let is_number = |word: &[u8]| word.first().is_some_and(u8::is_ascii_digit);
+    let has_delimiter = id.text.iter().any(|byte| b",;|".contains(byte));
+    !id.quoted && (has_delimiter || (id.text.contains(&b' ') && words.any(is_number)))
+}
+
 /// The length of the mark that Windows programs put before UTF-8, if it is there.
 fn byte_order_mark(file: &File, gzip: bool) -> Result<u64, Error> {
     let mut head = Vec::new();
     records::stream(file, gzip, 0)?.take(3).read_to_end(&mut head).map_err(|error| Error::at(file, error))?;
-    Ok(if head == "\u{feff}".as_bytes() { 3 } else { 0 })
+    Ok(if head == BYTE_ORDER_MARK { 3 } else { 0 })
 }

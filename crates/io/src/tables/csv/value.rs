@@ -48,6 +48,13 @@ pub fn spells_null(text: &[u8]) -> bool {
     matches!(text, b"" | b"NULL" | b"null" | b"NA" | b"N/A" | b"\\N")
 }
 
+/// Whether some program writes `text` for a value that is missing.
+#[inline]
+pub fn may_mean_null(text: &[u8]) -> bool {
+    const WORDS: [&str; 9] = ["null", "(null)", "none", "nan", "nat", "<na>", "n/a", "#n/a", "undefined"];
+    spells_null(text) || WORDS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+}
+
 #[inline]
 fn parse_int(text: &[u8]) -> Option<i64> {
     let digits = unsigned(text);
@@ -100,11 +107,21 @@ pub fn loss(text: &[u8], kind: Kind) -> Option<&'static str> {
         Kind::Float if unsigned(text).len() > EXACT_DIGITS && is_vast_and_rounded(text) => {
             Some("its last digits")
         }
+        Kind::Float if is_beyond_floats(text) => Some("its size"),
         Kind::Date | Kind::Timestamp if str::from_utf8(text).is_ok_and(time::is_finer_than_micros) => {
             Some("what is finer than a microsecond")
         }
         _ => None,
     }
+}
+
+/// Whether the number `text` has an exponent that makes it infinite as a float, or zero though it is not.
+#[inline]
+fn is_beyond_floats(text: &[u8]) -> bool {
+    let Some(exponent) = text.iter().position(|byte| matches!(byte, b'e' | b'E')) else { return false };
+    let float = str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok());
+    let is_zero = || !text[..exponent].iter().any(|byte| matches!(byte, b'1'..=b'9'));
+    float.is_some_and(|float| float.is_infinite() || (float == 0.0 && !is_zero()))
 }
 
 /// Whether the number `text` has more digits before its point than a float keeps, and is not how a float is printed.

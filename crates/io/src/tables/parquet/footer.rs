@@ -14,8 +14,8 @@ use parquet::file::metadata::{
 };
 
 use super::contain::{contain, damaged};
-use super::convert;
 use super::outline::Outline;
+use super::{convert, durations};
 use crate::tables::csv::value::Sample;
 use crate::tables::file::{File, Handle};
 use crate::tables::output::LABEL_KEY;
@@ -37,6 +37,8 @@ const LIGHT_BYTES: usize = 2 << 20;
 const LARGEST_FOOTER: usize = 100 << 20;
 /// A survey holds both, and must stay inside the 128 MiB that a load's request may take.
 const LARGEST_FOOTER_WITH_SCHEMA: usize = 108 << 20;
+/// A survey decodes Arrow's schema beside those, if it is no larger than this. That holds as many columns as a file may have.
+const LARGEST_HINTS: usize = 8 << 20;
 
 /// A file begins and ends with this.
 const MAGIC: [u8; 4] = *b"PAR1";
@@ -181,19 +183,6 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
     let leaves = stored.columns().iter();
     let flat: BTreeMap<_, _> =
         leaves.filter(|leaf| leaf.path().parts().len() == 1).map(|leaf| (leaf.name(), leaf)).collect();
-    let columns = schema.fields().iter().map(|field| Found {
-        name: field.name().clone(),
-        null_spelled_in: None,
-        kind: match field.data_type() {
-            // Writers give this type to a column that has nothing in it to judge by.
-            DataType::Null => Evidence::Sampled(Sample::default()),
-            DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
-            other => flat
-                .get(field.name().as_str())
-                .and_then(|leaf| convert::kind_of_column(leaf, other))
-                .map_or(Evidence::Unsupported, Evidence::Declared),
-        },
-    });
     let mut ranges: Vec<Range<u64>> = Vec::new();
     let mut rows = 0u64;
     let mut bytes = 0u64;
@@ -211,7 +200,23 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
         rows = rows.saturating_add(group_rows);
         bytes = bytes.saturating_add(group_bytes);
     };
-    contain(file, || outline.visit_groups(add_group))?;
+    let hints = contain(file, || outline.visit_groups(add_group))?;
+    let units =
+        hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(durations::units).unwrap_or_default();
+    let columns = schema.fields().iter().enumerate().map(|(number, field)| Found {
+        name: field.name().clone(),
+        null_spelled_in: None,
+        kind: match field.data_type() {
+            // Writers give this type to a column that has nothing in it to judge by.
+            DataType::Null => Evidence::Sampled(Sample::default()),
+            DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
+            DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number]),
+            other => flat
+                .get(field.name().as_str())
+                .and_then(|leaf| convert::kind_of_column(leaf, other))
+                .map_or(Evidence::Unsupported, Evidence::Declared),
+        },
+    });
     Ok(Survey {
         file: file.clone(),
         format: Format::Parquet,

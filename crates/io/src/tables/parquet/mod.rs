@@ -17,6 +17,7 @@ mod column;
 mod contain;
 mod convert;
 mod delta;
+mod durations;
 mod footer;
 mod inflate;
 mod layout;

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::io::{self, Read};
 use std::rc::Rc;
 
+use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use phantom_runtime::varint;
 use polars_parquet_format::thrift::protocol::{TCompactInputProtocol, TInputProtocol, TType};
@@ -33,6 +34,9 @@ const NAME: i16 = 4;
 const CHILDREN: i16 = 5;
 const LOGICAL_TYPE: i16 = 10;
 const GROUP_BYTES: i16 = 2;
+/// Those in a pair.
+const KEY: i16 = 1;
+const VALUE: i16 = 2;
 
 /// The bytes of a footer that have yet to be read. Clones share them.
 #[derive(Clone)]
@@ -45,13 +49,14 @@ impl Read for Unread<'_> {
     }
 }
 
-impl Unread<'_> {
-    /// Passes over a string, and returns its length. The library would copy it, though it may be most of the footer.
-    fn skip_string(&self) -> Result<usize> {
+impl<'a> Unread<'a> {
+    /// Reads a string in place. The library would copy it, though it may be most of the footer.
+    fn string(&self) -> Result<&'a [u8]> {
         let mut rest = self.0.get();
         let length = varint::read(&mut rest).ok_or("a string in it has no length")?.try_into()?;
-        self.0.set(rest.get(length..).ok_or("a string in it is cut short")?);
-        Ok(length)
+        let (string, rest) = rest.split_at_checked(length).ok_or("a string in it is cut short")?;
+        self.0.set(rest);
+        Ok(string)
     }
 }
 
@@ -112,8 +117,9 @@ impl<'a> Outline<'a> {
         self.groups * (size_of::<RowGroupMetaData>() + self.columns * size_of::<ColumnChunkMetaData>())
     }
 
-    /// Reads the rest, and keeps nothing of it. `visit` gets the rows and the uncompressed bytes of each row group.
-    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64)) -> Result<()> {
+    /// Reads the rest, and returns only Arrow's schema, if that is there. `visit` gets the rows and the uncompressed bytes of
+    /// each row group.
+    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64)) -> Result<Option<&'a [u8]>> {
         let Self { mut input, unread, groups, .. } = self;
         for _ in 0..groups {
             let mut rows = 0;
@@ -134,16 +140,22 @@ impl<'a> Outline<'a> {
             input.read_struct_end()?;
             visit(rows, bytes);
         }
+        let mut arrow_schema = None;
         loop {
             let field = input.read_field_begin()?;
             match (field.id, field.field_type) {
-                (_, TType::Stop) => return Ok(()),
+                (_, TType::Stop) => return Ok(arrow_schema),
                 (Some(PAIRS), TType::List) => {
                     let list = input.read_list_begin()?;
                     if list.size as usize > MOST_PAIRS {
                         return Err(format!("it has more than {MOST_PAIRS} keys").into());
                     }
-                    (0..list.size).try_for_each(|_| skip(&mut input, &unread, list.element_type))?;
+                    for _ in 0..list.size {
+                        let (key, value) = next_pair(&mut input, &unread)?;
+                        if key == ARROW_SCHEMA_META_KEY.as_bytes() {
+                            arrow_schema = Some(value);
+                        }
+                    }
                 }
                 (Some(id), other) if id > PAIRS => skip(&mut input, &unread, other)?,
                 // The crate would take a second list of row groups in place of the one that was measured.
@@ -168,7 +180,7 @@ fn next_element(input: &mut impl TInputProtocol, unread: &Unread) -> Result<(i32
         match (field.id, field.field_type) {
             (_, TType::Stop) => break,
             (Some(CHILDREN), TType::I32) => children = input.read_i32()?,
-            (Some(NAME), TType::String) => name_bytes = unread.skip_string()?,
+            (Some(NAME), TType::String) => name_bytes = unread.string()?.len(),
             (Some(LOGICAL_TYPE), TType::Struct) => skip(input, unread, TType::Struct)?,
             (Some(id), TType::I32) if id != NAME && id != LOGICAL_TYPE => skip(input, unread, TType::I32)?,
             (Some(id), other) if id > LOGICAL_TYPE => skip(input, unread, other)?,
@@ -179,6 +191,22 @@ fn next_element(input: &mut impl TInputProtocol, unread: &Unread) -> Result<(i32
     Ok((children, name_bytes))
 }
 
+fn next_pair<'a>(input: &mut impl TInputProtocol, unread: &Unread<'a>) -> Result<(&'a [u8], &'a [u8])> {
+    let mut pair: (&[u8], &[u8]) = (&[], &[]);
+    input.read_struct_begin()?;
+    loop {
+        let field = input.read_field_begin()?;
+        match (field.id, field.field_type) {
+            (_, TType::Stop) => break,
+            (Some(KEY), TType::String) => pair.0 = unread.string()?,
+            (Some(VALUE), TType::String) => pair.1 = unread.string()?,
+            (_, other) => skip(input, unread, other)?,
+        }
+    }
+    input.read_struct_end()?;
+    Ok(pair)
+}
+
 fn skip(input: &mut impl TInputProtocol, unread: &Unread, kind: TType) -> Result<()> {
     skip_within(input, unread, kind, DEEPEST)
 }
@@ -187,7 +215,7 @@ fn skip(input: &mut impl TInputProtocol, unread: &Unread, kind: TType) -> Result
 fn skip_within(input: &mut impl TInputProtocol, unread: &Unread, kind: TType, depth: usize) -> Result<()> {
     let depth = depth.checked_sub(1).ok_or("a part of it is nested too deeply")?;
     match kind {
-        TType::String => _ = unread.skip_string()?,
+        TType::String => _ = unread.string()?,
         TType::Set | TType::Map => return Err("a part of it has a type that Parquet does not use".into()),
         TType::List => {
             let list = input.read_list_begin()?;

@@ -1,0 +1,34 @@
+//! Finds the columns that hold durations. Parquet has no such type, so Arrow stores bare integers and notes their unit in
+//! a schema of its own.
+//!
+//! That schema is looked at where it lies. Its parts may refer to one another, so a parsed copy could be of any size.
+
+use std::collections::BTreeMap;
+
+use arrow_ipc::TimeUnit;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use flatbuffers::VerifierOptions;
+
+/// How many times its own size a schema may have, once the parts that it uses more than once are counted for each use.
+const MOST_EXPANSION: usize = 16;
+
+/// The unit of each duration among the columns, by their numbers. There are none if the `encoded` schema cannot be read.
+pub fn units(encoded: &[u8]) -> Option<BTreeMap<usize, &'static str>> {
+    let bytes = BASE64_STANDARD.decode(encoded).ok()?;
+    let message = match &bytes[..] {
+        [0xff, 0xff, 0xff, 0xff, _, _, _, _, message @ ..] => message,
+        message => message,
+    };
+    let options = VerifierOptions { max_apparent_size: MOST_EXPANSION * bytes.len(), ..Default::default() };
+    let schema = arrow_ipc::root_as_message_with_opts(&options, message).ok()?.header_as_schema()?;
+    let unit = |(number, field): (usize, arrow_ipc::Field)| {
+        let unit = match field.type_as_duration()?.unit() {
+            TimeUnit::SECOND => "seconds",
+            TimeUnit::MILLISECOND => "milliseconds",
+            TimeUnit::MICROSECOND => "microseconds",
+            _ => "nanoseconds",
+        };
+        Some((number, unit))
+    };
+    Some(schema.fields()?.iter().enumerate().filter_map(unit).collect())
+}
