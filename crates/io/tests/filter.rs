@@ -173,6 +173,12 @@ fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
         ("2022/09/03", "day = '2022-09-03'"),
         ("03-Sep-2022", "day <> '2022-09-03'"),
         ("2022/09/03", "day NOT IN ('2022-09-03', 'x')"),
+        ("09/03/2022", "day = '9/3/2022'"),
+        ("09/03/2022", "day IN ('x', '9.3.2022 0:00')"),
+        ("2022/09/01", "day = '09/01/2022'"),
+        ("3 Sep 2021", "day >= '2022'"),
+        ("Sep 3, 2022", "day = '2022-09-03'"),
+        ("Sep 3, 2022", "day < 'Oct 1, 2022'"),
         ("2022-09-03", "day > TIMESTAMP '2022-09-01 00:00:00'"),
     ] {
         let error = select_days(&[day], text).expect_err(text).to_string();
@@ -268,5 +274,23 @@ let bound = f64::from(halves) / 2.0;
             let selected = Filter::parse(&format!("n {operator} {bound}")).unwrap().bind(&[Field::new("n", Kind::Int)]).unwrap().select(values.len(), |_| &column).unwrap();
             prop_assert_eq!(selected, values.iter().map(|&value| holds(&(value as f64), &bound)).collect());
         }
+    }
+}
+
+#[test]
+fn two_columns_that_spell_one_date_or_uuid_in_two_ways_are_not_taken_to_differ() {
+    let compare = |a: &str, b: &str| {
+        let columns = [Column::texts([a]), Column::texts([b])];
+        let fields = ["a", "b"].map(|name| Field::new(name, Kind::Text));
+        let predicate = Filter::parse("a = b")?.bind(&fields)?;
+        Ok::<_, Error>(predicate.select(1, |name| &columns[usize::from(name == "b")])?.iter().count())
+    };
+    let uuid = "550e8400-e29b-41d4-a716-446655440000";
+    for (a, b) in [("2022/09/01", "2022-9-1"), ("09/01/2022", "9/1/2022"), (uuid, &uuid.to_uppercase())] {
+        assert!(compare(a, b).is_err() && compare(b, a).is_err(), "{a} and {b}");
+        assert_eq!(compare(b, b), Ok(1));
+    }
+    for (a, b) in [("2022/09/01", "2022-9-2"), ("1/11/2022", "11/1/2022"), (uuid, &uuid.replace('5', "F"))] {
+        assert_eq!(compare(a, b), Ok(0), "{a} and {b}");
     }
 }

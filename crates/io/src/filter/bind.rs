@@ -12,7 +12,8 @@ use super::members::{Members, has_string};
 use super::operand::{List, Literal, Operand};
 use super::parse::Condition;
 use super::scalar::{Operator, Scalar};
-use super::{text_dates, uuids};
+use super::text_dates::{self, Dates};
+use super::uuids;
 
 /// A condition whose literals have their columns' types. Columns are named.
 #[derive(Debug)]
@@ -36,8 +37,8 @@ pub enum Test {
     CompareNumbers((String, bool), Operator, (String, bool)),
     /// Looks a decimal up among some numbers, whose floats and plain forms are each sorted.
     InDecimals(String, Vec<f64>, Strings),
-    /// Looks a column up in a set. If some of its strings are dates, their times are given too, in order.
-    In(String, Members, Vec<i64>),
+    /// Looks a column up in a set. If some of its strings are dates, those are given too.
+    In(String, Members, Dates),
     /// A test that fails if its column has one of these sorted UUIDs, which its literals spell in another way.
     Unless(String, Strings, Box<Test>),
     /// A test of order that fails if its column has a UUID between these two spellings of its literal.
@@ -168,7 +169,10 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
         Operand::Literal(_) => Test::Constant(Some(has_constant)),
         Operand::Column(name) => {
             let members = members.sorted();
-            let times = if let Members::Strings(strings) = &members { times_of(strings) } else { Vec::new() };
+            let dates = match &members {
+                Members::Strings(strings) => Dates::among(strings.iter()),
+                _ => Dates::default(),
+            };
             let respelled = match &members {
                 Members::Strings(strings) => {
                     let respelled = uuids::respelled(strings.iter());
@@ -176,7 +180,7 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
                 }
                 _ => Strings::default(),
             };
-            let found = unless(name.clone(), respelled, Test::In(name.clone(), members, times));
+            let found = unless(name.clone(), respelled, Test::In(name.clone(), members, dates));
             match (nearest.sorted(), decimals.sorted()) {
                 (Members::Floats(nearest), Members::Strings(decimals)) if is_decimal => {
                     Test::Any(vec![found, Test::InDecimals(name.clone(), nearest, decimals)])
@@ -191,14 +195,6 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
 
 fn unless(name: String, uuids: Strings, test: Test) -> Test {
     if uuids.is_empty() { test } else { Test::Unless(name, uuids, Box::new(test)) }
-}
-
-/// The times of those strings that are dates, in order.
-fn times_of(strings: &Strings) -> Vec<i64> {
-    let dates = strings.iter().filter(|text| text_dates::looks_like_date(text));
-    let mut times: Vec<_> = dates.filter_map(text_dates::instant).collect();
-    times.sort_unstable();
-    times
 }
 
 fn check_comparable(left: &Operand, left_kind: Kind, right: &Operand, right_kind: Kind) -> Result<(), Error> {

@@ -14,7 +14,8 @@ use super::decimals::Numbers;
 use super::error::Error;
 use super::members::{self, Members};
 use super::scalar::{Operator, Scalar};
-use super::{text_dates, uuids};
+use super::text_dates::{self, Dates};
+use super::uuids;
 
 const SAME_LENGTH: &str = "every column has the chunk's rows";
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
@@ -60,6 +61,10 @@ impl Chunk<'_, '_> {
                 } else if operator.orders() && text_dates::starts_with_year(text) {
                     let check = |value| text_dates::check_against_part(name, value, text);
                     strings_of(column(name)).try_for_each(check)?;
+                } else if text_dates::looks_like_date(text) {
+                    let dates = Dates::among([&text[..]]);
+                    let mut others = strings_of(column(name)).filter(|value| value != text);
+                    others.try_for_each(|value| dates.check_absent(name, value))?;
                 }
                 compare_strings(column(name), *operator, text)
             }
@@ -89,11 +94,11 @@ impl Chunk<'_, '_> {
                 }
                 self.evaluate(test)?
             }
-            Test::In(name, members, times) => {
+            Test::In(name, members, dates) => {
                 let found = is_in(column(name), members);
-                if !times.is_empty() {
+                if !dates.is_empty() {
                     let absent = column(name).filter(&rows_with(&found, Some(false)).into());
-                    strings_of(&absent).try_for_each(|value| text_dates::check_absent(name, value, times))?;
+                    strings_of(&absent).try_for_each(|value| dates.check_absent(name, value))?;
                 }
                 found
             }
@@ -203,15 +208,27 @@ fn compare_columns(
             return Ok(None);
         };
         if let (Scalar::String(a), Scalar::String(b)) = (a, b)
-            && text_dates::looks_like_date(a)
-            && text_dates::looks_like_date(b)
-            && operator.orders()
+            && a != b
         {
-            text_dates::check(name, a, operator, b, text_dates::instant(b))?;
+            check_spellings(name, a, operator, b)?;
         }
         Ok(Some(operator.accepts(a.order(b))))
     };
     (0..left.len()).map(outcome).collect()
+}
+
+/// Checks that two strings which differ do not spell dates or UUIDs that would compare otherwise than their letters do.
+fn check_spellings(name: &str, a: &[u8], operator: Operator, b: &[u8]) -> Result<(), Error> {
+    if text_dates::looks_like_date(a) && text_dates::looks_like_date(b) {
+        return match operator.orders() {
+            true => text_dates::check(name, a, operator, b, text_dates::instant(b)),
+            false => Dates::among([b]).check_absent(name, a),
+        };
+    }
+    match [(a, b), (b, a)].into_iter().find(|(one, other)| uuids::is_respelled(one, other)) {
+        Some((usual, _)) => Err(uuids::misspelled(name, usual)),
+        None => Ok(()),
+    }
 }
 
 fn is_in(column: &Column, members: &Members) -> BooleanArray {

@@ -10,8 +10,36 @@ use phantom_format::columns::time;
 use super::error::Error;
 use super::scalar::Operator;
 
-/// Whether `text` starts as a date in any usual order does, such as `2022-09-03`, `3.9.2022` or `9/3/22`.
+const MONTHS: &str = "january february march april may june july august september october november december";
+
+/// Whether `text` starts as a date in any usual order does, such as `2022-09-03`, `3.9.2022`, `9/3/22` or `Sep 3, 2022`.
 pub fn looks_like_date(text: &[u8]) -> bool {
+    is_in_figures(text) || is_in_words(text)
+}
+
+fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|byte| !byte.is_ascii_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+fn is_in_words(text: &[u8]) -> bool {
+    let is_number = |word: &[u8]| word.iter().all(u8::is_ascii_digit);
+    let is_month = |word: &[u8]| {
+        let starts = |month: &str| {
+            month.as_bytes().get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
+        };
+        word.len() >= 3 && MONTHS.split(' ').any(starts)
+    };
+    let is_day = |word: &[u8]| word.len() <= 2 && is_number(word);
+    let mut words = words(text);
+    let (Some(first), Some(second), Some(year)) = (words.next(), words.next(), words.next()) else {
+        return false;
+    };
+    year.len() == 4
+        && is_number(year)
+        && ((is_day(first) && is_month(second)) || (is_day(second) && is_month(first)))
+}
+
+fn is_in_figures(text: &[u8]) -> bool {
     let digits = |text: &[u8]| text.iter().take_while(|byte| byte.is_ascii_digit()).count();
     let first = digits(text);
     let Some((&separator @ (b'-' | b'/' | b'.'), rest)) = text[first..].split_first() else { return false };
@@ -67,13 +95,48 @@ pub fn check_against_part(column: &str, value: &[u8], part: &[u8]) -> Result<(),
     if is_sound { Ok(()) } else { Err(misleading(column, value)) }
 }
 
-/// Checks a `value` that is not among some strings, of which those that are dates spell the sorted `times`.
-pub fn check_absent(column: &str, value: &[u8], times: &[i64]) -> Result<(), Error> {
-    let is_sound = match instant(value) {
-        Some(time) => times.binary_search(&time).is_err(),
-        None => !looks_like_date(value),
-    };
-    if is_sound { Ok(()) } else { Err(misleading(column, value)) }
+/// The dates among some strings that values are compared with for equality.
+#[derive(Debug, Default)]
+pub struct Dates {
+    /// The sorted times of those that start with their year.
+    times: Vec<i64>,
+    /// The others, each as its [`outline`], sorted.
+    outlines: Vec<Vec<u8>>,
+}
+
+impl Dates {
+    pub fn among<'a>(strings: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let mut dates = Self::default();
+        for text in strings.into_iter().filter(|text| looks_like_date(text)) {
+            match instant(text) {
+                Some(time) => dates.times.push(time),
+                None => dates.outlines.push(outline(text)),
+            }
+        }
+        dates.times.sort_unstable();
+        dates.outlines.sort_unstable();
+        dates
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.times.is_empty() && self.outlines.is_empty()
+    }
+
+    /// Checks that a `value` which is not among the strings is none of these dates either.
+    pub fn check_absent(&self, column: &str, value: &[u8]) -> Result<(), Error> {
+        let is_sound = match instant(value) {
+            Some(time) => self.outlines.is_empty() && self.times.binary_search(&time).is_err(),
+            None if !looks_like_date(value) => true,
+            None => self.times.is_empty() && self.outlines.binary_search(&outline(value)).is_err(),
+        };
+        if is_sound { Ok(()) } else { Err(misleading(column, value)) }
+    }
+}
+
+/// A date without its separators, capitals and leading zeros, so that `09/03/2022` is the same as `9.3.2022`.
+fn outline(date: &[u8]) -> Vec<u8> {
+    let trimmed = words(date).map(|word| &word[word.iter().take_while(|&&byte| byte == b'0').count()..]);
+    Vec::from_iter(trimmed).join(&b' ').trim_ascii_end().to_ascii_lowercase()
 }
 
 pub fn misleading(column: &str, value: &[u8]) -> Error {

@@ -34,6 +34,11 @@ pub fn is_between(value: &[u8], spellings: &RangeInclusive<Vec<u8>>) -> bool {
         && usual_spelling(value).is_some_and(|usual| usual == value)
 }
 
+/// Whether `usual` is a UUID in the usual spelling, and `other` the same one.
+pub fn is_respelled(usual: &[u8], other: &[u8]) -> bool {
+    usual.len() == DIGITS + 4 && usual_spelling(other).is_some_and(|spelling| spelling == usual)
+}
+
 fn usual_spelling(text: &[u8]) -> Option<Vec<u8>> {
     let text = Some(text).filter(|text| (DIGITS..=LONGEST).contains(&text.len()))?;
     let mut digits: Vec<_> =

@@ -69,6 +69,7 @@ impl Input {
         warnings.extend(Warning::first_of_each(notes.warnings()));
         warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
         warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
+        warnings.extend(warnings::about_uuids(&id_columns));
         warnings.extend(warnings::about_case(&edges, &edge_fields[2..]));
         warnings.extend(warnings::about_case(&vertices, &vertex_fields[1..]));
         let table = |fields: Vec<Field>, ids, filter| {
@@ -157,6 +158,7 @@ impl Input {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
                 Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Uuid => kinds.push((file, Kind::Text)),
                 Evidence::Duration(unit) => {
                     let &mut (first, its_unit) = first_unit.get_or_insert((file, unit));
                     if unit != its_unit {
@@ -169,6 +171,7 @@ impl Input {
                 Evidence::Unsupported => return Ok(None),
             }
         }
+        refuse_bare_uuids(&Vec::from_iter(found(surveys, name)))?;
         if let Some(&chosen) = self.types.get(name) {
             return Ok(Some(chosen));
         }
@@ -185,13 +188,14 @@ impl Input {
 
 /// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.
 fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind, Error> {
+    refuse_bare_uuids(columns)?;
     let mut int_file = None;
     let mut text_file = None;
     let mut sampled = Sample::default();
     for &(file, Found { name, kind, .. }) in columns {
         match kind {
             Evidence::Declared(Kind::Int) | Evidence::Duration(_) => int_file = Some(file),
-            Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
+            Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
                 return Err(Error::at(file, format!("the ids in `{name}` are neither integers nor strings")));
@@ -209,6 +213,14 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
         (None, Some(_)) => Ok(IdKind::Text),
         (None, None) => Ok(sampled.id_kind()),
     }
+}
+
+/// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.
+fn refuse_bare_uuids(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let uuids = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid));
+    let bytes = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Declared(Kind::Bytes)));
+    let Some(((first, _), (file, Found { name, .. }))) = uuids.zip(bytes) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` is bytes here, which would not equal the UUIDs in {first}")))
 }
 
 fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {

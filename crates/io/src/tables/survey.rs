@@ -73,6 +73,8 @@ pub enum Evidence {
     Decimal,
     /// The file declares integers, and its writer says that they count this unit of time.
     Duration(&'static str),
+    /// The file declares UUIDs, which are read as text.
+    Uuid,
     /// Values were sampled; there may have been none.
     Sampled(Sample),
     /// The file declares a type that no [`Kind`] holds.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::tables::csv::value::Sample;
 use crate::tables::file::File;
-use crate::tables::survey::{self, IdColumn, Survey};
+use crate::tables::survey::{self, Found, IdColumn, Survey};
 use crate::tables::{IdKind, Input, Notes};
 
 /// A column of text with at least this many numbers for each other value was probably meant to hold numbers.
@@ -80,6 +80,13 @@ impl Warning {
         let flags = ids.iter().map(|id| format!("--{}", id.flag)).collect::<Vec<_>>().join(" and ");
         let text = format!("{line:?} is read as a row; if it is a header, name its ids with {flags}");
         Self::at(ids.len(), Topic::Header, file, 0, text)
+    }
+
+    pub(crate) fn commented_header(ids: usize, file: impl Display, offset: u64, line: &str) -> Self {
+        let text = format!(
+            "{line:?} is read as a comment, so the ids are taken from the start of each row; if they are elsewhere, give the file a header"
+        );
+        Self::at(ids, Topic::Header, file, offset, text)
     }
 
     pub(crate) fn delimiter(ids: usize, file: impl Display, line: &str, delimiter: u8) -> Self {
@@ -188,6 +195,18 @@ pub fn about_case(surveys: &[Survey], properties: &[Field]) -> Vec<String> {
     };
     let groups = columns.chunk_by(|(a, _), (b, _)| folded(a).eq(folded(b)));
     first_few(groups.filter_map(warn), "are spelled in two ways")
+}
+
+/// Names an id in text that is not spelled as the UUIDs are which another of the `id_columns` declares.
+pub fn about_uuids(id_columns: &[(&File, &Found)]) -> Option<String> {
+    let (first, _) = id_columns.iter().find(|(_, found)| matches!(found.kind, survey::Evidence::Uuid))?;
+    let is_usual = |id: &str| id.len() == 36 && !id.bytes().any(|byte| byte.is_ascii_uppercase());
+    id_columns.iter().find_map(|(file, found)| match &found.kind {
+        survey::Evidence::Sampled(Sample { stray: Some(id), .. }) if !is_usual(id) => Some(format!(
+            "{file}: the id {id:?} is none of the UUIDs in {first}, which are read in small letters and with hyphens"
+        )),
+        _ => None,
+    })
 }
 
 /// The first of some `warnings` about columns, and then how many others `suffered` the same.

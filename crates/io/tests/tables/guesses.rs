@@ -1,7 +1,7 @@
 //! Text is read as it was written, or its load is refused or warned of, wherever the odd line is.
 
 use phantom_format::columns::Kind;
-use phantom_io::tables::{Input, MissingHeader, Notes, Warning};
+use phantom_io::tables::{IdKind, Input, MissingHeader, Notes, Warning};
 
 use crate::csv::{edges, gzip};
 use crate::{Files, assert_refused, rows};
@@ -303,4 +303,48 @@ fn a_number_that_no_float_comes_near_is_refused_unless_floats_were_chosen() {
         assert!(rows(&typed(files.input(), "x", Kind::Float)).is_ok());
     }
     assert!(rows(&vertices("id,x\n1,0e999\n2,1e308\n3,5e-324\n4,inf").input()).is_ok());
+}
+
+#[test]
+fn a_comment_that_may_name_the_ids_in_other_places_is_warned_of() {
+    for text in [
+        "# time src dst\n1000\t1\t2\n",
+        "# time, src, dst\n1000 1 2\n",
+        "#fields\ttime\tsrc\tdst\n1000\t1\t2\n",
+        "#DST,SRC\n1,2\n",
+        "#to,from\n1,2\n",
+        "# time source target\n1000 1 2\n",
+    ] {
+        assert_warned(&edges(text).input(), "the ids are taken from the start of each row");
+    }
+    assert_eq!(warnings(&edges("# Fields: source target time\n1\t2\t1000\n").input()), [""; 0]);
+}
+
+/// A table whose file `e/z.csv` is sampled in several places, though it has only a few megabytes.
+fn sampled_in_places(text: &str) -> Files {
+    let files = Files::new(&[("e/z.csv", text.as_bytes())]);
+    (0..500).for_each(|number| std::fs::write(files.path(&format!("e/{number}.csv")), "").unwrap());
+    std::fs::write(
+        files.path("e/y.csv"),
+        format!("src,dst,memo\n{}", format!("1,2,{:999}x\n", "").repeat(34_000)),
+    )
+    .unwrap();
+    files
+}
+
+#[test]
+fn a_sample_that_starts_inside_quotes_does_not_decide_a_kind() {
+    for memo in ["Dear sir, pay to\n020, 7946, London\nthanks", "Dear sir, pay to\n020, 7946, London"] {
+        let rows = (1..30_000).map(|id| format!("{id},7,\"{memo}\"\n"));
+        let files = sampled_in_places(&format!("src,dst,memo\n{}", String::from_iter(rows)));
+        assert_eq!(files.input().plan().unwrap().ids, IdKind::Int, "{memo:?}");
+    }
+}
+
+#[test]
+fn a_plan_reads_little_of_a_file_that_is_vast_and_empty() {
+    let files = edges("1,2\n".repeat(1000));
+    std::fs::File::options().write(true).open(files.path("e")).unwrap().set_len(1 << 32).unwrap();
+    assert!(files.input().plan().unwrap_err().to_string().contains("a row is longer than"));
+    assert_refused(&edges(gzip(&format!("{}1,2", "\n".repeat(17 << 20)))).input(), "bytes have no row");
 }

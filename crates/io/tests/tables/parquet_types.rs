@@ -170,3 +170,25 @@ fn the_warnings_of_a_table_are_short_however_many_columns_are_left_out() {
     let warnings = Input { id: Some(names[0].clone()), ..files.input() }.plan().unwrap().warnings;
     assert!(warnings[0].len() < 1000 && warnings[0].starts_with("the column `id` was left out"));
 }
+
+#[test]
+fn uuids_are_not_mixed_in_silence_with_other_spellings_of_them() {
+    let bytes = 0x050e8400_e29b_41d4_a716_446655440000u128.to_be_bytes().to_vec();
+    let files =
+        table::<FixedLenByteArrayType>("fixed_len_byte_array(16) x (UUID)", &[bytes.clone().into()], true);
+    let with = |other: &[u8], id: Option<&str>| {
+        std::fs::write(files.path("other"), other).unwrap();
+        let vertices = vec![files.path("v"), files.path("other")];
+        Input { vertices, id: id.map(str::to_owned), ..files.input() }
+    };
+    let bare =
+        write(vec![("id", ints([7])), ("x", Arc::new(arrow_array::BinaryArray::from(vec![&bytes[..]])))]);
+    assert_refused(&with(&bare, None), "would not equal the UUIDs");
+    assert_refused(&with(&bare, Some("x")), "would not equal the UUIDs");
+    let is_warned = |text: &str| {
+        let warnings = with(text.as_bytes(), Some("x")).plan().unwrap().warnings;
+        warnings.iter().any(|warning| warning.contains("is none of the UUIDs"))
+    };
+    assert!(is_warned("x\n050E8400-E29B-41D4-A716-446655440000"));
+    assert!(!is_warned("x\n050e8400-e29b-41d4-a716-446655440000"));
+}

@@ -54,11 +54,28 @@ pub fn in_comments(
                 );
                 return Err(Error::at(file, reason));
             }
+        } else if is_open_to_choice && names_ids_elsewhere(line, numeric.len(), ids) {
+            reading.notes.add(Warning::commented_header(ids.len(), file, offset, &excerpt(line)));
         } else if comment.looks_like_row(numeric) && !is_caption(&comment, numeric) {
             reading.notes.add(Warning::comment(ids.len(), file, offset, &excerpt(line)));
         }
     }
     Ok(header)
+}
+
+/// Whether the last `width` words of a `comment` could name the columns, with the ids in other places than the first.
+fn names_ids_elsewhere(comment: &[u8], width: usize, ids: &[IdColumn]) -> bool {
+    const USUAL_ENDS: [[&str; 2]; 3] = [["source", "target"], ["from", "to"], ["sender", "receiver"]];
+    let words = comment.rsplit(|byte| byte.is_ascii_whitespace() || b"#\",;|".contains(byte));
+    let mut words = Vec::from_iter(words.filter(|word| !word.is_empty()).take(width));
+    words.reverse();
+    let is_elsewhere = |names: &[&str]| {
+        let place = |name: &&str| words.iter().position(|word| word.eq_ignore_ascii_case(name.as_bytes()));
+        let places: Option<Vec<_>> = names.iter().map(place).collect();
+        places.is_some_and(|places| !places.into_iter().eq(0..names.len()))
+    };
+    is_elsewhere(&Vec::from_iter(ids.iter().map(|id| id.name)))
+        || (ids.len() == 2 && USUAL_ENDS.iter().any(|ends| is_elsewhere(ends)))
 }
 
 /// Whether `comment` has two words above two columns of numbers, as `#FromNodeId ToNodeId` has. It is no row, and

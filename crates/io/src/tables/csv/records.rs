@@ -51,6 +51,8 @@ pub struct Records {
     pub is_malformed: bool,
     /// That of the survey which reads it, if one does.
     pub weight: Weight,
+    /// Whether an error names its line, for which all of the file before it is read.
+    pub counts_lines: bool,
     file: File,
     gzip: bool,
     input: Box<dyn BufRead + Send>,
@@ -70,6 +72,7 @@ impl Records {
             possible_row: None,
             is_malformed: false,
             weight: Weight::any(),
+            counts_lines: true,
             file: file.clone(),
             gzip,
             input,
@@ -80,12 +83,15 @@ impl Records {
 
     /// Passes over the rest of the current line.
     pub fn skip_line(&mut self) -> Result<(), Error> {
-        loop {
+        let limit = self.end.saturating_add(LONGEST_RECORD);
+        while self.end <= limit {
             self.text.clear();
             if self.read_piece().map_err(|error| Error::at(&self.file, error))? {
                 return Ok(());
             }
         }
+        let place = format!("{}, byte {}", self.file, self.start);
+        Err(Error::at(place, format!("a row is longer than {LONGEST_RECORD} bytes")))
     }
 
     /// Moves to the next record, unless it starts at `limit` or later.
@@ -208,9 +214,8 @@ impl Records {
 
     /// An error in the current record. Its line is counted only now: a split does not know where it starts.
     pub fn error(&self, reason: impl std::fmt::Display) -> Error {
-        let line =
-            stream(&self.file, self.gzip, 0).ok().and_then(|all| count_lines(all.take(self.start)).ok());
-        match line {
+        let count = || count_lines(stream(&self.file, self.gzip, 0).ok()?.take(self.start)).ok();
+        match self.counts_lines.then(count).flatten() {
             Some(before) => Error::at(format!("{}, line {}", self.file, before + 1), reason),
             None => Error::at(format!("{}, byte {}", self.file, self.start), reason),
         }

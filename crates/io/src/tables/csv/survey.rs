@@ -18,6 +18,8 @@ use crate::tables::warnings::Warning;
 const SPLIT_BYTES: u64 = 8 << 20;
 /// A large file is sampled in this many places, because files are often sorted by time and change along their length.
 const PLACES_SAMPLED: u64 = 16;
+/// A survey cannot be cancelled, so it reads no more than this of the comments and blank lines before a file's first row.
+const LONGEST_PREFACE: u64 = 16 << 20;
 /// More than gzip puts before the first of a file's text.
 const GZIP_SLACK: u64 = 128 << 10;
 /// The survey of a file with more columns is not light.
@@ -41,7 +43,10 @@ pub fn survey(
     };
     let text_start = byte_order_mark(file, gzip)?;
     let mut records = open(b',', text_start)?;
-    let Some(line) = records.next_line(u64::MAX)? else {
+    let Some(line) = records.next_line(LONGEST_PREFACE)? else {
+        if records.end >= LONGEST_PREFACE {
+            return Err(Error::at(file, format!("its first {LONGEST_PREFACE} bytes have no row")));
+        }
         return doubt_comments(open(b',', text_start)?, file, reading).map(|()| None);
     };
     let first_line = records::excerpt(line);
@@ -67,12 +72,12 @@ pub fn survey(
     }
 
     let places = if gzip || file.len <= sample_bytes { 1 } else { PLACES_SAMPLED };
-    sampler.read(&mut records, sample_bytes / places);
+    sampler.read(&mut records, sample_bytes / places, false);
     drop(records);
     for place in 1..places {
         let mut records = open(delimiter, (file.len / places * place).max(first_end))?;
         records.skip_line()?;
-        sampler.read(&mut records, sample_bytes / places);
+        sampler.read(&mut records, sample_bytes / places, true);
     }
 
     let numeric: Vec<_> = sampler.columns.iter().zip(&first_samples).map(is_numeric).collect();
@@ -158,16 +163,35 @@ struct Sampler {
 }
 
 impl Sampler {
-    /// Samples about `bytes` of records. A malformed row is not reported here, because a sample may have started inside
-    /// a quoted field. The reader will report it, with its line.
-    fn read(&mut self, records: &mut Records, bytes: u64) {
+    /// Samples about `bytes` of records. A malformed row is not reported here: the reader will do that, with its line.
+    ///
+    /// If they `may_be_quoted`, they may have started inside a field. What comes before the likely end of one is then forgotten.
+    fn read(&mut self, records: &mut Records, bytes: u64, may_be_quoted: bool) {
         let limit = records.end + bytes;
+        let before = may_be_quoted.then(|| self.columns.clone());
         // It is not yet known which columns have words, so a comment that reads as prose is left for the reader to judge.
         records.numeric = Some(vec![true; self.columns.len()]);
+        records.counts_lines = false;
+        let mut has_added = false;
         loop {
-            match records.advance(limit) {
-                Ok(true) => self.add(records),
-                outcome => break self.saw_open_quote |= outcome.is_err(),
+            let outcome = records.advance(limit);
+            let ends_field = match outcome {
+                Ok(true) => {
+                    self.add(records);
+                    has_added |= records.width() == self.columns.len();
+                    records.cells().any(|cell| !cell.quoted && cell.text.ends_with(b"\""))
+                        || records.width() != self.columns.len()
+                }
+                Ok(false) => break,
+                Err(_) => true,
+            };
+            if let Some(before) = before.as_ref().filter(|_| ends_field && has_added) {
+                self.columns.clone_from(before);
+                has_added = false;
+            }
+            if outcome.is_err() {
+                self.saw_open_quote = true;
+                break;
             }
         }
         self.possible_row = self.possible_row.take().or(records.possible_row.take());

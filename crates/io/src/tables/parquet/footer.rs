@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow_schema::{DataType, Schema};
 use bytes::Bytes;
 use parquet::arrow::parquet_to_arrow_schema;
+use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
@@ -211,6 +212,12 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
             DataType::Null => Evidence::Sampled(Sample::default()),
             DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
             DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number]),
+            _ if flat
+                .get(field.name().as_str())
+                .is_some_and(|leaf| leaf.logical_type_ref() == Some(&LogicalType::Uuid)) =>
+            {
+                Evidence::Uuid
+            }
             other => flat
                 .get(field.name().as_str())
                 .and_then(|leaf| convert::kind_of_column(leaf, other))
