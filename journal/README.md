@@ -97,10 +97,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [A part that has lost all its bytes is passed over if its extension is an unusual one](bugs/emptied-part-of-another-name-loads.md)
 - [A mount that hangs on nodes holds up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
-- [Joined Parquet files can still load as one of them, if the last has bytes that its footer does not name](bugs/joined-parquet-with-gap-loads.md)
 - [A try that arrives after its receipt has been pushed out counts as a new command](bugs/late-try-outlives-receipt.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
@@ -129,6 +127,8 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [After a step of the clock, `--keep-results` deleted each new result](bugs/clock-step-deletes-results.md)
 - [Two nodes with one name and one address evicted each other without end](bugs/clones-evict-each-other.md)
 - [Codes lost a leading zero or a plus](bugs/codes-read-as-numbers.md)
+- [A part that spelled a column in other capitals lost its edges to a filter, with no warning](bugs/column-differs-in-case.md)
+- [A comment that named the ids in other places was passed over in silence](bugs/commented-header-variants.md)
 - [Rows that start with `#` vanished without the promised warning](bugs/comments-unwarned.md)
 - [Components outgrew their footprint](bugs/components-outgrow-their-footprint.md)
 - [`verify --conditions` accepted core numbers that were all zero](bugs/conditions-pass-low-cores.md)
@@ -138,12 +138,15 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One dead machine and one cut link stranded a last copy](bugs/cut-strands-last-copy.md)
 - [Wide decimals differed from their own literals](bugs/decimals-miss-literals.md)
 - [The checkpoints of a deep betweenness search held nothing](bugs/deep-search-checkpoints-hold-nothing.md)
+- [A file without a header was cut at the wrong delimiter, with no warning](bugs/delimiter-guessed-wrong.md)
 - [Dictionary-encoded properties escaped the quotas](bugs/dictionary-escapes-load-quota.md)
 - [One `_SUCCESS` marked a download and an export](bugs/download-joins-export.md)
 - [Downloads took a node past its limit, and failed jobs that fitted](bugs/downloads-pass-memory-limit.md)
 - [A drain never ended if its node died](bugs/drain-waits-for-dead-node.md)
 - [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
+- [Durations in different units became one column of numbers](bugs/durations-in-mixed-units.md)
 - [An edge filter was copied for each split](bugs/edge-filter-copied-per-split.md)
+- [A part that had lost all its bytes was passed over if its extension was an unusual one](bugs/emptied-part-of-another-name-loads.md)
 - [A compressed part of no bytes loaded as a part without rows](bugs/empty-gzip-part-loads.md)
 - [Laying out vertices that have no message slot took twice the estimate](bugs/empty-rows-swell-layout.md)
 - [Endless jobs rode into the slots that other users were given](bugs/endless-riders-take-every-slot.md)
@@ -152,6 +155,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
+- [A number in text that no float comes near loaded as infinity or zero](bugs/exponent-loses-number.md)
 - [A user could forge the owner of an export folder](bugs/export-forges-owner.md)
 - [An export waited for ever on nodes that have no memory for work](bugs/export-never-starts-in-small-nodes.md)
 - [A link that was planted after the check could lead an export out of its root](bugs/export-root-link-race.md)
@@ -160,6 +164,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A failure during a drain stopped two sound machines](bugs/failure-during-drain-stops-cluster.md)
 - [A passing fault let a folder of a Delta table be loaded as plain files](bugs/fault-hides-enclosing-table.md)
 - [One job's filter of exactly 1 MiB failed every job in its pass](bugs/filter-at-limit-fails-pass.md)
+- [A filter read two things otherwise than SQL does](bugs/filter-differs-from-sql.md)
 - [A node in a crash loop restarted a load for ever](bugs/flapping-node-restarts-load.md)
 - [An exchange held more buffers than its limit](bugs/flood-passes-buffer-limit.md)
 - [A load that named one folder 20,000 times had no answer](bugs/folder-named-many-times.md)
@@ -188,12 +193,15 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
 - [A plain export and a joined one in one folder read as both tables](bugs/join-beside-plain-export.md)
 - [`export --batch --join` left out the columns of removed jobs](bugs/join-omits-removed-jobs.md)
+- [Text files that were joined with `cat` could load wrongly with no warning](bugs/joined-csv-headers-unwarned.md)
 - [Of Parquet files joined with `cat`, only one's rows were loaded](bugs/joined-parquet-drops-rows.md)
+- [Joined Parquet files loaded as one of them, if the last had bytes that its footer did not name](bugs/joined-parquet-with-gap-loads.md)
 - [Keepers had a forgotten write, and the cluster stopped all the same](bugs/keepers-are-not-asked.md)
 - [The cluster went on without a forgotten write that its keepers had, and stopped when the only node with its stamp returned](bugs/keepers-name-their-last-write.md)
 - [Keepers with no room for a base were counted, while machines with room had nothing](bugs/keepers-without-room.md)
 - [A kept job could cost the leader 28 KiB, and not the documented 3.5](bugs/kept-job-costs-more-than-documented.md)
 - [With many results kept, one failure stalled leader after leader](bugs/kept-results-depose-leaders.md)
+- [A folder of links into a Delta table loaded its deleted rows](bugs/lake-table-behind-links.md)
 - [A link that lost large packets restarted a pass for ever](bugs/large-packets-lost-stalls-night.md)
 - [A disk that was mounted late had its packs overwritten](bugs/late-mount-overwrites-packs.md)
 - [Nodes that booted late cost the jobs that use other results](bugs/late-nodes-fail-dependent-jobs.md)
@@ -238,6 +246,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [On a busy host one good measurement cleared a node that was stopped most of the time](bugs/one-good-measurement-clears-stutter.md)
 - [A machine that had missed a forgotten write let a new leader go on without it](bugs/one-machine-attests-old-catalogue.md)
 - [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
+- [Other words for NULL were read as ids or as text, with no warning](bugs/other-null-spellings-join-all.md)
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
 - [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
@@ -247,6 +256,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
 - [A checkpoint was resumed at another width, and jobs got each other's answers](bugs/pause-then-crash-swaps-searches.md)
 - [A power cut undid a download, or the removal of a stale one](bugs/power-cut-undoes-download.md)
+- [Python took a frame for its labels, and a removed graph for its successor](bugs/python-frames-and-stale-graph.md)
 - [`ids=[None]` returned every row](bugs/python-null-id-gives-all.md)
 - [Dropping a Python object stopped or deleted its cluster](bugs/python-restart-stops-cluster.md)
 - [Every missing end that was written `""` was one vertex](bugs/quoted-empty-id-joins-all.md)
@@ -276,6 +286,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One request that S3 did not answer failed an export, as `invalid`](bugs/s3-outage-fails-export.md)
 - [Passing faults of S3 were taken for the user's mistake](bugs/s3-passing-errors-fail-commands.md)
 - [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
+- [A sample that began inside a quoted field turned integer ids into strings](bugs/sample-inside-quotes-changes-ids.md)
 - [The table of a wide snapshot's pack took a node past `--memory`](bugs/scrub-loads-wide-table.md)
 - [On two machines, a load was refused if the second booted late](bugs/second-of-two-machines-boots-late.md)
 - [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
@@ -295,12 +306,16 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A load that had been stopped held up all later work on its nodes](bugs/stopped-load-stalls-jobs.md)
 - [A stranger's health checks slowed every job](bugs/stranger-slows-supersteps.md)
 - [A damaged duplicate of a pack replaced the sound one at a restart](bugs/stray-pack-replaces-sound-copy.md)
+- [Two stray quotes joined all the rows between them, with no warning](bugs/stray-quotes-swallow-rows.md)
 - [A machine that paused for seconds at a time was never found](bugs/stuttering-machine-never-found.md)
 - [A new leader called every result lost before its nodes had found it](bugs/successor-calls-results-lost.md)
+- [A user's sparse files kept the coordinator's processors busy for hours](bugs/survey-cannot-be-stopped.md)
 - [A job that ran alone shut out all others](bugs/suspect-job-blocks-all.md)
 - [A pass that has often been suspended waits for many minutes](bugs/suspended-pass-waits-ever-longer.md)
 - [Another user's job could fail a load](bugs/suspension-fails-load.md)
+- [Some tables with a log, and some unfinished writes, were not recognised](bugs/table-marks-missed.md)
 - [etcd could forget more than the nodes' tail held](bugs/tail-too-short.md)
+- [More spellings of dates and UUIDs compared wrongly in silence](bugs/text-dates-and-uuids-variants.md)
 - [The timelines of kept jobs counted against no quota](bugs/timelines-escape-job-bytes.md)
 - [PageRank with a tolerance stopped at twenty iterations, in silence](bugs/tolerance-stops-at-twenty.md)
 - [Many mounts that hang held up exports and loads elsewhere](bugs/two-hung-mounts-stall-exports.md)
@@ -320,6 +335,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
 - [A stranger's wrong tokens kept users from the leader](bugs/wrong-tokens-hold-the-lock.md)
+- [Text with a block of zeros in it loaded without the rows that belonged there](bugs/zeroed-block-drops-rows.md)
 
 **Reported, and cleared**
 - [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)

@@ -1,0 +1,14 @@
+# A part that spelled a column in other capitals lost its edges to a filter, with no warning
+
+**State:** mended.
+
+**How it showed.** One part had `amount` and another `Amount`. `--edge-where "amount > 5"` dropped all of the second's edges (P61). Spark and DuckDB take the two for one
+column.
+
+**Cause.** Names are case-sensitive, and a file that lacks a column has NULL there.
+
+**Fix.** The load warns if a column that it reads is spelled in other capitals by another file.
+
+**Test.** `a_column_that_files_spell_in_other_capitals_is_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
+
+**Cost.** The columns' names are sorted once.

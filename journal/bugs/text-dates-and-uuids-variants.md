@@ -1,0 +1,16 @@
+# More spellings of dates and UUIDs compared wrongly in silence
+
+**State:** mended.
+
+**How it showed.** `09/03/2022` did not equal `'9/3/2022'`, nor `2022/09/01` another column's `2022-9-1`, and `3 Sep 2021` came after `'2022'`. A UUID did not equal its
+capitals in another column. Ids in capitals doubled the vertices of a graph with UUIDs, and a part that stored the same bytes without the type never matched.
+
+**Cause.** [Dates in text](dates-as-text.md) were checked for equality only against a literal that starts with its year, and were not known in words.
+[UUIDs](uuid-never-equal.md) were checked only against literals.
+
+**Fix.** Equality is checked for every date and between columns, and dates in English words are known (`crates/io/src/filter/text_dates.rs`). Such a filter fails. UUIDs
+beside bare bytes are refused, and ids in text that are spelled otherwise are warned of, if the first of a file is.
+
+**Test.** `crates/io/tests/filter.rs` and `uuids_are_not_mixed_in_silence_with_other_spellings_of_them` in `tables/parquet_types.rs`, which failed before.
+
+**Cost.** Comparing two columns of text looks at each pair that differs once more.
