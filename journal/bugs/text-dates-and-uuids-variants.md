@@ -5,7 +5,7 @@
 **How it showed.** `09/03/2022` did not equal `'9/3/2022'`, nor `2022/09/01` another column's `2022-9-1`, and `3 Sep 2021` came after `'2022'`. A UUID did not equal its
 capitals in another column. Ids in capitals doubled the vertices of a graph with UUIDs, and a part that stored the same bytes without the type never matched.
 
-**Cause.** [Dates in text](dates-as-text.md) were checked for equality only against a literal that starts with its year, and were not known in words.
+**Cause.** Dates in text were checked for equality only against a literal that starts with its year, and were not known in words.
 [UUIDs](uuid-never-equal.md) were checked only against literals.
 
 **Fix.** Equality is checked for every date and between columns, and dates in English words are known (`crates/io/src/filter/text_dates.rs`). Such a filter fails. UUIDs

@@ -111,16 +111,17 @@ impl Reader {
                 if self.raised.insert(Doubt { ids, topic: Topic::ByteOrderMark }) {
                     self.notes.add(Warning::byte_order_mark(ids, &file, records.start));
                 }
-            } else if !text.is_empty() && value::may_mean_null(text) {
-                if self.raised.insert(Doubt { ids, topic: Topic::NullId(number) }) {
-                    self.notes.add(Warning::null_id(
-                        ids,
-                        &file,
-                        records.start,
-                        (number, &field.name),
-                        &excerpt(text),
-                    ));
-                }
+            } else if !text.is_empty()
+                && value::may_mean_null(text)
+                && self.raised.insert(Doubt { ids, topic: Topic::NullId(number) })
+            {
+                self.notes.add(Warning::null_id(
+                    ids,
+                    &file,
+                    records.start,
+                    (number, &field.name),
+                    &excerpt(text),
+                ));
             }
         }
         let is_there =
