@@ -18,7 +18,7 @@ use crate::local::Cluster;
 pub enum Action {
     /// Save the catalogue of a running cluster to a file
     Backup {
-        /// The file to write. An earlier backup there is replaced only by a whole one
+        /// The file to write. An earlier backup there is replaced only by a whole one that has lost nothing of it
         file: PathBuf,
     },
     /// Put a backup into the store of a cluster whose coordinators are stopped
@@ -51,10 +51,31 @@ impl Action {
 async fn back_up(file: &Path, target: &Target, console: &Console) -> Result<()> {
     let bytes = target.connect()?.backup().await?;
     let backup = Backup::decode(&bytes).context("cannot use what the coordinator sent")?;
+    check_replaceable(file, &backup)?;
     replace_durably(file, &bytes)?;
     let records = backup.contents.len();
     let text = format!("Saved {records} records to {}.", file.display());
     console.answer(&json!({ "file": file, "records": records, "bytes": bytes.len() }), text);
+    Ok(())
+}
+
+/// Fails if `file` is a backup that may be the only record of what the `new` one lacks.
+fn check_replaceable(file: &Path, new: &Backup) -> Result<()> {
+    if !file.is_file() {
+        return Ok(());
+    }
+    let stays = || format!("{} stays as it is", file.display());
+    let earlier = match Backup::decode(&fs::read(file).with_context(stays)?) {
+        Ok(earlier) => earlier,
+        Err(error) if error.is_unsupported() => return Err(error).with_context(stays),
+        Err(_) => return Ok(()),
+    };
+    ensure!(
+        !phantom_coordinator::has_forgotten(&new.contents, &earlier.contents),
+        "{}, since it is a backup of another catalogue, or of a later state of this one; if the catalogue has been \
+         lost, restore it, and otherwise choose another file",
+        stays()
+    );
     Ok(())
 }
 

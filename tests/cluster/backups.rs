@@ -224,6 +224,9 @@ fn a_backup_of_another_cluster_is_refused_and_changes_nothing() -> Result<()> {
         other.command("catalogue backup").arg(fixture.path("foreign")).succeed()?;
         fixture.load("g", &sample(), "")?;
         run_and_back_up(&fixture, "ranks")?;
+        let saved = fs::read(fixture.path("ranks"))?;
+        other.command("catalogue backup").arg(fixture.path("ranks")).fail(&["stays as it is"])?;
+        ensure!(fs::read(fixture.path("ranks"))? == saved);
         fixture.cluster.down()?;
         restore(&fixture, "foreign").arg("--replace").fail(&["another cluster"])?;
         fixture.cluster.up()?;

@@ -213,6 +213,7 @@ impl Leadership {
     /// This is answered with no node up too, since it says which are down.
     pub async fn status(&self) -> Result<Status> {
         let status = |cluster: &mut Cluster| {
+            cluster.check_not_lost()?;
             let is_trusted = cluster.check_readable().is_ok() && cluster.check_history().is_ok();
             self.has_answered.fetch_or(is_trusted, Relaxed);
             Ok(cluster.status())
@@ -325,6 +326,11 @@ impl Leadership {
         history
     }
 
+    /// Fails while clients had better look for another leader, since this one's catalogue is not that of the nodes.
+    pub fn check_not_lost(&self) -> Result<()> {
+        self.state.lock().cluster.check_not_lost()
+    }
+
     /// Fails while the nodes may yet give back a token that the catalogue lacks.
     pub fn check_no_token_is_forgotten(&self) -> Result<()> {
         self.state.lock().cluster.check_no_token_is_forgotten()
@@ -332,7 +338,7 @@ impl Leadership {
 
     /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
     pub async fn backup(&self) -> Result<Backup> {
-        self.ask(|_| Ok(())).await?;
+        self.ask(|cluster| cluster.check_worth_backing_up()).await?;
         let backup = self.leader.backup().await;
         backup.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))
     }

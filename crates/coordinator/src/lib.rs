@@ -69,7 +69,7 @@ use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
 use crate::stores::{Reaches, Stores};
-pub use crate::tables::{is_of_another_cluster, prepare_restore};
+pub use crate::tables::{has_forgotten, is_of_another_cluster, prepare_restore};
 
 /// One coordinator's settings.
 #[derive(Clone, Debug)]

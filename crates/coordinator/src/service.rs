@@ -316,7 +316,7 @@ impl Service for Coordinator {
     }
 
     async fn check_lead(&self) -> Result<()> {
-        self.leadership().map(drop)
+        self.leadership()?.check_not_lost()
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {

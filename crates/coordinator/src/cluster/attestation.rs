@@ -4,6 +4,8 @@
 //! time, and begin a history that cannot be merged with the one that the nodes have. So while there is any
 //! [doubt](crate::membership::Membership::doubt_about_catalogue), it takes no write, draws no stamp, starts nothing that stores,
 //! withdraws no exported table, and deletes no garbage.
+//!
+//! A catalogue that has been lost altogether looks like that of a new cluster, except that the nodes which call belong to another.
 
 use phantom_api::{ErrorKind, Result};
 use phantom_protocol::NodeHello;
@@ -20,14 +22,39 @@ impl Cluster {
         }
     }
 
-    /// Fails while a client might be shown what etcd has left of the catalogue as if it were all.
+    /// Fails while this catalogue seems to be the blank one that has taken the place of the nodes' own.
+    pub fn check_not_lost(&self) -> Result<()> {
+        let is_blank =
+            self.tables.snapshots.iter().next().is_none() && self.tables.jobs.all().next().is_none();
+        if is_blank && self.members.is_outnumbered() {
+            return Err(ErrorKind::Unavailable.because(
+                "the catalogue is blank, and the nodes that call belong to another: restore a backup \
+                 (docs/backup.md), or empty the nodes' folders",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails unless nodes have vouched for the catalogue. A backup of any other might replace one that has more.
+    pub fn check_worth_backing_up(&self) -> Result<()> {
+        self.check_readable()?;
+        if self.members.roster().count() == 0 {
+            return Err(ErrorKind::Unavailable
+                .because("no node has joined this catalogue, which may have taken the place of a lost one"));
+        }
+        self.check_beyond_doubt()
+    }
+
+    /// Fails while a client might be shown what the store has left of the catalogue as if it were all.
     pub fn check_readable(&self) -> Result<()> {
+        self.check_not_lost()?;
         if self.has_shared_store && !self.members.is_attested() { self.check_beyond_doubt() } else { Ok(()) }
     }
 
     /// Fails while a token that the catalogue lacks may be one that etcd has forgotten. Calling it wrong would end a command
     /// that has only to wait.
     pub fn check_no_token_is_forgotten(&self) -> Result<()> {
+        self.check_not_lost()?;
         if !self.has_shared_store {
             return Ok(());
         }

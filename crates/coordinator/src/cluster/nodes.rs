@@ -34,6 +34,7 @@ impl Cluster {
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
                 self.members.note_refusal(&hello);
+                self.members.note_stranger(&hello, self.tables.root.cluster());
                 self.cx.send(session, Order::Refuse(reason));
                 self.cx.hang_up(session);
             }

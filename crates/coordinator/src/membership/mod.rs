@@ -20,6 +20,7 @@ mod outages;
 mod ring;
 mod roster;
 mod slow;
+mod strangers;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -72,6 +73,8 @@ pub struct Membership {
     may_be_cut_off: bool,
     /// The nodes that are down, and are calling a standby.
     stranded: BTreeSet<NodeId>,
+    /// Some of the machines from which a node of another cluster has been turned away, and none has joined since.
+    strangers: BTreeSet<String>,
     /// Nothing starts before this.
     paused_until: Duration,
 }
@@ -198,6 +201,7 @@ impl Membership {
             has_met_witness: false,
             may_be_cut_off: false,
             stranded: BTreeSet::new(),
+            strangers: BTreeSet::new(),
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
         }
     }
@@ -231,6 +235,7 @@ impl Membership {
         info!(node = hello.process.id, machine = hello.process.machine, "a node has joined");
         let node = self.roster.connect(session, hello, self.now, cx);
         self.detector.watch(node);
+        self.strangers.remove(&hello.process.machine);
         cx.send(session, Order::Welcome(id, self.epoch));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);

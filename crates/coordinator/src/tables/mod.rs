@@ -27,7 +27,7 @@ pub use self::receipts::{Receipts, Subject, Ticket};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
 };
-pub use self::root::{Descent, Root, is_of_another_cluster, prepare_restore};
+pub use self::root::{Descent, Root, has_forgotten, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;

@@ -119,6 +119,10 @@ impl History {
     pub fn has_drawn(&self, stamp: RunId) -> bool {
         self.stamps.iter().any(|drawn| drawn.contains(&stamp))
     }
+
+    pub fn knows(&self, stamp: RunId) -> bool {
+        stamp.term() <= self.closed || self.has_drawn(stamp)
+    }
 }
 
 /// The first and the last stamp of a term that [`History`] has no room for, or whose writes a restore has replaced.

@@ -221,7 +221,7 @@ impl Root {
     }
 
     fn knows(&self, stamp: RunId) -> bool {
-        stamp.term() <= self.record.history.closed || self.record.history.has_drawn(stamp)
+        self.record.history.knows(stamp)
     }
 
     /// Where these changes would take a catalogue that has gone back, unless that is no later state of it. The node that
@@ -307,8 +307,7 @@ fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
 
 /// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
 pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
-    let root = |contents: &Contents| RootRecord::rows(contents).next()?.1.ok();
-    let (Some(old), Some(new)) = (root(backup), root(stored)) else { return };
+    let (Some(old), Some(new)) = (root_of(backup), root_of(stored)) else { return };
     if old.cluster != new.cluster {
         return;
     }
@@ -338,4 +337,15 @@ pub fn is_of_another_cluster(backup: &Contents, stored: &Contents) -> bool {
     let has_nodes = NodeRecord::rows(stored).next().is_some();
     let cluster = |contents| keys::<RootRecord>(contents).next();
     has_nodes && cluster(stored).is_some_and(|own| Some(own) != cluster(backup))
+}
+
+/// Whether an `earlier` backup has writes that a `later` one lacks, and that no restore or operator has given up.
+pub fn has_forgotten(later: &Contents, earlier: &Contents) -> bool {
+    let latest = root_of(earlier).and_then(|root| Some(*root.history.stamps.back()?.end()));
+    let is_known = |stamp| root_of(later).is_some_and(|root| root.history.knows(stamp));
+    is_of_another_cluster(later, earlier) || latest.is_some_and(|stamp| !is_known(stamp))
+}
+
+fn root_of(contents: &Contents) -> Option<RootRecord> {
+    RootRecord::rows(contents).next()?.1.ok()
 }

@@ -116,3 +116,70 @@ fn one_machine_of_many_exports_its_results_and_says_what_writes_wait_for() {
     rig.start_with_empty_disk(1);
     assert!(rig.cluster.check_writable().is_ok());
 }
+
+/// A leader on a blank catalogue, in the place of one that these machines knew.
+fn on_blank_catalogue(machines: usize) -> Rig {
+    let mut rig = Rig::new(machines, None);
+    rig.sessions.fill(SessionId(0));
+    rig.lead_on(Contents::new(), 1, Config { seed: 2, ..config() });
+    rig
+}
+
+impl Rig {
+    fn start_as_stranger(&mut self, node: usize) {
+        self.greet(node, NodeHello { cluster: Some(phantom_protocol::ClusterId(77)), ..self.hello(node) });
+    }
+}
+
+#[test]
+fn a_blank_catalogue_answers_nobody_while_most_nodes_belong_to_another() {
+    let mut rig = on_blank_catalogue(5);
+    assert!(rig.cluster.check_readable().is_ok(), "a new cluster answers before it has nodes");
+    rig.start_as_stranger(0);
+    assert!(rig.cluster.check_readable().unwrap_err().message.contains("restore a backup"));
+    assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+
+    // Some machines have lost their disks together with the catalogue.
+    (3..5).for_each(|node| rig.start_with_empty_disk(node));
+    (0..3).for_each(|node| rig.start_as_stranger(node));
+    assert!(rig.cluster.check_readable().is_err());
+
+    rig.start_with_empty_disk(0);
+    assert!(rig.cluster.check_readable().is_ok());
+}
+
+#[test]
+fn a_stray_node_stops_no_new_cluster_and_many_stop_none_that_has_data() {
+    let mut rig = on_blank_catalogue(5);
+    rig.start_as_stranger(0);
+    (3..5).for_each(|node| rig.start_with_empty_disk(node));
+    rig.start_as_stranger(0);
+    assert!(rig.cluster.check_worth_backing_up().is_ok());
+    rig.wait(10);
+    rig.load("first");
+    (0..3).for_each(|node| rig.start_as_stranger(node));
+    assert!(rig.cluster.check_worth_backing_up().is_ok());
+}
+
+#[test]
+fn no_backup_is_given_of_a_catalogue_that_no_node_has_vouched_for() {
+    for mut rig in [on_blank_catalogue(4), on_old_catalogue()] {
+        rig.wait(100);
+        assert!(rig.cluster.check_worth_backing_up().is_err());
+    }
+}
+
+#[test]
+fn a_backup_may_replace_only_one_of_its_own_past_or_of_what_was_given_up() {
+    let mut rig = Rig::new(2, None);
+    let old = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    let good = rig.catalogue.clone();
+    let mut blank = on_blank_catalogue(2);
+    blank.start_with_empty_disk(0);
+    rig.lead_on(old.clone(), 2, Config { abandoned_term: 1, ..config() });
+    rig.rejoin(0..2);
+    assert!(crate::has_forgotten(&old, &good) && crate::has_forgotten(&blank.catalogue, &good));
+    assert!(!crate::has_forgotten(&good, &old) && !crate::has_forgotten(&good, &good));
+    assert!(!crate::has_forgotten(&rig.catalogue, &good));
+}
