@@ -239,3 +239,25 @@ async fn tls_needs_the_right_authority_and_a_certificate() {
     let (leader, _) = Catalogue::new(store("ca.pem", true)).campaign("leader", Duration::ZERO).await;
     leader.write(put("a", "1")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_member_that_has_come_back_as_an_empty_cluster_of_its_own_hides_no_catalogue() {
+    let dir = tempfile::tempdir().unwrap();
+    let sound = Members::start(dir.path().join("sound")).unwrap();
+    let reborn = Members::start(dir.path().join("reborn")).unwrap();
+    let writer = catalogue(&sound);
+    let write = async {
+        while writer.campaign("writer", Duration::MAX).await.0.write(put("kept", "value")).await.is_err() {}
+    };
+    timeout(DEADLINE, write).await.unwrap();
+
+    let urls = [&reborn.urls()[..1], &sound.urls()].concat();
+    let reader = Catalogue::new(Etcd::new(&urls, "/phantom", None).unwrap());
+    // On a busy host every sound member may miss one question, but none misses them for ever.
+    let read = async {
+        while !reader.peek().await.is_ok_and(|contents| contents.contains_key("kept")) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(DEADLINE, read).await.unwrap();
+}

@@ -97,6 +97,31 @@ impl Gateway {
         Err(Error::new(format_args!("etcd is unavailable ({})", failures.join("; "))))
     }
 
+    /// As [`Self::post`], but a reply that `is_empty` is believed only if no member has another. That member is
+    /// preferred from then on. A member that has lost its disk may have come back as a cluster of its own.
+    pub async fn search(
+        &self,
+        path: &str,
+        request: &Value,
+        is_empty: fn(&Value) -> bool,
+    ) -> Result<Value, Error> {
+        let reply = self.post(path, request).await?;
+        if !is_empty(&reply) {
+            return Ok(reply);
+        }
+        let body = Bytes::from(request.to_string());
+        let count = self.members.len();
+        let present = self.preferred.load(Relaxed);
+        let posts = (present..present + count).map(|turn| {
+            let post = self.members[turn % count].post(path, body.clone());
+            async move { Some((turn, tokio::time::timeout(MEMBER_TIMEOUT, post).await.ok()?.ok()?)) }
+        });
+        let mut replies = futures::future::join_all(posts).await.into_iter().flatten();
+        let Some((turn, found)) = replies.find(|(_, reply)| !is_empty(reply)) else { return Ok(reply) };
+        self.preferred.fetch_max(turn, Relaxed);
+        Ok(found)
+    }
+
     /// Sends a slow request to all members at once, and waits for them whatever they answer.
     pub async fn post_to_each(&self, path: &str, request: &Value) {
         let body = Bytes::from(request.to_string());

@@ -101,7 +101,9 @@ impl Etcd {
 impl Store for Etcd {
     fn head(&self) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         async {
-            Ok(values(&self.gateway.post("/v3/kv/range", &json!({"key": self.head_key()})).await?)?.pop())
+            let request = json!({"key": self.head_key()});
+            let is_empty = |reply: &Value| values(reply).is_ok_and(|heads| heads.is_empty());
+            Ok(values(&self.gateway.search("/v3/kv/range", &request, is_empty).await?)?.pop())
         }
         .boxed()
     }
