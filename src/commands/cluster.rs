@@ -1,7 +1,5 @@
 //! `status`, `dashboard` and `drain`: the commands about the cluster's processes.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use phantom_api::{Process, ProcessState, SetAside, Status};
 use phantom_client::Client;
@@ -86,13 +84,11 @@ pub struct Drain {
 impl Drain {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let node = &self.node;
-        client.drain(node).await?;
-        while self.wait && client.status().await?.nodes.iter().any(|listed| listed.process.id == *node) {
-            tokio::time::sleep(Duration::from_millis(250)).await;
-        }
         let text = if self.wait {
+            client.drain_and_wait(node).await?;
             format!("{node} has left the cluster, and can be switched off.")
         } else {
+            client.drain(node).await?;
             format!("{node} is draining. Switch it off once `phantom status` no longer lists it.")
         };
         console.answer(&json!({ "node": node, "drained": self.wait }), text);

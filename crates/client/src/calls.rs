@@ -1,6 +1,7 @@
 //! One method of [`Client`] for each route of the API. They only name the route and convert JSON.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
@@ -22,6 +23,35 @@ impl Client {
     /// Starts moving every copy off a node.
     pub async fn drain(&self, node: &str) -> Result<()> {
         self.post(&format!("/v1/nodes/{}/drain", escape(node)), &()).await
+    }
+
+    /// Drains a node, and waits until it has left the cluster.
+    pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
+        let path = format!("/v1/nodes/{}/drain", escape(node));
+        let key = fresh_key();
+        let is_listed = async || -> Result<bool> {
+            Ok(self.status().await?.nodes.iter().any(|listed| listed.process.id == node))
+        };
+        let forgotten = |error: Error| {
+            match error.kind {
+            ErrorKind::NotFound => ErrorKind::Conflict.because(format!(
+                "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
+                 its disk until `phantom status` shows the other nodes with no copy missing"
+            )),
+            _ => error,
+        }
+        };
+        self.post_as::<()>(&key, &path, &()).await?;
+        loop {
+            while is_listed().await? {
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+            // A catalogue that has forgotten the node does not list it either. Only the one that took the drain has its receipt.
+            self.post_as::<()>(&key, &path, &()).await.map_err(forgotten)?;
+            if !is_listed().await? {
+                return Ok(());
+            }
+        }
     }
 
     /// The bytes of a backup of the catalogue.

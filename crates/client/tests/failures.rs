@@ -233,3 +233,20 @@ async fn a_job_that_is_removed_during_a_wait_is_not_passed_over() {
     let states: Vec<_> = ended.jobs.iter().map(|job| job.state).collect();
     assert_eq!(states, [JobState::Done, JobState::Cancelled, JobState::Done]);
 }
+
+#[tokio::test]
+async fn a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node() {
+    for has_forgotten in [false, true] {
+        let keys = Mutex::new(Vec::new());
+        let leader = peer(move |request| {
+            let Some(key) = request.lines().find(|line| line.starts_with("idempotency-key")) else {
+                return healthy();
+            };
+            let mut keys = keys.lock();
+            keys.push(key.to_owned());
+            let is_taken = keys.len() == 1 || (!has_forgotten && keys[0] == key);
+            if is_taken { Act::Answer("null".into()) } else { Act::Refuse(ErrorKind::NotFound) }
+        });
+        assert_eq!(client(&[&leader.await]).drain_and_wait("node-0").await.is_err(), has_forgotten);
+    }
+}
