@@ -85,11 +85,10 @@ impl JobFolders<'_> {
     }
 }
 
-/// Tells the tables that `job` supersedes from its own, and from those of a later run that has overtaken it. A clock may be
-/// wrong, and another cluster may give lower ids, so a run is later only if both say so.
+/// Tells the tables that `job` supersedes from its own, and from those of a later run that has overtaken it.
 pub fn is_superseded_by(job: &JobStatus) -> impl Fn(&Origin) -> bool + Copy + Send + use<> {
     let own = (job.id.0, job.submitted_at);
-    move |origin| !origin.job.is_some_and(|other| other == own || (other.0 > own.0 && other.1 > own.1))
+    move |origin| origin.is_superseded_by(own)
 }
 
 /// Works on several folders at once. One that fails does not stop the others.

@@ -67,7 +67,8 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
         let in_root = request.root.as_ref().and_then(|root| Path::new(&path).strip_prefix(root).ok());
         let depth_in_root = in_root.map_or(0, |names| names.iter().count());
         let version = version.as_str()[..16].to_owned();
-        let folder = Folder { path, depth_in_root, version, shards, is_joined: request.join };
+        let job = jobs.first().filter(|_| !request.join).map(|job| (job.id.0, job.submitted_at));
+        let folder = Folder { path, depth_in_root, version, shards, is_joined: request.join, job };
         let table = ExportTable { folder, label: label(&subject, jobs, request.join), results };
         plan_bytes += text_bytes(&table);
         if plan_bytes > MAX_EXPORT_PLAN_BYTES {
@@ -186,6 +187,11 @@ mod tests {
             jobs: (0..results).map(job).collect(),
         };
         plan(&ExportRequest { to: to.into(), ..Default::default() }, subject, Registry::standard())
+    }
+
+    #[test]
+    fn each_folder_knows_its_job() {
+        assert_eq!(plan_of(2, 1, "/exports").unwrap().tables[1].folder.job, Some((1, 0)));
     }
 
     #[test]

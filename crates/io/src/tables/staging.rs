@@ -33,6 +33,9 @@ pub struct Folder {
     pub shards: u32,
     /// Whether the table joins results, and lies in the export's destination itself and not in a folder of its job's name.
     pub is_joined: bool,
+    /// The id and the time of submission of the table's job, if it has just one. Only the leader needs them.
+    #[serde(skip)]
+    pub job: Option<(u64, u64)>,
 }
 
 /// A folder at which the leader has a turn. Dropping it blocks.
@@ -117,6 +120,12 @@ impl Folder {
         let _ = publish::for_each(&place, &staged, |entry| place.remove(&entry.name));
     }
 
+    /// Whether a file is of no earlier run of the job that has failed. That job's own table may be the last copy of its result.
+    fn spares(&self, file: &OwnFile) -> bool {
+        file.is_joined()
+            || file.origin.as_ref().zip(self.job).is_some_and(|(it, job)| !it.is_superseded_by(job))
+    }
+
     fn is_in_place(&self, contents: &Contents) -> bool {
         let mut shards = Vec::from_iter(contents.visible.iter().map(|file| self.shard_in(file)));
         shards.sort();
@@ -192,8 +201,7 @@ impl Publishing {
             let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
             let mut change = Change { litter, ..Change::default() };
             if folder.shards == 0 {
-                // A joined table is no earlier run of the job that has failed.
-                return Ok((!contents.visible.iter().any(OwnFile::is_joined)).then_some(change));
+                return Ok((!contents.visible.iter().any(|file| folder.spares(file))).then_some(change));
             }
             contents.admit(&turn.place, folder.shape())?;
             let sources = folder.sources(contents);

@@ -56,6 +56,12 @@ impl Shape {
 }
 
 impl Origin {
+    /// Whether the job with this id and time of submission supersedes the table. It does not if that is its own, or is of a later
+    /// run that has overtaken it. A clock may be wrong, and another cluster may give lower ids, so a run is later only if both say so.
+    pub fn is_superseded_by(&self, job: (u64, u64)) -> bool {
+        !self.job.is_some_and(|own| own == job || (own.0 > job.0 && own.1 > job.1))
+    }
+
     /// Reads the label of a file with these `columns`.
     pub(in crate::tables) fn from_label(label: &str, columns: &[String]) -> Self {
         let label: Value = serde_json::from_str(label).unwrap_or_default();

@@ -54,6 +54,7 @@ impl Act {
             version: format!("{job:016x}"),
             shards,
             is_joined: false,
+            job: Some((job, 0)),
         }
     }
 
@@ -460,5 +461,19 @@ fn a_want_of_descriptors_is_waited_out_and_a_refusal_is_not() {
     for (errno, may_pass) in [(Errno::MFILE, true), (Errno::NFILE, true), (Errno::ACCESS, false)] {
         let error = super::cannot_write("out", errno.into());
         assert_eq!(matches!(error, Error::Outage(_, outage) if outage.has_answered), may_pass, "{errno}");
+    }
+}
+
+#[test]
+fn the_export_of_a_job_that_has_since_failed_spares_its_own_table() {
+    for earlier in [Act::Export(5), Act::Download(5)] {
+        on_both(|path| {
+            earlier.complete(path);
+            for (job, left) in [((5, 0), earlier), ((5, 1), Act::ExportFailed)] {
+                let folder = Folder { job: Some(job), ..Act::ExportFailed.folder(path) };
+                assert_eq!(folder.begin_publishing().unwrap().unwrap().finish(false).unwrap(), Outcome::Done);
+                assert_only(path, left, &format!("after the failure of {job:?}"));
+            }
+        });
     }
 }
