@@ -56,6 +56,8 @@ class JobStatus:
     """How often the scheduler has stopped it to run it elsewhere."""
     converged: bool | None = None
     """Whether it reached its `tolerance` within its `iterations`, if it has one and is done."""
+    submitted_at: int | None = None
+    """In milliseconds since 1970. It tells the job from one with the same id in a cluster made anew."""
 
     @property
     def ended(self) -> bool:
@@ -90,7 +92,7 @@ class Job:
 
     def status(self) -> JobStatus:
         """Asks how far it has come."""
-        for status in _statuses(self._command, self._status.batch):
+        for status in _statuses(self._command, self._status):
             if status.id == self.id:
                 return status
         raise NotFound(f"job {self.id} has been removed")
@@ -107,19 +109,19 @@ class Job:
 
     def cancel(self) -> None:
         """Cancels it, unless it has ended."""
-        self._command("cancel", self.id)
+        self._command("cancel", self._checked_id())
 
     def rerun(self) -> None:
         """Queues it again after it failed, was cancelled or lost its output. Otherwise it stays as it is."""
-        self._command("rerun", self.id)
+        self._command("rerun", self._checked_id())
 
     def remove(self) -> None:
         """Deletes it and its result from the cluster, once it has ended."""
-        self._command("rm", self.id)
+        self._command("rm", self._checked_id())
 
     def report(self) -> dict[str, Any]:
         """Its time, supersteps, bytes and memory, as `phantom report --json` gives them."""
-        return dict(self._command("report", self.id))
+        return dict(self._command("report", self._checked_id()))
 
     def save(
         self,
@@ -158,7 +160,7 @@ class Job:
 
     def export(self, to: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
         """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
-        self._command("export", self.id, to=to, **{"with": _names(with_columns)})
+        self._command("export", self._checked_id(), to=to, **{"with": _names(with_columns)})
 
     def to_arrow(
         self,
@@ -183,6 +185,10 @@ class Job:
     ) -> pandas.DataFrame:
         """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
         return self.to_arrow(top=top, ids=ids, path_to=path_to, with_columns=with_columns).to_pandas()
+
+    def _checked_id(self) -> int:
+        """Its id, unless that now names another job."""
+        return self.status().id
 
 
 def _ids(given: Iterable[Any]) -> list[Id]:
@@ -224,7 +230,7 @@ class Batch(Mapping[str, Job]):
 
     def status(self) -> list[JobStatus]:
         """Asks how far each job has come."""
-        return _statuses(self._command, self.id)
+        return _statuses(self._command, next(iter(self._jobs.values()))._status)
 
     def wait(
         self, timeout: float | None = None, progress: Callable[[list[JobStatus]], object] | None = None
@@ -243,23 +249,32 @@ class Batch(Mapping[str, Job]):
         With `join` they write one table into `to`, with a row for every vertex and every job's columns.
         `_SUCCESS` is written last in each folder, and calling this again is safe.
         """
-        self._command("export", batch=self.id, to=to, join=join, **{"with": _names(with_columns)})
+        self._command("export", batch=self._checked_id(), to=to, join=join, **{"with": _names(with_columns)})
 
     def cancel(self) -> None:
         """Cancels the jobs that have not ended."""
-        self._command("cancel", batch=self.id)
+        self._command("cancel", batch=self._checked_id())
 
     def report(self) -> dict[str, Any]:
         """What the batch has cost so far, as `phantom report --json` gives it."""
-        return dict(self._command("report", batch=self.id))
+        return dict(self._command("report", batch=self._checked_id()))
+
+    def _checked_id(self) -> int:
+        """Its id, unless that now names another batch."""
+        self.status()
+        return self.id
 
 
 def _names(columns: str | Sequence[str]) -> list[str]:
     return [columns] if isinstance(columns, str) else list(columns)
 
 
-def _statuses(command: Command, batch: int) -> list[JobStatus]:
-    return [JobStatus._from_json(job) for job in command("jobs", batch=batch)]
+def _statuses(command: Command, known: JobStatus) -> list[JobStatus]:
+    """The jobs of the batch that a `known` one was submitted in."""
+    statuses = [JobStatus._from_json(job) for job in command("jobs", batch=known.batch)]
+    if any(status.submitted_at != known.submitted_at for status in statuses):
+        raise NotFound(f"the cluster has forgotten batch {known.batch}, and has given its ids to another")
+    return statuses
 
 
 def _poll(

@@ -56,10 +56,17 @@ pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<>
 }
 
 /// Writes a job's result to `out`, whole or not at all, in the place of an earlier one. Returns its number of rows.
-pub async fn download(client: &Client, id: JobId, with: &[String], out: &Path, label: &str) -> Result<u64> {
-    let manifest = client.manifest(id, with).await?;
+pub async fn download(
+    client: &Client,
+    job: &JobStatus,
+    with: &[String],
+    out: &Path,
+    label: &str,
+) -> Result<u64> {
+    let manifest = client.manifest(job.id, with).await?;
+    client.check_identity(job).await?;
     let destination = Destination { folder: out, label };
-    phantom_client::results::download(&manifest, with, &blobs_of(client, id, with), destination).await?;
+    phantom_client::results::download(&manifest, with, &blobs_of(client, job.id, with), destination).await?;
     Ok(manifest.rows)
 }
 

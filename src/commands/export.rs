@@ -49,18 +49,18 @@ impl Args {
         if self.join {
             without_removed("the table would lack their columns")?;
         }
-        let mut by_batch = BTreeMap::<BatchId, BTreeSet<JobId>>::new();
+        let mut by_batch = BTreeMap::<BatchId, Vec<JobStatus>>::new();
         for job in &wanted {
-            by_batch.entry(job.batch).or_default().insert(job.id);
+            by_batch.entry(job.batch).or_default().push(job.clone());
         }
 
         let bar = console.progress("Exporting", 1000);
-        let export = async |jobs: Vec<JobId>, before: usize| {
+        let export = async |jobs: &[JobStatus], before: usize| {
             let share = jobs.len() as f64;
             let Self { to, with, join, .. } = &self;
             let request = ExportRequest {
                 key: fresh_key(),
-                jobs,
+                jobs: jobs.iter().map(|job| job.id).collect(),
                 to: to.clone(),
                 with: with.clone(),
                 join: *join,
@@ -70,20 +70,24 @@ impl Args {
                 bar.set_position((1000.0 * (before as f64 + progress * share) / wanted.len() as f64) as u64);
                 bar.set_message(waiting.unwrap_or_default());
             };
-            client.export(&request, watch).await
+            client.export(&request, watch).await?;
+            match jobs.first() {
+                Some(job) => client.check_identity(job).await,
+                None => Ok(()),
+            }
         };
         let mut ended = Vec::new();
-        for (batch, mut pending) in by_batch {
+        for mut pending in by_batch.into_values() {
             while !pending.is_empty() {
-                let jobs = next_to_end(client, batch, &mut pending).await?;
+                let jobs = next_to_end(client, &mut pending).await?;
                 if !self.join {
-                    export(jobs.iter().map(|job| job.id).collect(), ended.len()).await?;
+                    export(&jobs, ended.len()).await?;
                 }
                 ended.extend(jobs);
             }
         }
         if self.join {
-            export(wanted.iter().map(|job| job.id).collect(), 0).await?;
+            export(&wanted, 0).await?;
         }
         drop(bar);
         without_removed(
@@ -135,16 +139,20 @@ impl Args {
 }
 
 /// Waits until some of a batch's `pending` jobs have ended, and takes those out.
-async fn next_to_end(client: &Client, id: BatchId, pending: &mut BTreeSet<JobId>) -> Result<Vec<JobStatus>> {
+async fn next_to_end(client: &Client, pending: &mut Vec<JobStatus>) -> Result<Vec<JobStatus>> {
+    let id = pending[0].batch;
     let mut batch = client.batch(id).await?;
+    client.check_identity(&pending[0]).await?;
+    let mut ids = BTreeSet::from_iter(pending.iter().map(|job| job.id));
     loop {
-        let mut listed: Vec<_> = batch.jobs.iter().filter(|job| pending.contains(&job.id)).cloned().collect();
+        let mut listed: Vec<_> = batch.jobs.iter().filter(|job| ids.contains(&job.id)).cloned().collect();
         ensure!(
             listed.len() == pending.len(),
             ErrorKind::NotFound.because(format!("a job of batch {id} has been removed"))
         );
-        listed.retain(|job| job.state.has_ended() && pending.remove(&job.id));
+        listed.retain(|job| job.state.has_ended() && ids.remove(&job.id));
         if !listed.is_empty() {
+            pending.retain(|job| ids.contains(&job.id));
             return Ok(listed);
         }
         batch = client.batch_after(&batch, batch.ended()).await?;

@@ -67,9 +67,10 @@ impl Args {
             in_folder(out, move |folder| output::check(folder, shape)).await?;
         }
         let rows = if is_whole {
-            download(client, id, &request.with, out, &label).await?
+            download(client, &job, &request.with, out, &label).await?
         } else {
             let chosen = chosen_rows(client, id, &request).await?;
+            client.check_identity(&job).await?;
             let rows = chosen.columns[0].len() as u64;
             chosen.save(Destination { folder: out, label: &label }).await?;
             rows

@@ -174,10 +174,11 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
 async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()> {
     let client = client.clone();
     let id = job.id;
+    let own_job = job.clone();
     let folder = out.join(&job.name);
     let label = label(job, &Default::default());
     let runtime = Handle::current();
-    let thread = spawn_blocking(move || runtime.block_on(download(&client, id, &[], &folder, &label)));
+    let thread = spawn_blocking(move || runtime.block_on(download(&client, &own_job, &[], &folder, &label)));
     let outcome = thread.await.expect("a download does not panic");
     outcome.map(drop).with_context(|| format!("cannot download {:?}; try `phantom result {id}`", job.name))
 }

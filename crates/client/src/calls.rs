@@ -127,11 +127,21 @@ impl Client {
         }
     }
 
-    /// A batch once more than `ended` of its jobs have ended, or after a second.
+    /// A batch once more than `ended` of its jobs have ended, or after a second. It fails if its id now names another.
     pub async fn batch_after(&self, batch: &Batch, ended: usize) -> Result<Batch> {
         // Each answer lists the whole batch, so a large one is followed in strides.
         let ended = ended + batch.jobs.len().div_ceil(50);
-        self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await
+        let latest: Batch = self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await?;
+        batch.jobs.first().zip(latest.jobs.first()).map_or(Ok(()), |(own, found)| check_batch(own, found))?;
+        Ok(latest)
+    }
+
+    /// Fails if the id of `job` now names another. Called after a request, it shows that the answer was about this job.
+    pub async fn check_identity(&self, job: &JobStatus) -> Result<()> {
+        match self.job(job.id).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+            found => check_batch(job, &found?),
+        }
     }
 
     /// The caller's jobs, oldest first.
@@ -272,6 +282,17 @@ fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
 
 fn escape(text: &str) -> PercentEncode<'_> {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+/// Fails unless two jobs are of one submission. A cluster that is made anew gives out the same ids again.
+fn check_batch(own: &JobStatus, found: &JobStatus) -> Result<()> {
+    if (own.batch, own.submitted_at) == (found.batch, found.submitted_at) {
+        return Ok(());
+    }
+    Err(ErrorKind::NotFound.because(format!(
+        "the cluster has forgotten batch {}, and has given its ids to another; submit it again",
+        own.batch
+    )))
 }
 
 /// Replaces each of `jobs` with its `latest` status. One that was removed before it was seen to end counts as cancelled.

@@ -250,3 +250,22 @@ async fn a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node
         assert_eq!(client(&[&leader.await]).drain_and_wait("node-0").await.is_err(), has_forgotten);
     }
 }
+
+#[tokio::test]
+async fn a_wait_does_not_take_another_batch_with_the_same_ids_for_its_own() {
+    let job = |state: &str, submitted_at: u64| {
+        serde_json::json!({
+            "id": 1, "name": "a", "state": state, "superstep": 0, "resumed_from": [], "stored_on": [],
+            "batch": 1, "graph": "g", "algorithm": "cc", "submitted_at": submitted_at,
+        })
+    };
+    let batch = |job| serde_json::json!({"id": 1, "graph": "g", "jobs": [job]});
+    let own: Batch = serde_json::from_value(batch(job("running", 1))).unwrap();
+    let leader = peer(move |request| match request.contains("/v1/batches") {
+        true => Act::Answer(batch(job("done", 2)).to_string()),
+        false => Act::Answer(job("done", 2).to_string()),
+    });
+    let client = client(&[&leader.await]);
+    assert_eq!(client.check_identity(&own.jobs[0]).await.unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!(client.wait(own, |_| {}).await.unwrap_err().kind, ErrorKind::NotFound);
+}

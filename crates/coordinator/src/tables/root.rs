@@ -93,7 +93,12 @@ impl Root {
             }
         };
         cx.inherit_uptime(record.uptime);
-        record.history.closed = record.history.closed.max(abandoned);
+        if abandoned > record.history.closed {
+            record.history.closed = abandoned;
+            // Clients may still hold the ids that are given up.
+            record.jobs = record.jobs.max(id_of_clock(cx.timestamp()));
+            record.batches = record.batches.max(id_of_clock(cx.timestamp()));
+        }
         if let Some(restored) = restored_in {
             record.history.closed = record.history.closed.max(restored);
             record.jobs = record.jobs.max(restored.0 * IDS_PER_TERM);
@@ -290,7 +295,7 @@ fn table_of(name: &str) -> Option<&str> {
 /// A root in place of one that cannot be read, with counters beyond every id that was given out. Removed jobs leave no
 /// record, so as after a restore it is the clock that keeps their ids from being used again.
 fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
-    let by_clock = term_of_clock(UNIX_EPOCH + Duration::from_millis(timestamp)) * IDS_PER_TERM;
+    let by_clock = id_of_clock(timestamp);
     Some(RootRecord {
         cluster: ClusterId(keys::<RootRecord>(contents).next()?),
         batches: keys::<BatchRecord>(contents).fold(by_clock, u64::max),
@@ -298,6 +303,11 @@ fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
         history: History::default(),
         uptime: 0,
     })
+}
+
+/// A number beyond every id that was given out before this time.
+fn id_of_clock(timestamp: u64) -> u64 {
+    term_of_clock(UNIX_EPOCH + Duration::from_millis(timestamp)) * IDS_PER_TERM
 }
 
 /// The numbers in the names of a table's records, whether or not those can be read.

@@ -68,6 +68,18 @@ fn what_an_old_catalogue_has_forgotten_goes_at_the_operators_word_which_later_le
 }
 
 #[test]
+fn the_ids_of_an_abandoned_term_are_not_given_out_again() {
+    let mut rig = Rig::new(4, None);
+    let old = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    rig.lead_on(old, 2, Config { abandoned_term: 1, started_at: 1_800_000_000_000, ..config() });
+    rig.rejoin(0..4);
+    rig.submit(vec![lone(1, "a")]);
+    let job = rig.cluster.job_statuses().remove(0);
+    assert!(job.id.0 > 1 && job.batch.0 > 1);
+}
+
+#[test]
 fn a_node_that_slept_through_many_leaders_accuses_nobody() {
     let (mut rig, _) = job_done_since_backup();
     for number in 1..50 {
