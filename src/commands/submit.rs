@@ -2,14 +2,14 @@
 //!
 //! Each result is downloaded as soon as its job is done, while the rest of the batch runs.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use futures::StreamExt;
 use futures::channel::mpsc;
+use futures::{StreamExt, stream};
 use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
 use tokio::runtime::Handle;
@@ -138,7 +138,8 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
     let bar = console.progress("Running", batch.jobs.len() as u64);
     let (send_done, done) = mpsc::unbounded();
     let bar = &bar;
-    let mut sent = BTreeSet::new();
+    let mut first_endings = BTreeMap::new();
+    let sent = &mut first_endings;
     let waiting = client.wait(batch, move |batch| {
         bar.set_position(batch.ended() as u64);
         // A job that cannot start says why.
@@ -148,7 +149,8 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
             obstacle.unwrap_or_else(|| format!("{} of {} jobs", batch.ended(), batch.jobs.len())),
         );
         for job in &batch.jobs {
-            if job.state.has_ended() && sent.insert(job.id) {
+            if job.state.has_ended() && !sent.contains_key(&job.id) {
+                sent.insert(job.id, job.state);
                 // The receiver outlives this closure.
                 let _ = send_done.unbounded_send(job.clone());
             }
@@ -162,11 +164,14 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
         Some(out) => JobFolders(out).withdraw(&job).await,
         None => Ok(()),
     };
-    let downloads = done.map(fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>();
+    let downloads = done.map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>();
     // One download that fails stops neither the others nor the wait.
     let (batch, downloads) = tokio::join!(waiting, downloads);
     let batch = batch?;
-    downloads.into_iter().collect::<Result<()>>()?;
+    // A job that had no result may have been rerun since. Its folder has been dealt with by now.
+    let reruns = batch.jobs.iter().filter(|job| first_endings[&job.id] != job.state).cloned();
+    let late = stream::iter(reruns).map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>().await;
+    downloads.into_iter().chain(late).collect::<Result<()>>()?;
     Ok(batch)
 }
 

@@ -292,3 +292,25 @@ fn no_url_is_taken_for_a_local_folder() -> Result<()> {
     }
     fixture.command("generate --model rmat --edges 10 --out s3://lake/data").fail(&["on a disk"]).map(drop)
 }
+
+#[test]
+fn a_job_that_is_rerun_while_its_batch_is_followed_is_downloaded() -> Result<()> {
+    let fixture = two_nights()?;
+    search(&fixture, "monday")?.succeed()?;
+    let aside = fixture.path("out/.earlier-near");
+    // With one machine, no job can end by itself.
+    let node = fixture.cluster.status()?.nodes.remove(0);
+    node.signal("KILL")?;
+    eventually(|| (!node.is_alive()).then_some(()).context("the node is still alive"))?;
+    let jobs = [json!({"name": "near", "algorithm": "bfs", "sources": [2]}), json!({"algorithm": "degree"})];
+    let submit = fixture.submit("monday", &jobs)?.path("--out", fixture.path("out")).spawn()?;
+    eventually(|| aside.join("_SUCCESS").exists().then_some(()).context("nothing is set aside"))?;
+    let id = fixture.job("near")?.id;
+    fixture.command(&format!("cancel {id}")).succeed()?;
+    eventually(|| names(&aside).is_empty().then_some(()).context("the cancellation has not been seen"))?;
+    fixture.command(&format!("rerun {id}")).succeed()?;
+    fixture.cluster.up()?;
+    assert!(submit.wait_with_output()?.status.success());
+    assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
+    Ok(())
+}
