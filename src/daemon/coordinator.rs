@@ -72,7 +72,7 @@ fn parse_past_term(text: &str) -> Result<u64, &'static str> {
     /// For leaders that changed in quick succession, and for clocks that differ.
     const SLACK: u64 = 100_000;
     let latest = phantom_catalogue::term_of_clock(std::time::SystemTime::now()) + SLACK;
-    let term = text.parse().ok().filter(|&term| term <= latest);
+    let term = text.parse().ok().filter(|&term| term <= latest.min(phantom_catalogue::LAST_TERM_OF_CLOCK));
     term.ok_or(
         "by this machine's clock, no such term has been; give the one that the restore or the log names",
     )

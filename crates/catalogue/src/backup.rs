@@ -22,8 +22,10 @@ use crate::store::Error;
 const MAGIC: &[u8] = b"phantom catalogue\n";
 /// The name under which a restored catalogue keeps the term of its latest restore.
 const RESTORED: &str = "restored";
-/// The start of 2026, from which a restore counts its term in seconds. Terms must fit in 31 bits.
+/// The start of 2026, from which a restore counts its term in seconds.
 const TERM_ORIGIN: Duration = Duration::from_secs(1_767_225_600);
+/// The last term that may be taken from a clock, which is in 2093. Terms must fit in 31 bits, and later leaders need some too.
+pub const LAST_TERM_OF_CLOCK: u64 = (1 << 31) - (1 << 24);
 
 /// The catalogue as it was after one write.
 #[derive(Clone, Debug, PartialEq, Eq)]

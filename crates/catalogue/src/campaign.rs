@@ -20,7 +20,7 @@ use crate::head::Head;
 use crate::leader::Rescue;
 use crate::log::Log;
 use crate::term::HEARTBEAT;
-use crate::{Backup, Contents, Deposed, Error, Leader, Store};
+use crate::{Backup, Contents, Deposed, Error, LAST_TERM_OF_CLOCK, Leader, Store, term_of_clock};
 
 /// How this process's last term ended.
 #[derive(Clone)]
@@ -128,6 +128,9 @@ impl Catalogue {
     ///
     /// This deposes any leader. It works on a damaged catalogue, but not on one in a newer format.
     pub async fn restore(&self, backup: Backup, now: SystemTime) -> Result<u64, Deposed> {
+        if term_of_clock(now) > LAST_TERM_OF_CLOCK {
+            return Err(Error::new("this machine's clock is decades ahead; set it, and try again").into());
+        }
         let seen = self.store.head().await?;
         let old = match Head::decode_or_blank(seen.as_deref()) {
             Ok(head) => head,
@@ -135,6 +138,11 @@ impl Catalogue {
             Err(_) => Head { is_damaged: true, ..Head::default() },
         };
         let head = self.successor(&old, "restore", backup.spent_term(now));
+        if head.term > u32::MAX.into() {
+            let reason =
+                "the store's term is from a wrong clock; restore into an empty store, as docs/backup.md says";
+            return Err(Error::new(reason).into());
+        }
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
         log.replace(&backup.into_restored(log.term())).await?;
         Ok(log.term())

@@ -87,3 +87,16 @@ async fn a_catalogue_in_a_newer_format_is_neither_led_nor_restored_over() {
     assert!(catalogue.restore(backup, minutes_into_2027(0)).await.is_err());
     assert_eq!(store.head().await.unwrap().unwrap(), newer);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_takes_no_term_that_does_not_fit() {
+    let store = Memory::default();
+    let backup = backup_with_one_write(&store).await;
+    let catalogue = Catalogue::new(store.clone());
+    assert!(catalogue.restore(backup.clone(), minutes_into_2027(70 * 366 * 24 * 60)).await.is_err());
+    assert!(catalogue.peek().await.unwrap().contains_key("after"));
+
+    drop(catalogue.clone().with_terms_after(1 << 32).campaign("leader", PATIENCE).await);
+    let refusal = catalogue.restore(backup, minutes_into_2027(0)).await.unwrap_err();
+    assert!(refusal.to_string().contains("empty store"));
+}

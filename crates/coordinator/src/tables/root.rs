@@ -317,7 +317,7 @@ fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
 
 /// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
 pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
-    let (Some(old), Some(new)) = (root_of(backup), root_of(stored)) else { return };
+    let (Some(mut old), Some(new)) = (root_of(backup), root_of(stored)) else { return };
     if old.cluster != new.cluster {
         return;
     }
@@ -327,18 +327,21 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
         replaced.map(|past| (past.name(), serde_json::to_vec(&past).expect("a record is JSON").into())),
     );
     if new.history.revocation > old.history.revocation {
-        keep_revocations(backup, old, stored, &new);
+        old.history.revocation = new.history.revocation;
+        keep_tokens(backup, stored);
     }
+    // The clock may have been ahead at an earlier restore, and is then no bound on the ids that were given out.
+    old.jobs = old.jobs.max(new.jobs);
+    old.batches = old.batches.max(new.batches);
+    backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
 }
 
-/// Gives a `backup` with the root `old` the tokens of a catalogue that has revoked one since.
-fn keep_revocations(backup: &mut Contents, mut old: RootRecord, stored: &Contents, new: &RootRecord) {
-    old.history.revocation = new.history.revocation;
+/// Gives a `backup` the tokens of a catalogue that has revoked one since.
+fn keep_tokens(backup: &mut Contents, stored: &Contents) {
     let is_token = |name: &str| table_of(name) == Some(Token::TABLE);
     backup.retain(|name, _| !is_token(name));
     let tokens = stored.iter().filter(|(name, _)| is_token(name));
     backup.extend(tokens.map(|(name, value)| (name.clone(), value.clone())));
-    backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
 }
 
 /// Whether restoring `backup` would destroy another cluster's catalogue. One that no node has joined does not count,

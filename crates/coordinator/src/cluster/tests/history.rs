@@ -125,6 +125,20 @@ fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_
 }
 
 #[test]
+fn a_restore_goes_on_from_the_ids_in_the_store_if_those_are_ahead_of_its_term() {
+    let (mut rig, mut backup) = job_done_since_backup();
+    rig.lead_on(restored(backup.clone(), 50), 51, config());
+    rig.rejoin(0..4);
+    let unknown = |name: usize| json!({"name": name.to_string(), "algorithm": "none"});
+    (0..3).for_each(|_| rig.submit((0..8000).map(unknown).collect()));
+    crate::prepare_restore(&mut backup, &rig.catalogue);
+    rig.lead_on(restored(backup, 52), 53, config());
+    rig.rejoin(0..4);
+    rig.submit(vec![lone(1, "a")]);
+    assert_eq!(rig.cluster.job_statuses().last().unwrap().id, JobId(524_001));
+}
+
+#[test]
 fn a_rotten_pack_may_hold_what_a_restored_backup_does_not_list_and_is_kept_as_long() {
     let (mut rig, backup) = job_done_since_backup();
     (0..4).for_each(|node| rig.rot_outputs(node));
