@@ -64,13 +64,46 @@ impl PackStore {
     /// Rewrites each pack whose table has rotted on the disk but is still in the cache. Its blobs can be read for
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
-        for pack in self.packs_where(|_| true) {
-            if pack.check_table(&*self.disk).is_err_and(|error| !is_exhaustion(&error)) {
-                self.index.lock().condemn(pack);
-            }
+        self.packs_where(|_| true).into_iter().for_each(|pack| _ = self.condemn_if_rotten(pack));
+        let _compacting = self.compacting.lock();
+        let collected = self.collect_garbage();
+        // That ends at its first failure, which must not keep the other packs in danger.
+        let condemned = self.packs_where(|pack| pack.is_condemned);
+        condemned.into_iter().map(|pack| self.rescue(pack)).fold(collected, Result::and)
+    }
+
+    /// The same for one pack. After a success, a restart would find all of its blobs that still count.
+    pub fn scrub_table(&self, pack: PackId) -> Result<()> {
+        if !self.condemn_if_rotten(pack)? {
+            return Ok(());
         }
         let _compacting = self.compacting.lock();
-        self.collect_garbage()
+        self.rescue(pack)
+    }
+
+    fn condemn_if_rotten(&self, pack: PackId) -> io::Result<bool> {
+        match pack.check_table(&*self.disk) {
+            Ok(()) => Ok(false),
+            Err(error) if is_exhaustion(&error) => Err(error),
+            Err(_) => {
+                self.index.lock().set_condemned(pack, true);
+                Ok(true)
+            }
+        }
+    }
+
+    /// Rewrites a condemned pack or, if there is no room for that, only its table.
+    fn rescue(&self, pack: PackId) -> Result<()> {
+        match self.reclaim(pack) {
+            Err(Error::Full) => {}
+            outcome => return outcome,
+        }
+        if pack.check_table(&*self.disk).is_err() {
+            let Some(table) = self.table(pack)? else { return Ok(()) };
+            pack.restore_table(&*self.disk, &table.entries)?;
+        }
+        self.index.lock().set_condemned(pack, false);
+        Ok(())
     }
 
     /// Merges the small packs into few, if there are many.

@@ -37,7 +37,7 @@ pub(crate) struct Summary {
     /// A bit for each position in its table. It is empty while none is dead.
     dead: Vec<u64>,
     /// Whether its table has rotted on the disk.
-    is_condemned: bool,
+    pub is_condemned: bool,
     /// What the disk has failed to read of it. While there is any, its file is kept.
     pub withheld: Withheld,
 }
@@ -124,9 +124,15 @@ impl Index {
         }
     }
 
-    /// Makes a pack count as wasteful, however much of it lives.
-    pub fn condemn(&mut self, pack: PackId) {
-        self.packs.entry(pack).and_modify(|summary| summary.is_condemned = true);
+    /// A pack that is condemned counts as wasteful, however much of it lives.
+    pub fn set_condemned(&mut self, pack: PackId, is_condemned: bool) {
+        self.packs.entry(pack).and_modify(|summary| summary.is_condemned = is_condemned);
+    }
+
+    /// Keeps the bytes of a blob that has been [killed](Self::kill), and lists its shard so that it can be deleted.
+    pub fn withhold(&mut self, pack: PackId, id: BlobId) {
+        self.begin(id);
+        self.packs.entry(pack).and_modify(|summary| summary.withheld.add_blob(id));
     }
 
     pub fn withheld_mut(&mut self, pack: PackId) -> Option<&mut Withheld> {

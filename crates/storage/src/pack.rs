@@ -133,6 +133,20 @@ impl PackId {
         find_table(&*file, MAGIC)?.check(&*file)
     }
 
+    /// Writes the table again where it was, which takes no room. It fails unless that fills the file exactly from its last blob on.
+    /// The entries are in the order of their blobs, as they were, so a table that was only misread comes to no harm.
+    pub fn restore_table(self, disk: &dyn Disk, entries: &[Entry]) -> io::Result<()> {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_unstable_by_key(|(_, extent)| (extent.offset, extent.size));
+        let start = entries.iter().map(|(_, extent)| extent.offset + extent.size).max().unwrap_or(0);
+        let file = disk.open(&self.file())?;
+        if file.size()? != start + encode_table(entries.iter().copied(), |_, _| Ok(()))? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        encode_table(entries.into_iter(), |at, bytes| file.write_at(start + at, bytes))?;
+        file.sync()
+    }
+
     /// Reads a few of the table's entries, from its byte `start` on, and says where the next begin if there are more.
     /// No checksum vouches for them.
     pub fn read_entries(self, disk: &dyn Disk, start: u64) -> io::Result<(Table, Option<u64>)> {
@@ -146,7 +160,10 @@ impl PackId {
         }
         let mut entries = Table::from_iter(std::iter::from_fn(|| take(&mut rest)));
         let next = start + (bytes.len() - rest.len()) as u64;
-        let has_more = next < place.size && !entries.is_empty();
+        let has_more = next < place.size;
+        if has_more && entries.is_empty() {
+            return Err(damaged("the table is malformed"));
+        }
         entries.retain(|(_, extent)| extent.ends_by(place.offset));
         Ok((entries, has_more.then_some(next)))
     }
@@ -247,7 +264,7 @@ impl Draft {
 
     /// Makes the pack durable, under the number `id`. It takes the draft, because a failed fsync must never be tried again.
     pub fn seal(mut self, id: PackId) -> io::Result<Table> {
-        self.write_table()?;
+        encode_table(self.table.iter(), |at, bytes| self.file.write_at(self.size + at, bytes))?;
         self.file.sync()?;
         // Repair would otherwise put a copy back, again and again, on a disk that takes writes and fails every read.
         self.file.read_at(self.size, &mut [0])?;
@@ -259,29 +276,34 @@ impl Draft {
         self.disk.sync().inspect_err(|_| drop(self.disk.remove(&id.file())))?;
         Ok(std::mem::take(&mut self.table))
     }
+}
 
-    /// Writes the table, a little at a time, and the footer.
-    fn write_table(&self) -> io::Result<()> {
-        const ENCODABLE: &str = "a table can be encoded";
-        let mut bytes = postcard::to_stdvec(&self.table.len()).expect(ENCODABLE);
-        let mut written = 0;
-        let mut checksum = RunningChecksum::default();
-        for entry in &self.table {
-            bytes = postcard::to_extend(entry, bytes).expect(ENCODABLE);
-            if bytes.len() >= COPIED_AT_ONCE {
-                self.file.write_at(self.size + written, &bytes)?;
-                checksum.add(&bytes);
-                written += bytes.len() as u64;
-                bytes.clear();
-            }
+/// Encodes a table and its footer, and hands them to `write` a little at a time, with where in them each part begins.
+/// Returns their size.
+fn encode_table<'a>(
+    entries: impl ExactSizeIterator<Item = &'a Entry>,
+    write: impl Fn(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<u64> {
+    const ENCODABLE: &str = "a table can be encoded";
+    let mut bytes = postcard::to_stdvec(&entries.len()).expect(ENCODABLE);
+    let mut written = 0;
+    let mut checksum = RunningChecksum::default();
+    for entry in entries {
+        bytes = postcard::to_extend(entry, bytes).expect(ENCODABLE);
+        if bytes.len() >= COPIED_AT_ONCE {
+            write(written, &bytes)?;
+            checksum.add(&bytes);
+            written += bytes.len() as u64;
+            bytes.clear();
         }
-        checksum.add(&bytes);
-        let size = written + bytes.len() as u64;
-        bytes.extend(size.to_le_bytes());
-        bytes.extend(checksum.value().to_le_bytes());
-        bytes.extend(MAGIC);
-        self.file.write_at(self.size + written, &bytes)
     }
+    checksum.add(&bytes);
+    let size = written + bytes.len() as u64;
+    bytes.extend(size.to_le_bytes());
+    bytes.extend(checksum.value().to_le_bytes());
+    bytes.extend(MAGIC);
+    write(written, &bytes)?;
+    Ok(size + FOOTER_BYTES)
 }
 
 impl Drop for Draft {

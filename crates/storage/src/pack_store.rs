@@ -45,6 +45,9 @@ struct Place {
     position: usize,
 }
 
+/// The blobs of two packs whose higher copy fails its check, each with whether both were written with the same bytes.
+type Doubts = BTreeMap<BlobId, bool>;
+
 /// Blobs that share packs. Whoever writes while one pack is being sealed shares the next one's fsync.
 #[derive(Default)]
 struct Group {
@@ -150,8 +153,7 @@ impl PackStore {
             // Otherwise it was moved or deleted while we read.
             if index.is_live(pack, position) {
                 index.kill(pack, &table, |other| other == id);
-                index.begin(id);
-                index.withheld_mut(pack).expect("the blob was live").add_blob(id);
+                index.withhold(pack, id);
                 drop(index);
                 self.changed.notify_one();
                 warn!(%id, file = pack.file(), %error, "a blob cannot be read");
@@ -285,9 +287,9 @@ impl PackStore {
         self.enter(pack, table, false)
     }
 
-    /// As [`Self::add`]. A pack that `was_found` on the disk may be a stray copy that no scrub has read, so its damaged blobs
-    /// replace no sound ones.
-    fn enter(&self, pack: PackId, table: SortedTable, was_found: bool) -> io::Result<()> {
+    /// As [`Self::add`]. If the pack `was_found` on the disk, either of two copies may be one that no scrub has read. So the
+    /// higher replaces the lower only if it is sound, and is withheld otherwise.
+    pub fn enter(&self, pack: PackId, table: SortedTable, was_found: bool) -> io::Result<()> {
         let _adding = self.adding.lock();
         let mut overlapping = BTreeSet::new();
         for shard in table.entries.chunk_by(|(a, _), (b, _)| (a.object, a.shard) == (b.object, b.shard)) {
@@ -298,49 +300,56 @@ impl PackStore {
         for other in overlapping {
             others.extend(self.table(other)?.map(|table| (other, table)));
         }
-        let mut worse = BTreeSet::new();
-        for (other, other_table) in others.iter().filter(|_| was_found) {
-            worse.extend(self.worse_copies(pack, &table, *other, other_table));
+        let mut doubts = Vec::new();
+        for (other, other_table) in &others {
+            doubts.push(if was_found {
+                self.doubts(pack, &table, *other, other_table)
+            } else {
+                Doubts::new()
+            });
         }
         let table = Arc::new(table);
         self.tables.lock().insert(pack, table.clone());
         let mut index = self.index.lock();
         index.add(pack, &table);
-        if !worse.is_empty() {
-            warn!(file = pack.file(), blobs = worse.len(), "ignoring damaged copies of sound blobs");
-            index.kill(pack, &table, |id| worse.contains(&id));
-        }
-        for (other, other_table) in others {
-            if other < pack {
-                index.kill(other, &other_table, |id| table.position(id).is_some() && !worse.contains(&id));
+        for ((other, other_table), doubts) in others.iter().zip(doubts) {
+            let stays_below = |id| doubts.get(&id) == Some(&true);
+            if *other < pack {
+                index.kill(*other, other_table, |id| table.position(id).is_some() && !stays_below(id));
+                index.kill(pack, &table, |id| doubts.contains_key(&id));
             } else {
                 let entries = other_table.entries.iter().enumerate();
-                let live = entries.filter(|&(position, _)| index.is_live(other, position));
+                let live = entries.filter(|&(position, _)| index.is_live(*other, position));
                 let live = BTreeSet::from_iter(live.map(|(_, &(id, _))| id));
-                index.kill(pack, &table, |id| live.contains(&id));
+                index.kill(pack, &table, |id| live.contains(&id) && !stays_below(id));
+                index.kill(*other, other_table, |id| doubts.contains_key(&id));
+            }
+            for (&id, &is_same) in &doubts {
+                index.withhold(pack.max(*other), id);
+                if !is_same {
+                    index.withhold(pack.min(*other), id);
+                    index.withheld_mut(pack.min(*other)).into_iter().for_each(|it| it.mark_outdated(id));
+                }
             }
         }
         Ok(())
     }
 
-    /// The blobs that fail their check in a `pack`, and whose same bytes are live and sound in an `other`.
-    fn worse_copies(
-        &self,
-        pack: PackId,
-        table: &SortedTable,
-        other: PackId,
-        other_table: &SortedTable,
-    ) -> Vec<BlobId> {
-        let is_sound = |pack: PackId, extent: Extent| {
-            self.disk.open_to_read(&pack.file()).and_then(|file| extent.check(&*file)).is_ok()
-        };
-        let worse = |(position, &(id, theirs)): (usize, &(BlobId, Extent))| {
+    /// Reads the higher copy of each blob that a `pack` has and that is live in an `other`.
+    fn doubts(&self, pack: PackId, table: &SortedTable, other: PackId, other_table: &SortedTable) -> Doubts {
+        let doubt = |(position, &(id, theirs)): (usize, &(BlobId, Extent))| {
             let (_, own) = table.entries[table.position(id)?];
-            let is_live = self.index.lock().is_live(other, position);
-            let is_same = (own.size, own.checksum) == (theirs.size, theirs.checksum);
-            (is_live && is_same && !is_sound(pack, own) && is_sound(other, theirs)).then_some(id)
+            self.index.lock().is_live(other, position).then_some(())?;
+            let (higher, extent) = if pack > other { (pack, own) } else { (other, theirs) };
+            let file = self.disk.open_to_read(&higher.file());
+            file.and_then(|file| extent.check(&*file)).err()?;
+            Some((id, (own.size, own.checksum) == (theirs.size, theirs.checksum)))
         };
-        other_table.entries.iter().enumerate().filter_map(worse).collect()
+        let doubts = Doubts::from_iter(other_table.entries.iter().enumerate().filter_map(doubt));
+        if !doubts.is_empty() {
+            warn!(file = pack.max(other).file(), blobs = doubts.len(), "withholding damaged duplicates");
+        }
+        doubts
     }
 
     fn group(&self, key: Object) -> Arc<Group> {

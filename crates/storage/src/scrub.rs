@@ -25,7 +25,7 @@ impl PackStore {
     /// The first part starts at 0. All parts together have every live blob, and may have some dead ones.
     pub fn part_to_scrub(&self, pack: PackId, start: u64) -> Result<Part> {
         let is_large = self.index.lock().summary(pack).is_some_and(|pack| pack.live_blobs > MOST_LOOKED_UP);
-        if start == 0 && !is_large {
+        if (start == 0 && !is_large) || !self.index.lock().has_live_blobs(pack) {
             return Ok(Part {
                 blobs: self.live_blobs(pack)?.into_iter().map(|id| (id, None)).collect(),
                 next: None,

@@ -100,7 +100,7 @@ impl Operation for Verify {
     async fn apply(self, store: &Store, _: Vec<Bytes>) -> Reply<Self> {
         store.spares().call_off(self.0, self.1);
         // Another node is about to drop its copy, which it must not do for one that a restart would not find.
-        store.check_place().await?;
+        store.check_lasting(self.0, self.1).await?;
         let mut sound = 0;
         for piece in store.pieces(self.0, self.1).await? {
             sound += u32::from(store.check(self.0.blob(self.1, piece)).await.is_ok());

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,11 +16,13 @@ use tokio::sync::watch;
 
 use crate::pack::PackId;
 use crate::pack_store::PackStore;
+use crate::scrub::Part;
 use crate::sending::{Room, SendLimit};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
 use crate::tail::{Note, Tail};
 use crate::values::Values;
+use crate::version::open_values;
 use crate::withheld::Withheld;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Slice, Stock};
 
@@ -30,6 +32,9 @@ const EPOCH: &str = "epoch";
 const LEAST_READ: usize = 16 << 10;
 /// A copy of a store is synced after about this many blobs. Each may keep a file open until then.
 const BLOBS_PER_SYNC: usize = 256;
+/// How often the scrub tries to list some blobs of a pack before it leaves the rest to its next round.
+const TRIES_AT_A_PART: usize = 3;
+const PAUSE_AT_A_PART: Duration = Duration::from_secs(1);
 
 /// For how long a read is waited for on a disk that hangs.
 const LAST_READ: Duration = Duration::from_secs(5);
@@ -48,6 +53,7 @@ struct Inner {
     pack_store: PackStore,
     /// Absent until the disk has delivered them.
     values: Mutex<Option<Values>>,
+    tries_at_values: AtomicU32,
     tail: Mutex<Tail>,
     epoch: AtomicU64,
     scratch: Scratch,
@@ -66,7 +72,7 @@ impl Inner {
     fn with_values(&self, change: impl FnOnce(&mut Values) -> std::io::Result<()>) -> Result<()> {
         let mut values = self.values.lock();
         if values.is_none() {
-            *values = crate::version::open_values(&*self.pack_store.disk)?;
+            *values = open_values(&*self.pack_store.disk, &self.tries_at_values)?;
         }
         let values = values.as_mut().ok_or_else(|| Error::Disk("the file `values` cannot be read".into()))?;
         let changed = change(values);
@@ -81,7 +87,8 @@ impl Store {
     /// format is refused with [`Error::Unsupported`].
     pub async fn open(disk: Arc<dyn Disk>, workers: Workers) -> Result<Self> {
         let open = move || -> Result<Inner> {
-            let values = crate::version::open_values(&*disk)?;
+            let tries_at_values = AtomicU32::new(0);
+            let values = open_values(&*disk, &tries_at_values)?;
             let pack_store = PackStore::open(disk.clone())?;
             let numbers = values.as_ref().map(Values::numbers).unwrap_or_default();
             let epoch = AtomicU64::new(numbers.get(EPOCH).copied().unwrap_or(0));
@@ -89,6 +96,7 @@ impl Store {
                 pack_store,
                 numbers: Mutex::new(numbers),
                 values: Mutex::new(values),
+                tries_at_values,
                 tail: Mutex::default(),
                 epoch,
                 scratch: Scratch::new(disk),
@@ -278,8 +286,7 @@ impl Store {
         for pack in self.inner.pack_store.packs_where(|_| true) {
             let mut next = Some(0);
             while let Some(from) = next {
-                let part = self.blocking(move |inner| inner.pack_store.part_to_scrub(pack, from)).await;
-                let part = part.unwrap_or_default();
+                let part = self.part_to_scrub(pack, from).await;
                 next = part.next;
                 for (id, place) in part.blobs {
                     match self.reading(move |inner| inner.pack_store.scrub_blob(pack, id, place)).await {
@@ -293,6 +300,20 @@ impl Store {
             }
         }
         damaged
+    }
+
+    /// A table that keeps failing has its pack rewritten, which checks the blobs, or withheld.
+    async fn part_to_scrub(&self, pack: PackId, from: u64) -> Part {
+        for _ in 0..TRIES_AT_A_PART {
+            if let Ok(part) = self.blocking(move |inner| inner.pack_store.part_to_scrub(pack, from)).await {
+                return part;
+            }
+            tokio::time::sleep(PAUSE_AT_A_PART).await;
+            if let Err(error) = self.blocking(move |inner| inner.pack_store.scrub_table(pack)).await {
+                tracing::warn!(%error, "cannot rewrite a pack");
+            }
+        }
+        Part::default()
     }
 
     /// Tries again to read what the disk has failed to, so that it counts again. Says whether some is still expected back.
@@ -379,9 +400,14 @@ impl Store {
         self.inner.scratch.clone()
     }
 
-    /// Fails if a restart would not find this store.
-    pub(crate) async fn check_place(&self) -> Result<()> {
-        self.blocking(|inner| Ok(inner.pack_store.disk.check_place()?)).await
+    /// Fails if a restart would not find this store, or those pieces of a shard that count once it has returned.
+    pub(crate) async fn check_lasting(&self, object: Object, shard: u32) -> Result<()> {
+        self.change_packs(move |store| {
+            store.disk.check_place()?;
+            let packs = Vec::from_iter(store.index.lock().packs_of_shard(object, shard));
+            packs.into_iter().try_for_each(|pack| store.scrub_table(pack))
+        })
+        .await
     }
 
     pub(crate) fn spares(&self) -> &Spares {

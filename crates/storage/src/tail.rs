@@ -1,6 +1,6 @@
 //! A bounded series of notes, of which the oldest are dropped. A node keeps the catalogue's latest writes in it.
 //!
-//! Notes are appended to one file, each after its length and its checksum. Once that file is long it is given a number, and
+//! Notes are appended to one file, each after its length and its checksum. Once that file is long or ends in damage it is given a number, and
 //! the oldest of those with numbers are removed. The notes are read a file at a time, so that they take little memory.
 //!
 //! A *base* is a file of notes that stand for all before them. Its name has the number of the first file that it does not stand
@@ -112,10 +112,14 @@ impl Tail {
 
     /// Appends the notes durably. If that fails, the next ones take their place.
     fn append(&mut self, disk: &dyn Disk, notes: &[Bytes]) -> io::Result<()> {
+        let mut has_damaged_end = false;
         if self.open.is_none() {
-            self.open = Some(open(disk)?);
+            let (file, end) = open(disk)?;
+            // What follows the last sound note may only have been misread, so it is not written over.
+            has_damaged_end = end < file.size()?;
+            self.open = Some((file, end));
         }
-        if self.open.take_if(|(_, end)| *end >= FILE_BYTES).is_some() {
+        if self.open.take_if(|(_, end)| has_damaged_end || *end >= FILE_BYTES).is_some() {
             disk.rename(FILE, &old_name(next_number(disk)?))?;
             let unfinished = self.unfinished.as_ref().map(|base| base.number);
             let finished = numbers(disk, BASE_PREFIX)?.first().copied();

@@ -2,15 +2,19 @@
 //!
 //! They live in one file of two slots that are overwritten in turn: a torn write spoils only the slot
 //! that was not in use, and a change needs no new space, so a node with a full disk can still be fenced.
-//! A slot is a checksum, a generation and the values, padded with zeros.
+//! A slot is a checksum, a generation and the values, padded with zeros. A file with no sound slot may only have been
+//! misread, so it is set aside and not written over.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use tracing::warn;
 
+use crate::Error;
 use crate::disk::{Disk, File};
 use crate::extent::{is_damage, read_steadily};
+use crate::pack::PackId;
 
 pub(crate) const FILE: &str = "values";
 const SLOT_BYTES: usize = 4096;
@@ -22,6 +26,7 @@ pub(crate) struct Values {
     file: Box<dyn File>,
     generation: u64,
     values: BTreeMap<String, Bytes>,
+    are_lost: bool,
 }
 
 impl Values {
@@ -55,8 +60,37 @@ impl Values {
             file.sync()?;
             disk.sync()?;
         }
+        // A first start that was cut short leaves no sound slot either, but it leaves no pack.
+        let are_lost = newest.is_none()
+            && size >= SLOT_BYTES as u64
+            && disk.list()?.iter().any(|name| PackId::of_file(name).is_some());
         let (generation, values) = newest.unwrap_or_default();
-        Ok(Self { file, generation, values })
+        Ok(Self { file, generation, values, are_lost })
+    }
+
+    /// Whether no slot was sound, although the folder has data whose owner they must have named.
+    pub fn are_lost(&self) -> bool {
+        self.are_lost
+    }
+
+    /// Gives the file another name, and begins a new one. If there is no room for that, it goes on with the old, since the
+    /// node may have the last copy of something.
+    pub fn set_aside(self, disk: &dyn Disk) -> io::Result<Self> {
+        let names = disk.list()?;
+        let mut candidates = (0u64..).map(|number| format!("{FILE}.damaged.{number}"));
+        let name = candidates.find(|name| !names.contains(name)).expect("some name is free");
+        disk.rename(FILE, &name)?;
+        match Self::open(disk) {
+            Ok(blank) => {
+                warn!(file = name, "the node's values keep failing their checksums, and have been set aside");
+                Ok(blank)
+            }
+            Err(error) => {
+                disk.rename(&name, FILE)?;
+                disk.sync()?;
+                if Error::from(&error) == Error::Full { Ok(self) } else { Err(error) }
+            }
+        }
     }
 
     pub fn number(&self, name: &str) -> Option<u64> {

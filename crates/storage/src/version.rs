@@ -4,6 +4,8 @@
 //! must keep that file readable as it is now. Each pack also ends in its own version, which catches packs that
 //! were copied in from a newer folder, and a newer folder that has lost its values.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use phantom_runtime::version::NODE_FOLDER;
 
 use crate::extent::{is_damage, is_out_of_reach};
@@ -12,15 +14,24 @@ use crate::values::Values;
 use crate::{Disk, Error, Result};
 
 const FORMAT: &str = "format";
+/// How often values of which no slot is sound are read before that is believed. A node tries once a second.
+const TRIES: u32 = 10;
 
 /// Opens the values of a folder that this build can read, and marks the folder with this build's format.
 /// Any other folder is refused, and nothing in it is changed. There are no values while the disk fails to deliver them.
-pub(crate) fn open_values(disk: &dyn Disk) -> Result<Option<Values>> {
+/// `tries` counts how often no slot has been sound.
+pub(crate) fn open_values(disk: &dyn Disk, tries: &AtomicU32) -> Result<Option<Values>> {
     check_packs(disk)?;
     let mut values = match Values::open(disk) {
         Err(error) if is_out_of_reach(&error) || is_damage(&error) => return Ok(None),
         values => values?,
     };
+    if values.are_lost() {
+        if tries.fetch_add(1, Relaxed) + 1 < TRIES {
+            return Ok(None);
+        }
+        values = values.set_aside(disk)?;
+    }
     // A folder without the number is new, or is from before the number was stored.
     let found = values.number(FORMAT);
     if let Some(found) = found {

@@ -2,7 +2,7 @@
 //!
 //! Neither shows anything about the data: the device may be away for a moment, or a cable or a cached page may be bad,
 //! and the same may go for the other copy. Such a blob is *withheld*. It does not count as a copy, so repair makes
-//! another, but its file is kept until the blob has been read after all, or has been written again, or has been deleted by order.
+//! another, but its file is kept until the blob has been read after all, here or where it was written again, or has been deleted by order.
 //!
 //! What is delivered wrong several times in a row is taken for *rotten*. Nobody waits for that and it is tried less
 //! often, but it is kept all the same. A pack whose table is rotten cannot say what is in it, so it is kept until the
@@ -28,6 +28,8 @@ pub(crate) struct Withheld {
     /// Whether it is the table that cannot be read, and with it every blob.
     pub table: bool,
     pub blobs: BTreeSet<BlobId>,
+    /// Blobs for which a higher pack withholds other bytes. Those may be the right ones, so these do not return.
+    outdated: BTreeSet<BlobId>,
     /// How many retries have delivered all of it wrong, since it last grew.
     mismatches: u32,
 }
@@ -40,6 +42,10 @@ impl Withheld {
     pub fn add_blob(&mut self, id: BlobId) {
         self.blobs.insert(id);
         self.mismatches = 0;
+    }
+
+    pub fn mark_outdated(&mut self, id: BlobId) {
+        self.outdated.insert(id);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,7 +79,7 @@ impl PackStore {
             if withheld.table {
                 self.retry_table(pack)?;
             } else {
-                self.retry_blobs(pack, withheld.blobs)?;
+                self.retry_blobs(pack, withheld)?;
             }
             if self.withheld(pack).is_empty()
                 && let Err(error) = self.reclaim(pack)
@@ -125,7 +131,7 @@ impl PackStore {
     fn retry_table(&self, pack: PackId) -> io::Result<bool> {
         match pack.read_table(&*self.disk) {
             Ok(entries) => {
-                self.add(pack, SortedTable::new(entries))?;
+                self.enter(pack, SortedTable::new(entries), true)?;
                 info!(file = pack.file(), "a pack can be read again");
                 self.changed.notify_one();
                 Ok(false)
@@ -138,13 +144,18 @@ impl PackStore {
         }
     }
 
-    fn retry_blobs(&self, pack: PackId, ids: BTreeSet<BlobId>) -> io::Result<()> {
+    fn retry_blobs(&self, pack: PackId, withheld: Withheld) -> io::Result<()> {
         let Some(table) = self.table(pack)? else { return Ok(()) };
         let mut sound = Vec::new();
         let mut wrong = BTreeSet::new();
-        for id in ids {
-            if self.is_stored(id)? {
+        for id in withheld.blobs {
+            // The copy that has replaced it may have rotted since.
+            if self.read(id, 0, 0).is_ok() {
                 self.index.lock().withheld_mut(pack).map(|withheld| withheld.blobs.remove(&id));
+                continue;
+            }
+            if withheld.outdated.contains(&id) {
+                wrong.insert(id);
                 continue;
             }
             let (_, extent) = table.entries[table.position(id).expect("it was withheld from this table")];

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
-use phantom_storage::{Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
+use phantom_storage::{Disk, Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
 use phantom_transport::{Address, Client, Network, Secret, Server};
 use tokio::sync::Semaphore;
 
@@ -127,6 +127,17 @@ async fn a_spare_copy_is_kept_while_a_holder_has_rot_that_nobody_has_noticed() {
     replica.replicas.repair(0, &at(&spare)).await.unwrap();
     spare.replicas.release(&at(&replica)).await.unwrap();
     assert_eq!(spare.store.stock().holdings().collect::<Vec<_>>(), []);
+    assert_whole_after_power_loss(&replica).await;
+}
+
+#[tokio::test]
+async fn a_spare_copy_is_not_dropped_for_one_whose_table_is_sound_only_in_memory() {
+    let spare = node().await;
+    let replica = node().await;
+    upload(&spare, &[&spare, &replica]).await.unwrap();
+    let pack = replica.disk.open("00000000.pack").unwrap();
+    pack.write_at(pack.size().unwrap() - 20, b"rot").and_then(|()| pack.sync()).unwrap();
+    spare.replicas.release(&whole_at(&replica)).await.unwrap();
     assert_whole_after_power_loss(&replica).await;
 }
 

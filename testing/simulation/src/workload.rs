@@ -365,11 +365,9 @@ impl Workload {
             world.hosts().for_each(|host| world.start(host));
             let files = world.disks.iter().map(phantom_storage::Disk::list);
             let files = files.collect::<Result<Vec<_>, _>>()?;
-            if files
-                .iter()
-                .flatten()
-                .all(|name| ["values", "tail", "tail.base", "tail.base.0"].contains(&name.as_str()))
-            {
+            // A tail that ends in damage is given a number, and so are values that are set aside.
+            let own = ["values", "values.damaged.", "tail", "tail.", "tail.base", "tail.base."];
+            if files.iter().flatten().all(|name| own.contains(&name.trim_end_matches(char::is_numeric))) {
                 return Ok(());
             }
             self.client.wait(PATIENCE).with_context(|| format!("garbage is left: {files:?}"))?;

@@ -60,7 +60,7 @@ impl Cluster {
             Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
-            Report::Damage => self.replication.request_listing(node),
+            Report::Damage => self.replication.note_damage(node),
             Report::Witnessed(stamp) => self.witnesses.hear(node, stamp),
             Report::Kept(true) => self.witnesses.expect(node),
             Report::Kept(false) | Report::LacksBase => {}
@@ -260,17 +260,24 @@ impl Cluster {
     }
 
     /// A pack whose table fails its checksum may hold the last copy of anything, and may yet be read. So it is kept while
-    /// anything lacks a copy, and while the catalogue may not list all that needs one.
+    /// anything lacks a copy, and while the catalogue may not list all that needs one. The other copies are known only from
+    /// listings, so all nodes first list their disks again.
     fn discard_rotten_packs(&mut self, node: NodeId, stock: &Stock) {
-        if !stock.rotten_packs.is_empty()
-            && self.members.is_assembled()
+        if !stock.rotten_packs.is_empty() && self.has_all_copies() {
+            self.replication.propose_discard(node, &stock.rotten_packs, self.cx.now());
+        }
+        for (node, packs) in self.replication.take_due_discards(self.members.roster()) {
+            if let Some(session) = self.members.roster().session_of(node).filter(|_| self.has_all_copies()) {
+                self.cx.send_after_commit(session, Order::Discard(packs));
+            }
+        }
+    }
+
+    fn has_all_copies(&self) -> bool {
+        self.members.is_assembled()
             && self.members.doubt_about_catalogue().is_none()
             && self.tables.lists_everything()
             && self.replication.under_replicated(&self.members) == 0
-            && let Some(session) = self.members.roster().session_of(node)
-        {
-            self.cx.send_after_commit(session, Order::Discard(stock.rotten_packs.clone()));
-        }
     }
 
     /// Has a node delete whatever it lists that belongs to nothing, and has what may belong to something repaired.

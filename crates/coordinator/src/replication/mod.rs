@@ -73,6 +73,16 @@ struct RepairWorker {
     failure: Option<Failure>,
     backoff_until: Duration,
     next_listing_at: Duration,
+    /// Its rotten packs, if nothing seemed to lack a copy when it listed them.
+    proposed_discard: Option<ProposedDiscard>,
+    /// Two nodes that fail to discard their packs must not keep each other listing.
+    next_proposal_at: Duration,
+}
+
+struct ProposedDiscard {
+    packs: Vec<u64>,
+    /// The nodes that have not listed their disks since, or have met damage after that. They may have lost a copy.
+    unheard: BTreeSet<NodeId>,
 }
 
 /// If a sweep over the objects takes several rounds, a node that seeks the same things in vain could be busy with them
@@ -237,6 +247,8 @@ impl Replication {
             failure: None,
             backoff_until: now,
             next_listing_at: now + LISTING_INTERVAL,
+            proposed_discard: None,
+            next_proposal_at: now,
         };
         self.workers.insert(node, worker);
         self.inventory.update(node, stock, self.inventory.commits());
@@ -260,6 +272,38 @@ impl Replication {
 
     pub fn request_all_listings(&mut self) {
         self.workers.values_mut().for_each(|worker| worker.next_listing_at = Duration::ZERO);
+    }
+
+    /// Takes in that a node's last listing is out of date.
+    pub fn note_damage(&mut self, node: NodeId) {
+        self.proposed_discards().for_each(|proposal| _ = proposal.unheard.insert(node));
+        self.request_listing(node);
+    }
+
+    /// Has all other nodes list their disks before a node's rotten packs are discarded, unless that is under way for some.
+    pub fn propose_discard(&mut self, node: NodeId, packs: &[u64], now: Duration) {
+        let unheard = BTreeSet::from_iter(self.workers.keys().copied().filter(|&other| other != node));
+        let is_due =
+            |worker: &&mut RepairWorker| worker.proposed_discard.is_none() && now >= worker.next_proposal_at;
+        let Some(worker) = self.workers.get_mut(&node).filter(is_due) else { return };
+        worker.next_proposal_at = now + LISTING_INTERVAL / 2;
+        worker.proposed_discard = Some(ProposedDiscard { packs: packs.to_vec(), unheard: unheard.clone() });
+        unheard.into_iter().for_each(|other| self.request_listing(other));
+    }
+
+    /// Takes the proposals for which every node whose copies count has listed its disk.
+    pub fn take_due_discards(&mut self, roster: &Roster) -> Vec<(NodeId, Vec<u64>)> {
+        let counts = |&node: &NodeId| roster.session_of(node).is_some() && !roster.is_hung(node);
+        let due = self.workers.iter_mut().filter_map(|(&node, worker)| {
+            let proposal =
+                worker.proposed_discard.take_if(|proposal| !proposal.unheard.iter().any(counts))?;
+            Some((node, proposal.packs))
+        });
+        due.collect()
+    }
+
+    fn proposed_discards(&mut self) -> impl Iterator<Item = &mut ProposedDiscard> {
+        self.workers.values_mut().filter_map(|worker| worker.proposed_discard.as_mut())
     }
 
     /// Gives each idle node whatever there is for it to do. Returns the draining nodes that now hold nothing.
@@ -309,6 +353,10 @@ impl Replication {
         fault: Option<Fault>,
         cx: &mut Context,
     ) -> Option<Fault> {
+        // If another listing has been requested meanwhile, this one may be too old.
+        if self.workers.get(&node)?.next_listing_at > Duration::ZERO {
+            self.proposed_discards().for_each(|proposal| _ = proposal.unheard.remove(&node));
+        }
         let worker = self.workers.get_mut(&node)?;
         let asked = worker.busy_since.take()?;
         let joining = std::mem::take(&mut worker.joining);

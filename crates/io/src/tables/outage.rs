@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use crate::tables::Error;
 
@@ -91,6 +92,14 @@ impl Waits {
         }
         outcome
     }
+}
+
+/// Repeats a `survey` for as long as the process has no descriptors for it. The decoders reduce an error to its text, on
+/// several threads, so that is all there is to go by.
+pub(super) fn await_descriptors<T>(survey: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    let wants = [Errno::MFILE, Errno::NFILE].map(|errno| io::Error::from(errno).to_string());
+    let may_pass = |error: &Error| matches!(error, Error::File { reason, .. } if wants.iter().any(|want| reason.ends_with(want)));
+    repeat(PATIENCE_OF_A_READER, survey, may_pass)
 }
 
 /// The `patience` counts from the first failure.

@@ -12,11 +12,15 @@ use crate::tables::split::{Format, Table};
 use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::tables::surveys::{MOST_COLUMN_BYTES, survey_table};
 use crate::tables::warnings::Warning;
-use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, listing, warnings};
+use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, listing, outage, warnings};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
     pub fn plan(&self) -> Result<Plan, Error> {
+        outage::await_descriptors(|| self.plan_once())
+    }
+
+    fn plan_once(&self) -> Result<Plan, Error> {
         let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
         let id = [IdColumn::new("id", &self.id)];
         if ends[0].name == ends[1].name {

@@ -26,6 +26,8 @@ pub enum Fault {
     WrongReads(usize),
     /// Each read has its first bit flipped, until the cache is dropped.
     WrongCache,
+    /// Each read has its first bit flipped, as by a stuck wire. The files are sound.
+    StuckBit,
     /// Nothing can be changed, and no file can be opened for writing.
     ReadOnly,
     /// No file can be found, though all are still there.
@@ -222,7 +224,7 @@ impl File for MemoryFile {
                 buffer[*bit / 8 % buffer.len()] ^= 1 << (*bit % 8);
                 *bit += 1;
             }
-            Some(Fault::WrongCache) => buffer[0] ^= 1,
+            Some(Fault::WrongCache | Fault::StuckBit) => buffer[0] ^= 1,
             _ => {}
         }
         Ok(())

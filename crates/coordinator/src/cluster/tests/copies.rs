@@ -84,6 +84,17 @@ fn a_pack_with_a_rotten_table_is_discarded_only_once_nothing_lacks_a_copy() {
 }
 
 #[test]
+fn a_pack_with_a_rotten_table_is_not_discarded_on_the_strength_of_old_listings() {
+    let mut rig = one_job_done(3);
+    // The pack may hold spare copies of what the others have lost, and have yet to list.
+    (0..2).for_each(|node| rig.disks[node].retain(|(object, _), _| object.kind != Kind::Output));
+    rig.rotten_packs.insert(2, vec![7]);
+    rig.tell(2, Report::Damage);
+    rig.wait(60);
+    assert_eq!(rig.rotten_packs[&2], [7]);
+}
+
+#[test]
 fn a_drain_waits_for_a_last_copy_that_is_withheld_but_not_for_ever_nor_for_another() {
     for (is_last, returns) in [(true, true), (true, false), (false, false)] {
         let mut rig = one_job_done(3);
