@@ -17,7 +17,7 @@ appended to the tail where the first misread note began.
 - A pack with a rotten table cannot say what it holds. The node lists it, and the leader has it discarded once nothing lacks a copy
   and the catalogue is known to list everything.
 - `values` and the tail may be torn, so they must be written over in the end. What fails its checksum there is believed only if three
-  readings from the device agree. A device that gives the same wrong bytes each time still passes for rot in these two files.
+  readings from the device agree. A device that gives the same wrong bytes each time has [its own record](steady-misread-overwrites-values.md).
   The same goes for a pack's version, where wrong readings kept a node from starting.
 
 The embedded catalogue needed no change. It writes back only entries that have passed their checksums, takes each from either copy,
@@ -48,7 +48,6 @@ and a drain ended. The same packs went, those with a rotten table at a start abo
 called lost and ran again, and a job with such a checkpoint began anew within a second. The changed test in `versions.rs` is as
 strict: the same files must go, and those that must stay now also outlive the order.
 
-Three limits were seen in the code and left. The leader counts the other copies by their nodes' last listings, so it may discard a pack,
-after seven wrong readings, beside a copy whose loss has not been reported yet. If a blob comes back after its replacement on the same
-disk has rotted, a restart believes the replacement, and the other machine must supply it again. A truncated pack whose table is not in
+Two more ways were shown and mended later: a pack was [discarded on old listings](pack-discarded-on-old-listings.md), and a blob was
+[given up for a replacement that had rotted](copy-given-up-for-unread-one.md). One limit is left, which loses nothing. A truncated pack whose table is not in
 the cache cannot be told from a file of another format, so its space is not given back; before, that was so only at a start.

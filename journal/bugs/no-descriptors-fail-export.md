@@ -13,4 +13,4 @@ before, with 16 tables each. All three now end with 150, and leave no staged fil
 
 **Cost.** An export or a download whose process never has enough descriptors can take five minutes to fail.
 
-**Attempt to break it.** Six exports of 40 tables ran while the leader or a node had no descriptors, or a few, for up to 4 s. All ended with the right tables and no staged file. Downloads were only read. The survey of a load's input is not covered.
+**Attempt to break it.** Six exports of 40 tables ran while the leader or a node had no descriptors, or a few, for up to 4 s. All ended with the right tables and no staged file. Downloads were only read. The survey of a load's input has [its own record](no-descriptors-fail-survey.md).

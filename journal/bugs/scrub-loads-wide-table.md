@@ -30,8 +30,7 @@ grows with the square of the size. A start reads every table in the same way. A 
 `crates/storage/tests/rotten_footer.rs` failed before, after 17 s.
 
 The rest was only read. An entry across the end of a part is carried over, the encoding is that of 9fc7536, and a table counts only with its checksum and its number of entries. A pack that is removed
-takes its cleared table with it, and no process gives a number out twice. Two gaps were read and not shown. After a failed read of a large table the scrub skips the rest of that pack until its next round.
-And while the rewrite of an earlier pack keeps failing, as on a full disk, a large pack with a rotten table goes on counting as a copy until something loads that table.
+takes its cleared table with it, and no process gives a number out twice. Two gaps that were read then have since been [shown and mended](rotten-table-still-counts.md).
 
 **What is left.** Reading, syncing or deleting a blob of such a pack still loads its whole table, without first making room for it.
 So does the scrub, for a blob in it that is not sound.

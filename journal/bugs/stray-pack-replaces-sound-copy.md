@@ -14,4 +14,4 @@ disk was emptied. A shard of a snapshot was lost, though this disk had held it s
 **Cost.** A start reads each blob that it finds twice, as after a crash amid the rewriting of a pack.
 
 **Attempt to break it.** The check's case held with the same seed. On real processes every pack of a node was also copied to two higher numbers, and the cluster started again with the partner's disk emptied.
-With both copies damaged, or only the middle one of the three sound, `bd6c5044` lost the snapshot and a result, and the mended build lost nothing. Copies with different checksums are not compared, so there the higher still wins.
+With both copies damaged, or only the middle one of the three sound, `bd6c5044` lost the snapshot and a result, and the mended build lost nothing. Copies with different checksums have [their own record](copy-given-up-for-unread-one.md), which also widens the fix.

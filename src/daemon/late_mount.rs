@@ -73,7 +73,12 @@ pub async fn uncover_data(folder: &Path, disk: &Arc<Folder>, workers: &Workers) 
         let copy = async {
             let store = Store::open(Arc::new(Folder::open(&hidden.path)?), workers.clone()).await?;
             store.read_numbers().await?;
-            Ok(phantom_node::copy_store(&store, disk.clone(), workers).await?)
+            phantom_node::copy_store(&store, disk.clone(), workers).await?;
+            ensure!(
+                !store.withholds_anything(),
+                "some of it cannot be read, and is tried again at the next start"
+            );
+            Ok(())
         };
         if hidden.path.join("values").is_file() {
             note_copy(&hidden, copy.await);

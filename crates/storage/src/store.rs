@@ -34,7 +34,8 @@ const LEAST_READ: usize = 16 << 10;
 const BLOBS_PER_SYNC: usize = 256;
 /// How often the scrub tries to list some blobs of a pack before it leaves the rest to its next round.
 const TRIES_AT_A_PART: usize = 3;
-const PAUSE_AT_A_PART: Duration = Duration::from_secs(1);
+const RETRIES_OF_A_COPY: usize = 5;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 /// For how long a read is waited for on a disk that hangs.
 const LAST_READ: Duration = Duration::from_secs(5);
@@ -209,8 +210,28 @@ impl Store {
         self.blocking(move |inner| inner.pack_store.delete(&objects)).await
     }
 
-    /// Gives another store, durably, every blob here that it lacks, and raises its numbers to these.
+    /// Gives another store, durably, every blob here that it lacks, and raises its numbers to these. What cannot be read is
+    /// tried for a few seconds, and is then left [withheld](Self::withholds_anything).
     pub async fn copy_to(&self, other: &Store) -> Result<()> {
+        for _ in 0..RETRIES_OF_A_COPY {
+            let generation = self.inner.pack_store.index.lock().generation();
+            self.copy_readable(other).await?;
+            if self.stock().is_withholding {
+                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                self.retry_unreadable().await?;
+            } else if generation == self.inner.pack_store.index.lock().generation() {
+                return Ok(());
+            }
+        }
+        self.copy_readable(other).await
+    }
+
+    /// Whether the disk has something that cannot be read, be it expected back or not.
+    pub fn withholds_anything(&self) -> bool {
+        !self.inner.pack_store.packs_where(|pack| !pack.withheld.is_empty()).is_empty()
+    }
+
+    async fn copy_readable(&self, other: &Store) -> Result<()> {
         let numbers = self.inner.numbers.lock().clone();
         for (name, number) in numbers {
             other.raise(&name, number).await?;
@@ -308,7 +329,7 @@ impl Store {
             if let Ok(part) = self.blocking(move |inner| inner.pack_store.part_to_scrub(pack, from)).await {
                 return part;
             }
-            tokio::time::sleep(PAUSE_AT_A_PART).await;
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
             if let Err(error) = self.blocking(move |inner| inner.pack_store.scrub_table(pack)).await {
                 tracing::warn!(%error, "cannot rewrite a pack");
             }

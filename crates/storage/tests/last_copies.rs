@@ -1,6 +1,7 @@
 //! What is on a disk is given up only for something that has just been read back, and counts only if a restart would find it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
@@ -143,7 +144,7 @@ async fn the_scrub_goes_on_with_a_large_pack_after_a_part_of_its_table_failed_it
         flip(&disk, LOWER, MANY as isize - 1);
         let table = MANY as usize..contents(&disk, LOWER).len() - 16;
         let spoil = async {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
             match is_misread {
                 true => disk.open(LOWER).unwrap().write_at(MANY, &vec![0xff; table.len()]).unwrap(),
                 false => flip(&disk, LOWER, -1),
@@ -236,4 +237,24 @@ async fn numbers_that_stay_wrong_are_set_aside_and_keep_no_node_from_starting() 
     assert_eq!(disk.list().unwrap(), [LOWER, "values", "values.damaged.0", "values.damaged.1"]);
     [0, 4096].into_iter().for_each(|slot| flip(&disk, "values.damaged.0", slot));
     assert!(contents(&disk, "values.damaged.0") == original);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_store_does_not_leave_behind_what_was_read_wrong_for_a_moment() {
+    for is_table_cached in [true, false] {
+        let disk = MemoryDisk::default();
+        let store = open(&disk).await;
+        put(&store, [BLOB], OWN).await;
+        if !is_table_cached {
+            store.clear_cache();
+        }
+        let copy = open(&MemoryDisk::default()).await;
+        disk.set_fault(Some(Fault::StuckBit));
+        let recover = async {
+            tokio::time::sleep(Duration::from_millis(2500)).await;
+            disk.set_fault(None);
+        };
+        join(store.copy_to(&copy), recover).await.0.unwrap();
+        assert_eq!(copy.get(BLOB).await, Ok(OWN), "{is_table_cached}");
+    }
 }

@@ -1,0 +1,13 @@
+# A blob that was read wrong once was left beneath a late mount
+
+**State:** mended.
+
+**How it showed.** In a test of the store, after a reading of all that deletes or gives up stored bytes. A copy of a store passed over a blob or a table that failed one read, and reported success. A hidden folder is then marked as copied, and never looked at again.
+
+**Cause.** The copy took a failed read for damage.
+
+**Fix.** It tries what is withheld five more times, a second apart. A hidden folder that still withholds something is not marked, so the next start tries again (`src/daemon/late_mount.rs`).
+
+**Test.** `a_copy_of_a_store_does_not_leave_behind_what_was_read_wrong_for_a_moment` in `crates/storage/tests/last_copies.rs`, which failed before. No test covers the mark.
+
+**Cost.** While a hidden folder has real rot, each start of its node takes 5 s longer, warns, and copies again what has since been deleted, which the leader then deletes again.
