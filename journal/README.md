@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 
 **Mended**
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
+- [A backup of a blank or old catalogue replaced the good one](bugs/backup-of-blank-catalogue.md)
 - [One read-only disk and one stale address failed twelve jobs](bugs/bad-disk-and-cut-fail-jobs.md)
 - [One wrong read deleted a blob for good, even its last copy](bugs/bad-read-deletes-last-copy.md)
 - [A keeper's base was not tried if its writes had eight gaps](bugs/base-behind-many-gaps.md)
@@ -133,6 +134,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Components outgrew their footprint](bugs/components-outgrow-their-footprint.md)
 - [`verify --conditions` accepted core numbers that were all zero](bugs/conditions-pass-low-cores.md)
 - [Machines' own copies of an input file could differ unnoticed](bugs/copies-differ-in-the-middle.md)
+- [A sound copy was deleted for another on the same disk that had not been read back](bugs/copy-given-up-for-unread-one.md)
 - [Crashes cost a shared pass its checkpoint](bugs/crashes-cost-shared-checkpoint.md)
 - [A leader that was cut off from its nodes kept the lead](bugs/cut-off-leader-never-yields.md)
 - [One dead machine and one cut link stranded a last copy](bugs/cut-strands-last-copy.md)
@@ -142,6 +144,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Dictionary-encoded properties escaped the quotas](bugs/dictionary-escapes-load-quota.md)
 - [One `_SUCCESS` marked a download and an export](bugs/download-joins-export.md)
 - [Downloads took a node past its limit, and failed jobs that fitted](bugs/downloads-pass-memory-limit.md)
+- [`drain --wait` ended when the catalogue merely did not list the node](bugs/drain-believes-blank-catalogue.md)
 - [A drain never ended if its node died](bugs/drain-waits-for-dead-node.md)
 - [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
 - [Durations in different units became one column of numbers](bugs/durations-in-mixed-units.md)
@@ -156,6 +159,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
 - [A number in text that no float comes near loaded as infinity or zero](bugs/exponent-loses-number.md)
+- [The export of a job that had since failed deleted that job's own table](bugs/export-deletes-own-table.md)
 - [A user could forge the owner of an export folder](bugs/export-forges-owner.md)
 - [An export waited for ever on nodes that have no memory for work](bugs/export-never-starts-in-small-nodes.md)
 - [A link that was planted after the check could lead an export out of its root](bugs/export-root-link-race.md)
@@ -229,6 +233,8 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One snapshot that was beyond repair kept every later one at a single copy](bugs/lost-snapshot-blocks-repair.md)
 - [A pass that had lost a turn waited for the nightly load, although it fitted](bugs/lost-turn-waits-for-load.md)
 - [Forming a pass walked a job's sources once for each job that might join it](bugs/many-sources-stall-scheduler.md)
+- [An etcd member that came back empty and alone gave a second leader](bugs/member-reborn-alone.md)
+- [A blob that was read wrong once was left beneath a late mount](bugs/misread-blob-stays-beneath-mount.md)
 - [While most disks hung, their copies counted](bugs/most-disks-hang-and-count.md)
 - [A cluster started on the folders that it had left beneath its disks](bugs/moved-catalogue-is-used-again.md)
 - [The leader spun for ever over a pass that did not fit where it was moved to](bugs/moved-pass-spins-leader.md)
@@ -237,6 +243,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Each new leader counted every wait from zero](bugs/new-leader-resets-waits.md)
 - [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
 - [A leader that had no file descriptors for a moment failed exports](bugs/no-descriptors-fail-export.md)
+- [A leader that had no file descriptors for a moment failed a load](bugs/no-descriptors-fail-survey.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
 - [A machine that stayed cut off from S3 failed loads that the others could do](bugs/node-cut-from-s3-for-good.md)
 - [A node from before a restore stopped the recovery from an etcd that had forgotten the restore](bugs/old-node-stops-recovery.md)
@@ -251,6 +258,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
 - [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
 - [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
+- [A pack with a rotten table was discarded on the strength of old listings](bugs/pack-discarded-on-old-listings.md)
 - [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
 - [Wide NULLs in a Parquet file took a node past its limit](bugs/parquet-null-width-swells-node.md)
 - [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
@@ -276,11 +284,14 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A rerun that waited for its snapshot's load failed when the leader changed](bugs/rerun-during-load-and-new-leader.md)
 - [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
 - [A rerun of a batch during its load left a dependent job failed](bugs/rerun-leaves-dependant-failed.md)
+- [`submit --out` succeeded without the table of a job that had been rerun](bugs/rerun-under-submit-out.md)
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
+- [A restore under a clock that was ahead led to ids used twice, or to a cluster that could not form](bugs/restore-with-clock-ahead.md)
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
 - [A job that fitted was stopped, because the blobs that it had read were counted twice](bugs/room-counted-twice.md)
 - [Room that was made for a first turn went to other passes](bugs/room-for-first-turn-goes-to-others.md)
+- [A pack whose table had rotted counted as a copy, though a restart would not have found it](bugs/rotten-table-still-counts.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
 - [One request that S3 did not answer failed an export, as `invalid`](bugs/s3-outage-fails-export.md)
@@ -302,6 +313,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A stale host name put both copies of an output on one machine](bugs/stale-name-stores-one-copy.md)
 - [A standby refused Prometheus, so the alert for no leader could not fire](bugs/standby-refuses-metrics.md)
 - [A starved host made a sound disk seem slow](bugs/starved-host-slows-disks.md)
+- [`values` and the tail were written over if the device gave the same wrong bytes three times](bugs/steady-misread-overwrites-values.md)
 - [Nodes that were stopped before their disks were mounted left their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
 - [A load that had been stopped held up all later work on its nodes](bugs/stopped-load-stalls-jobs.md)
 - [A stranger's health checks slowed every job](bugs/stranger-slows-supersteps.md)
@@ -327,6 +339,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Two users within their quotas filled etcd, and nobody could lead](bugs/users-fill-etcd.md)
 - [A UUID column equalled no literal](bugs/uuid-never-equal.md)
 - [`verify --subgraph` called a right answer wrong](bugs/verify-subgraph-refuses-samples.md)
+- [A waiting client took another batch's results for its own](bugs/waiting-client-takes-another-batch.md)
 - [An export that waited for memory had layouts dropped and built without end](bugs/waiting-export-drops-layouts.md)
 - [Work that had to fail waited for a machine that could not help it](bugs/waits-for-useless-machine.md)
 - [Every user was shown every snapshot's warnings](bugs/warnings-shown-to-others.md)
