@@ -40,7 +40,9 @@ impl Target {
             let urls = cluster.split(',').map(|url| url.trim().into()).collect();
             Address { urls, ..Address::default() }
         } else {
-            Cluster::open(Path::new(cluster))?.address()?
+            let cluster = Cluster::open(Path::new(cluster))?;
+            cluster.refuse_strangers()?;
+            cluster.address()?
         };
         let token = self.token_file.as_deref().map(read).transpose()?;
         address.token = token.or(env::var("PHANTOM_TOKEN").ok()).or(address.token);

@@ -3,7 +3,7 @@
 //! The kernel releases the lock however the process ends, so a stale id is never taken for a living one.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -33,6 +33,12 @@ pub fn claim(path: &Path) -> Result<File> {
 pub fn holder(path: &Path) -> Option<Pid> {
     File::open(path).ok()?.try_lock_shared().err()?;
     Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?)
+}
+
+/// Whether nobody holds the file, for certain. This needs no id, which means nothing in another pid namespace.
+pub fn is_free(path: &Path) -> bool {
+    File::open(path)
+        .map_or_else(|error| error.kind() == ErrorKind::NotFound, |file| file.try_lock_shared().is_ok())
 }
 
 /// Whether a process has been sent `SIGKILL`. It keeps its lock and its sockets until it has freed its memory, so for

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use phantom_api::ErrorKind;
 use phantom_catalogue::Catalogue;
 use phantom_client::{Address, Client};
 use rustix::process::{Signal, kill_process};
@@ -26,10 +27,14 @@ use serde_json::json;
 
 use self::plan::Plan;
 pub use self::plan::Shape;
+use self::start::accepts_connections;
 use crate::console::Console;
 use crate::credentials;
 use crate::daemon::catalogue::{EtcdFlags, open_embedded};
 use crate::daemon::pid_file;
+
+/// How long a process that is ending may still listen after it has let go of its pid file.
+const LISTENS_WHILE_ENDING: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -108,6 +113,33 @@ impl Cluster {
             token: Some(load(credentials::TOKEN)?),
             authority: Some(load(credentials::AUTHORITY)?.into()),
         })
+    }
+
+    /// Fails if none of its processes runs, and yet something listens at its address. A copy of a folder has the original's
+    /// ports and token, so its commands would be obeyed there.
+    pub fn refuse_strangers(&self) -> Result<()> {
+        // A folder without data only says how to reach a cluster.
+        if !self.plan.ids().any(|id| self.dir.join(id).exists()) {
+            return Ok(());
+        }
+        // A process that was started by hand may keep its pid file in its own folder.
+        let pid_files = |id: String| [self.pid_file(&id), self.dir.join(id).join("pid")];
+        let is_idle = || self.plan.ids().flat_map(pid_files).all(|path| pid_file::is_free(&path));
+        let start = Instant::now();
+        while is_idle()
+            && let Some(url) = self.plan.urls.iter().find(|url| accepts_connections(url))
+        {
+            if start.elapsed() > LISTENS_WHILE_ENDING && is_idle() {
+                let reason = format!(
+                    "the cluster in {0} is not running, and something else listens at {url}; start it with \
+                     `phantom up --dir {0}`, or pass that URL to --cluster if you mean what is there",
+                    self.dir.display()
+                );
+                return Err(ErrorKind::Unavailable.because(reason).into());
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
     }
 
     pub fn connect(&self) -> Result<Client> {

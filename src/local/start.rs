@@ -237,7 +237,7 @@ fn make_private_folders(dir: &Path, plan: &Plan) -> Result<()> {
 }
 
 /// Whether something accepts connections at a URL. Coordinators would wait for it for ever.
-fn accepts_connections(url: &str) -> bool {
+pub(super) fn accepts_connections(url: &str) -> bool {
     let authority = url.split("://").last().unwrap_or_default().trim_end_matches('/');
     let connect = |address| TcpStream::connect_timeout(&address, Duration::from_secs(2)).is_ok();
     authority.to_socket_addrs().is_ok_and(|mut addresses| addresses.any(connect))

@@ -81,6 +81,29 @@ fn a_nodes_command_starts_it_again_without_its_folder_and_down_stops_it() -> Res
 }
 
 #[test]
+fn a_command_for_a_stopped_copy_of_a_folder_does_not_reach_the_original() -> Result<()> {
+    let (fixture, _) = with_graph("--nodes 2 --threads 1")?;
+    let copy = fixture.path("copy");
+    let at_copy = |words| fixture.command(words).env("PHANTOM_CLUSTER", &copy);
+    let copy_over = |name| {
+        let mut command = std::process::Command::new("cp");
+        ensure!(command.arg("-a").arg(fixture.cluster.dir().join(name)).arg(&copy).status()?.success());
+        Ok(())
+    };
+    fs::create_dir(&copy)?;
+
+    // So far it holds no cluster, and only says how to reach one.
+    ["cluster.json", "credentials"].into_iter().try_for_each(copy_over)?;
+    at_copy("graphs").succeed()?;
+
+    copy_over("run")?;
+    fs::create_dir(copy.join("coordinator-0"))?;
+    at_copy("rm --graph g").fail(&["is not running"])?;
+    assert_eq!(fixture.graph_names()?, ["g"]);
+    Ok(())
+}
+
+#[test]
 fn a_result_outlives_the_crash_of_any_one_machine() -> Result<()> {
     let (fixture, sample) = with_graph("--nodes 4 --machines 2 --threads 1")?;
     let reference = sample.reference();
