@@ -142,6 +142,8 @@ fn text_bytes(table: &ExportTable) -> usize {
 }
 
 fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
+    // An earlier release took more names.
+    jobs.iter().try_for_each(|job| phantom_format::jobs::check_name(&job.line.name))?;
     let mut names = BTreeSet::new();
     match jobs.iter().find(|job| !names.insert(&job.line.name)) {
         Some(job) => Err(format!("two of the jobs are named {:?}, and would share a folder", job.line.name)),
@@ -163,6 +165,12 @@ mod tests {
     use phantom_protocol::ShardSize;
 
     use super::*;
+
+    #[test]
+    fn a_kept_job_whose_name_is_no_longer_taken_gets_no_folder() {
+        let line = JobLine::new(&json!({"name": "_temporary", "algorithm": "cc"})).unwrap();
+        assert!(check_folders(&[EndedJob { id: JobId(1), line, submitted_at: 0, output: None }]).is_err());
+    }
 
     /// Plans an export of so many results, on a snapshot of so many shards.
     fn plan_of(results: usize, shards: usize, to: &str) -> Result<ExportPlan> {

@@ -56,6 +56,9 @@ pub fn format_batch(jobs: &[Job]) -> String {
     jobs.iter().map(|job| serde_json::to_string(job).expect("a job is JSON") + "\n").collect()
 }
 
+/// Hidden folders in which other programs keep a table's log, or the files of a write that is under way.
+pub const WORK_FOLDERS: [&str; 5] = ["_delta_log", ".hoodie", "_spark_metadata", "_versions", "_temporary"];
+
 /// Checks that `name` is safe as the name of one folder.
 pub fn check_name(name: &str) -> Result<(), String> {
     const LONGEST: usize = 200;
@@ -65,6 +68,8 @@ pub fn check_name(name: &str) -> Result<(), String> {
         Err(format!(
             "the name {name:?} cannot name a folder: leave out slashes, control characters and a leading dot"
         ))
+    } else if WORK_FOLDERS.contains(&name) {
+        Err(format!("a folder named {name:?} would mark the one around it as another program's table"))
     } else {
         Ok(())
     }
@@ -132,6 +137,14 @@ mod tests {
             let error = parse_batch("night.jsonl", &format!("{GOOD}\n\n{bad}\n")).unwrap_err();
             assert!(error.to_string().starts_with("night.jsonl, line 3: "), "{error}");
         }
+    }
+
+    #[test]
+    fn a_name_that_would_make_its_parent_folder_another_programs_table_is_refused() {
+        for name in ["_temporary", "_delta_log", "_spark_metadata", "_versions"] {
+            assert!(check_name(name).is_err(), "{name}");
+        }
+        assert_eq!(check_name("_temporary2"), Ok(()));
     }
 
     #[test]

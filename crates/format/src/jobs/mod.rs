@@ -12,7 +12,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use batch::{BatchError, Line, check_name, format_batch, parse_batch, parse_job};
+pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
 pub use share::Share;
 pub use sources::SourceList;
 pub use uses::{MAX_USES, Target, UsedResult, as_written};

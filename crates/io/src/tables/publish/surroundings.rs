@@ -6,6 +6,8 @@
 use std::io;
 use std::path::Path;
 
+use phantom_format::jobs::WORK_FOLDERS;
+
 use super::contents::is_table_name;
 use super::origin::{Origin, is_parquet};
 use super::place::{Entry, Kind, Place, for_each, if_there};
@@ -15,9 +17,6 @@ use crate::tables::{Error, Outage};
 /// A folder with more entries than this below it, or with deeper ones, is refused unread.
 const MOST_ENTRIES: usize = 10_000;
 const DEEPEST: usize = 16;
-
-/// Hidden folders in which other programs keep a table's log, or the files of a write that is under way.
-const WORK_FOLDERS: [&str; 5] = ["_delta_log", ".hoodie", "_spark_metadata", "_versions", "_temporary"];
 
 const FOREIGN: &str = "this is not from an earlier download or export to this folder, and it would be read as \
                        part of the table; move it, or choose another folder";
