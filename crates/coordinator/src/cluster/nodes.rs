@@ -76,7 +76,7 @@ impl Cluster {
 
     /// Ends a session that broke. If it is a node's, the node has failed.
     pub fn goodbye(&mut self, session: SessionId) {
-        self.coordinators.disconnect(session);
+        self.coordinators.disconnect(session, &mut self.cx);
         match self.members.roster().node_of(session) {
             Some(node) => self.fail_node(node),
             None => self.cx.hang_up(session),

@@ -16,7 +16,7 @@ use crate::tables::records::Record;
 pub struct Coordinators {
     leader: String,
     by_name: BTreeMap<String, Process>,
-    standbys: BTreeMap<SessionId, (String, Address)>,
+    standbys: BTreeMap<SessionId, (Process, Address)>,
     /// For each standby, the nodes that are calling it, and since when they have done so without calling this leader.
     callers: BTreeMap<SessionId, BTreeMap<String, Duration>>,
 }
@@ -30,12 +30,14 @@ impl Coordinators {
     }
 
     pub fn connect(&mut self, session: SessionId, standby: Process, address: Address, cx: &mut Context) {
-        self.standbys.insert(session, (standby.id.clone(), address));
-        self.record(standby, cx);
+        self.standbys.insert(session, (standby.clone(), address));
+        self.record_standby(&standby.id, cx);
     }
 
-    pub fn disconnect(&mut self, session: SessionId) {
-        self.standbys.remove(&session);
+    pub fn disconnect(&mut self, session: SessionId, cx: &mut Context) {
+        if let Some((standby, _)) = self.standbys.remove(&session) {
+            self.record_standby(&standby.id, cx);
+        }
         self.callers.remove(&session);
     }
 
@@ -80,11 +82,19 @@ impl Coordinators {
     pub fn statuses(&self) -> Vec<CoordinatorStatus> {
         let status = |process: &Process| {
             let leader = process.id == self.leader;
-            let is_up = leader || self.standbys.values().any(|(name, _)| *name == process.id);
+            let is_up = leader || self.standbys.values().any(|(standby, _)| standby.id == process.id);
             let state = if is_up { ProcessState::Up } else { ProcessState::Down };
             CoordinatorStatus { process: process.clone(), state, leader }
         };
         self.by_name.values().map(status).collect()
+    }
+
+    /// Clones may share a name. It then stands for the leader, or else for the latest of them that is still heard.
+    fn record_standby(&mut self, name: &str, cx: &mut Context) {
+        let latest = self.standbys.values().rfind(|(standby, _)| standby.id == name);
+        if let Some((standby, _)) = latest.filter(|_| name != self.leader) {
+            self.record(standby.clone(), cx);
+        }
     }
 
     fn record(&mut self, process: Process, cx: &mut Context) {

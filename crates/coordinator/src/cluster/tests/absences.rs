@@ -247,3 +247,19 @@ fn a_leader_that_hears_no_standby_calls_nothing_lost_until_one_could_have_taken_
         assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, kind);
     }
 }
+
+#[test]
+fn status_describes_no_clone_of_a_coordinator_that_has_gone() {
+    let mut rig = Rig::new(2, None);
+    let standby = Process { id: "standby".into(), ..Process::default() };
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(standby, "standby:1".into())));
+    let processes =
+        |rig: &Rig| Vec::from_iter(rig.cluster.status().coordinators.into_iter().map(|it| it.process));
+    let before = processes(&rig);
+    for (session, original) in (1001..).map(SessionId).zip(&before) {
+        let clone = Process { pid: 4242, url: "http://clone".into(), ..original.clone() };
+        rig.act(|cluster| cluster.hello(session, Hello::Standby(clone, "clone:1".into())));
+        rig.act(|cluster| cluster.goodbye(session));
+        assert_eq!(processes(&rig), before);
+    }
+}
