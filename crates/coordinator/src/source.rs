@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_ingest::Source;
 use phantom_io::generate::Spec;
-use phantom_io::tables::Input;
+use phantom_io::tables::{Input, READERS_VERSION};
 
 use crate::fingerprint::Fingerprint;
 use crate::tables::Ticket;
@@ -33,12 +33,30 @@ pub struct Planned {
     pub source: Arc<Source>,
     /// Two plans with the same fingerprint read the same rows.
     pub fingerprint: Fingerprint,
+    /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
+    pub former_fingerprint: Fingerprint,
+}
+
+impl Planned {
+    /// The next leader may be on another machine, or of another release, and must know the input again.
+    fn new(source: Source, missing_header: Option<&str>) -> Self {
+        let (fingerprint, former_fingerprint) = match &source {
+            Source::Files(plan) => (
+                Fingerprint::of(&(plan.identity(), missing_header)).read_by(READERS_VERSION),
+                Fingerprint::of(&Source::Files(plan.without_stamps())),
+            ),
+            other => (Fingerprint::of(other), Fingerprint::of(other)),
+        };
+        Self { source: Arc::new(source), fingerprint, former_fingerprint }
+    }
 }
 
 /// Blocks on files, or on S3.
 pub fn plan(source: api::Source) -> Result<Planned, String> {
+    let mut missing_header = None;
     let source = match source {
         api::Source::Files(files) => {
+            missing_header = files.missing_header.clone();
             input(files)?.plan().map(Source::Files).map_err(|error| error.to_string())?
         }
         api::Source::Generated(generated) => {
@@ -52,12 +70,7 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
-    // The next leader may be on another machine, and must know the input again.
-    let fingerprint = match &source {
-        Source::Files(plan) => Fingerprint::of(&Source::Files(plan.without_stamps())),
-        other => Fingerprint::of(other),
-    };
-    Ok(Planned { fingerprint, source: Arc::new(source) })
+    Ok(Planned::new(source, missing_header.as_deref()))
 }
 
 /// The generator that a client asked for.
@@ -97,4 +110,29 @@ pub fn input(files: Files) -> Result<Input, String> {
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,
         roots,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn the_fingerprint_of_files_is_of_what_is_read_and_keeps_its_form() {
+        let file = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
+        std::fs::write(file.path(), "src,dst\n1,2\n").unwrap();
+        let path = file.path().display().to_string();
+        let files = Files { edges: vec![path.clone()], ..Files::default() };
+        let mut plan = input(files).unwrap().plan().unwrap();
+        let identity = json!(plan.identity());
+        let version = &identity[0][0][0][2];
+        let table = json!([[["src", "integer"], ["dst", "integer"]], null, []]);
+        assert_eq!(identity, json!([[[[path, 12, version]], [["src", "dst"]], table], [[], [], null]]));
+
+        let before = Planned::new(Source::Files(plan.clone()), None);
+        plan.warnings.push("a new warning".into());
+        plan.edge_rows += 1;
+        assert_eq!(Planned::new(Source::Files(plan), None).fingerprint, before.fingerprint);
+    }
 }

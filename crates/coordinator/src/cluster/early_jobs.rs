@@ -14,9 +14,10 @@ use phantom_protocol::{Event, Order, RunId};
 use tracing::info;
 
 use super::Cluster;
+use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::runs::Work;
-use crate::tables::records::{End, JobRecord};
+use crate::tables::records::{BatchRecord, End, JobRecord};
 use crate::work::{Load, Preview};
 
 /// How long after a change of leader its client has to ask for a load again, before the jobs that await it fail.
@@ -219,6 +220,48 @@ impl Cluster {
                 error.kind == ErrorKind::Conflict || user.is_none() || *user == self.loads[key].user;
             let why = if is_told { &error.message } else { "only whoever asked for that load is told why" };
             self.withdraw(id, End::Failed(format!("its snapshot could not be loaded: {why}")));
+        }
+    }
+
+    /// Gives a new load the batches that another release took for the same files, which it knew by `former_input` or read with
+    /// other readers. It may have found other rows in them, so a batch that may have any answer from there is left out.
+    pub(super) fn adopt_unanswered_batches(&mut self, load: &Load, former_input: &Fingerprint) {
+        let jobs = &self.tables.jobs;
+        let is_of_same_files = |input: &Fingerprint| {
+            *input != load.input && (input.hash() == load.input.hash() || input == former_input)
+        };
+        let is_unanswered =
+            |job: &&JobRecord| job.output().is_none() && (job.awaits_load || job.end.is_some());
+        let is_adopted = |batch: &&BatchRecord| {
+            batch.graph == load.name
+                && batch.input.as_ref().is_some_and(is_of_same_files)
+                && jobs.of_batch(batch).filter(is_unanswered).count() as u64
+                    == batch.jobs.end.0 - batch.jobs.start.0
+        };
+        for id in Vec::from_iter(jobs.batches().filter(is_adopted).map(|batch| batch.id)) {
+            self.tables.jobs.set_input(id, load.input.clone(), &mut self.cx);
+        }
+    }
+
+    /// Fails the jobs that await a load of the last leader's, whose name has gone to this one. The operator may yet take it
+    /// back from a user, whose load therefore fails nobody else's jobs.
+    pub(super) fn fail_jobs_of_displaced_loads(&mut self, load: &Load) {
+        let jobs = &self.tables.jobs;
+        let is_displaced = |job: &&JobRecord| {
+            let batch = jobs.batch_of(job);
+            job.awaits_load
+                && batch.graph == load.name
+                && !load.serves(batch)
+                && (load.user.is_none() || job.line.user == load.user)
+        };
+        for id in Vec::from_iter(jobs.open().filter(is_displaced).map(|job| job.id)) {
+            let difference =
+                load.input.difference_from(self.tables.jobs.batch_of(&self.tables.jobs[id]).input.as_ref());
+            let reason = format!(
+                "it awaited an earlier load of {}, {difference}; submit it again to run it on the new one",
+                load.name
+            );
+            self.withdraw(id, End::Failed(reason));
         }
     }
 

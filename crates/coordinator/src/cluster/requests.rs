@@ -275,7 +275,10 @@ impl Cluster {
         if request.load.user.is_none() {
             self.take_name_from_users(&request.load.name)?;
         }
+        let former_input = planned.former_fingerprint.loaded_by(request.load.user.as_deref());
         let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        self.adopt_unanswered_batches(&load, &former_input);
+        self.fail_jobs_of_displaced_loads(&load);
         let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
         // What the last leader knew of those jobs is gone.
         let sweeps = if awaited.is_some() { f64::INFINITY } else { 0.0 };

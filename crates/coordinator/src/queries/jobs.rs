@@ -149,8 +149,12 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
     let snapshot = snapshot?;
     let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
     if snapshot.id() != job.snapshot && !has_same_input {
+        let difference = snapshot
+            .input
+            .as_ref()
+            .map_or("whose input is not known", |input| input.difference_from(batch.input.as_ref()));
         return Err(ErrorKind::Conflict.because(format!(
-            "job {id} belongs to an earlier snapshot named {}, whose input or loader was different; \
+            "job {id} belongs to an earlier snapshot named {}, {difference}; \
              submit it again to run it on this one",
             batch.graph
         )));

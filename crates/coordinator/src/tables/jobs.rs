@@ -17,6 +17,7 @@ use super::set_aside::SetAside;
 use super::split::{Piece, Split};
 use super::timelines::{self, Keepers, Subject};
 use crate::context::Context;
+use crate::fingerprint::Fingerprint;
 
 pub struct Jobs {
     batches: BTreeMap<BatchId, BatchRecord>,
@@ -106,6 +107,10 @@ impl Jobs {
         self.batches.get(&id).ok_or_else(|| ErrorKind::NotFound.because(format!("there is no batch {id}")))
     }
 
+    pub fn batches(&self) -> impl Iterator<Item = &BatchRecord> {
+        self.batches.values()
+    }
+
     pub fn batch_of(&self, job: &JobRecord) -> &BatchRecord {
         &self.batches[&job.batch]
     }
@@ -171,6 +176,13 @@ impl Jobs {
         cx.write(batch.put());
         self.batch_by_key.insert(batch.key.clone(), batch.id);
         self.batches.insert(batch.id, batch);
+    }
+
+    /// Has a batch run on this input from now on.
+    pub fn set_input(&mut self, id: BatchId, input: Fingerprint, cx: &mut Context) {
+        let batch = self.batches.get_mut(&id).expect("the batch exists");
+        batch.input = Some(input);
+        cx.write(batch.put());
     }
 
     pub fn note_activity(&mut self, id: BatchId, activity: ActivityRecord, cx: &mut Context) {

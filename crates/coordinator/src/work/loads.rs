@@ -115,10 +115,7 @@ pub struct FailedLoad {
 
 impl Load {
     pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, id: RunId, now: Duration) -> Self {
-        let input = match &request.load.user {
-            Some(user) => Fingerprint::of(&(user, planned.fingerprint)),
-            None => planned.fingerprint,
-        };
+        let input = planned.fingerprint.loaded_by(request.load.user.as_deref());
         Self {
             key: request.load.key.as_str().into(),
             name: request.load.name.clone(),

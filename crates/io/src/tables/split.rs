@@ -164,6 +164,25 @@ impl Table {
 }
 
 impl Plan {
+    /// Which files are read, and for what. It leaves out warnings, estimates and cuts, and is the same on any machine. Its
+    /// hash is stored, so its JSON must not change from one release to the next.
+    pub fn identity(&self) -> impl Serialize {
+        [&self.edges, &self.vertices].map(|splits| {
+            let mut files = Vec::from_iter(splits.iter().map(|split| &split.file));
+            files.dedup();
+            let files = Vec::from_iter(files.into_iter().map(|file| (&file.path, file.len, &file.version)));
+            let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
+                Format::Csv(dialect) => Some(&dialect.names),
+                Format::Parquet => None,
+            }));
+            let table = splits.first().map(|Split { table, .. }| {
+                let columns = table.fields.iter().map(|field| (&field.name, field.kind.to_string()));
+                (Vec::from_iter(columns), &table.filter, &table.chosen)
+            });
+            (files, headers, table)
+        })
+    }
+
     /// The plan as any machine would have made it, for comparing with another. It is not fit to be read.
     pub fn without_stamps(&self) -> Self {
         let mut plan = self.clone();

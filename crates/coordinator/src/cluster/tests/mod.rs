@@ -42,6 +42,7 @@ mod slow;
 mod sources;
 mod tally;
 mod turns;
+mod upgrades;
 mod uses;
 mod waits;
 mod widths;

@@ -1,0 +1,94 @@
+//! Jobs whose input was first surveyed by another release.
+
+use tempfile::NamedTempFile;
+
+use super::*;
+
+/// A request to load a new file as `h`.
+fn some_file() -> (NamedTempFile, Request) {
+    let file = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
+    std::fs::write(file.path(), "src,dst\n1,2\n").unwrap();
+    let files = api::Files { edges: vec![file.path().display().to_string()], ..Default::default() };
+    let source = api::Source::Files(files);
+    (file, Request::new(LoadRequest { source, ..load_request("k", "h", 0, None).load }))
+}
+
+/// What a release with other readers would have stored.
+fn of_other_readers(input: &str) -> String {
+    format!("{}/0", input.split('/').next().unwrap())
+}
+
+impl Rig {
+    /// Changes the leader, and the fingerprint of the input of each batch that it finds.
+    fn upgrade(&mut self, earlier: impl Fn(&str) -> String) {
+        for (_, value) in self.catalogue.iter_mut().filter(|(name, _)| name.starts_with("batch")) {
+            let mut batch: Value = serde_json::from_slice(value).unwrap();
+            batch["input"] = earlier(batch["input"].as_str().unwrap()).into();
+            *value = serde_json::to_vec(&batch).unwrap().into();
+        }
+        self.hand_over();
+    }
+
+    fn awaiting(request: &Request) -> Self {
+        let mut rig = Self::new(2, None);
+        rig.loads_hang = true;
+        rig.begin(request).unwrap();
+        rig.submit_to("h", vec![lone(0, "ann")], 0);
+        rig.loads_hang = false;
+        rig
+    }
+}
+
+#[test]
+fn a_batch_that_awaits_its_load_through_an_upgrade_goes_on() {
+    let (_file, request) = some_file();
+    let planned = crate::source::plan(request.load.source.clone()).unwrap();
+    let phantom_ingest::Source::Files(plan) = &*planned.source else { panic!("these are files") };
+    let whole_plan =
+        crate::fingerprint::Fingerprint::of(&phantom_ingest::Source::Files(plan.without_stamps()));
+    for earlier in [whole_plan.as_str().into(), of_other_readers(planned.fingerprint.as_str())] {
+        let mut rig = Rig::awaiting(&request);
+        rig.upgrade(|_| earlier.clone());
+        rig.begin(&request).unwrap();
+        assert_eq!(rig.running(), [1]);
+    }
+}
+
+#[test]
+fn a_batch_fails_at_once_when_its_name_goes_to_input_that_is_not_known_to_be_its_own() {
+    let (_file, request) = some_file();
+    let mut rig = Rig::awaiting(&request);
+    rig.upgrade(|_| "unknown".into());
+    rig.begin(&request).unwrap();
+    assert_eq!(rig.job(1).state, JobState::Failed);
+    assert!(rig.job(1).error.unwrap().contains("another release"));
+
+    let mut rig = Rig::awaiting(&request);
+    rig.hand_over();
+    rig.begin(&load_request("other", "h", 1000, None)).unwrap();
+    assert_eq!(rig.job(1).state, JobState::Failed);
+}
+
+#[test]
+fn other_readers_take_over_a_batch_for_a_rerun_only_if_none_of_it_has_been_answered() {
+    for has_answer in [false, true] {
+        let (_file, request) = some_file();
+        let mut rig = Rig::new(2, None);
+        rig.begin(&request).unwrap();
+        rig.submit_to("h", vec![lone(0, "ann"), lone(1, "ann")], 0);
+        rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+        match has_answer {
+            true => rig.finish(),
+            false => rig.act(|cluster| cluster.cancel(JobId(1))).unwrap(),
+        }
+        assert_eq!(rig.job(1).state == JobState::Done, has_answer);
+        rig.upgrade(of_other_readers);
+        rig.act(|cluster| cluster.remove_graph("h", None)).unwrap();
+        rig.begin(&request).unwrap();
+        let refusal = rig.act(|cluster| cluster.rerun(JobId(2))).err();
+        assert_eq!(
+            refusal.map(|error| error.message.contains("another release")),
+            has_answer.then_some(true)
+        );
+    }
+}
