@@ -12,3 +12,6 @@ column.
 **Test.** `a_column_that_files_spell_in_other_capitals_is_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** The columns' names are sorted once.
+
+**Attempt to break it.** The first case is warned of on a cluster. Ordinary files from PyArrow, pandas, Polars, DuckDB and Spark drew no such warning. The work is
+one sort of names that a plan already bounds, and at most 50 passes over it. Nothing was found.

@@ -12,3 +12,5 @@ elsewhere, that is warned of. It is not refused, since prose can look the same.
 **Test.** `a_comment_that_may_name_the_ids_in_other_places_is_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** A remark such as `# from a to b` may draw a needless warning.
+
+**Attempt to break it.** The first cases are warned of on a cluster. Only those were tried. Names other than the ids' own and the three usual pairs are not known.

@@ -12,3 +12,6 @@ well be an edge between two strings.
 **Test.** `a_delimiter_that_may_be_the_wrong_one_is_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** Such ids draw a needless warning, unless they are quoted or the file has a header.
+
+**Attempt to break it.** The first cases are warned of on a cluster. Ids such as `acct 7` in a file without a header draw the needless warning that is named above.
+`a b<TAB>5` with `--string-ids` is still cut at the tab in silence, since such ids have no number.

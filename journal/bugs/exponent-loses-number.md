@@ -11,3 +11,6 @@
 **Test.** `a_number_that_no_float_comes_near_is_refused_unless_floats_were_chosen` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** A float with an exponent is parsed twice.
+
+**Attempt to break it.** The first case is refused on a cluster. Ordinary files from PyArrow, pandas, Polars, DuckDB and Spark with small floats load as before.
+Nothing was found.

@@ -12,3 +12,6 @@ of the filter.
 **Test.** `a_mistake_is_named` and `names_may_be_qualified_or_quoted_and_comments_are_blank` in `crates/io/tests/filter.rs` each have a case that failed before.
 
 **Cost.** None.
+
+**Attempt to break it.** The first cases are right on a cluster. A `DATE` at midnight is still accepted, with or without `Z`. One with a small `t` or with blanks
+around it is refused, as before. Nothing was found.

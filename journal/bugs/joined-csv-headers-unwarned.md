@@ -12,3 +12,6 @@ part of an id (P61).
 **Test.** `the_start_of_a_file_that_was_joined_to_another_is_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** With string ids, each row is searched for the first id's name.
+
+**Attempt to break it.** The first cases are warned of on a cluster. Ordinary files from PyArrow, pandas, Polars, DuckDB and Spark with string ids drew no such
+warning. Among string ids, `sqlcmd`'s line of dashes and `psql`'s count of rows are still read as ids.

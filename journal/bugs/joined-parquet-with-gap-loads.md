@@ -14,3 +14,6 @@ can be sparse or hostile, and a file that passes a bound is refused: by a gap of
 
 **Cost.** A sound file with a gap has that many of its bytes read once more. One is wrongly refused if it passes a bound, or if it has a gap of N bytes and holds joined
 Parquet files as an uncompressed value within its first N.
+
+**Attempt to break it.** Files from Spark, with and without Bloom filters, and from PyArrow, Polars and DuckDB were joined, with up to 600 KB of padding. All 15
+joins were refused, and each padded file loaded by itself. The two bounds were not tried on a cluster.

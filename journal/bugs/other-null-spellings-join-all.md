@@ -11,3 +11,6 @@
 **Test.** `other_programs_words_for_null_are_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** A few comparisons for each string id and each field of text. `--type COLUMN=text` ends the second warning.
+
+**Attempt to break it.** Ids are warned of on a cluster, but `\N` in a property seldom was: [such warnings were lost](property-warnings-lost.md). It now is each
+time.

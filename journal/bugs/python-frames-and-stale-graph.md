@@ -14,3 +14,6 @@ that look and the request is not seen. The attribute is warned of, and dates amo
 **Test.** The last three tests in `python/tests/test_client.py`, which failed before.
 
 **Cost.** One more command for each submission from a `Graph`.
+
+**Attempt to break it.** Twelve kinds of list from pandas, NumPy, PyArrow, Polars, NetworkX and Python still serve as sources and as ids, and four kinds of table are
+refused. A `Graph` outlives a restart of the cluster, and a stale one can neither submit nor remove. Nothing was found.

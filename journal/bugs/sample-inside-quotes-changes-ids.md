@@ -13,3 +13,7 @@ a quote and does not begin with one. A sample that lies wholly inside one field 
 **Test.** `a_sample_that_starts_inside_quotes_does_not_decide_a_kind` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** A file whose unquoted fields often end in a quote has fewer rows sampled.
+
+**Attempt to break it.** The first cases load rightly on a cluster. But if every row ended in an inch mark, all samples but the first were forgotten, and a column of
+numbers that began with NULLs became text. A sample now forgets only up to the first single quote, after which it is outside any field
+(`a_sample_is_believed_though_all_its_rows_end_in_a_quote`, which failed before).

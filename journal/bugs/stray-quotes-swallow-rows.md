@@ -12,3 +12,6 @@ field's.
 **Test.** `rows_between_two_stray_quotes_are_warned_of` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** Quoted lines are cut into fields once more. Among string ids, a memo with line breaks and commas may draw a needless warning.
+
+**Attempt to break it.** The first cases are warned of on a cluster. Ordinary files from PyArrow, pandas, Polars, DuckDB and Spark, with quotes, commas and line
+breaks in their memos, drew no new warning. An address with the line `020, 7946, London` in a table of three columns does.

@@ -14,3 +14,7 @@ file is bounded.
 **Test.** `a_plan_reads_little_of_a_file_that_is_vast_and_empty` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** A file with over 16 MiB of comments before its first row is refused.
+
+**Attempt to break it.** With the first case, the coordinator is idle afterwards and other loads take 0.2 s. The bound is for each file, so very many links to one
+slow file still cost their sum. Two new costs of a listing were found and mended: [links to partitions](lake-table-behind-links.md) and [records of
+commits](table-marks-missed.md).

@@ -15,3 +15,8 @@ marks are refused, and Databricks' records of commits are read. The layouts were
 
 **Cost.** In S3, one more request for each path, three for each level of partitions, and one for each record of a commit. A finished file whose name ends in `.tmp` must
 be named by itself, or renamed.
+
+**Attempt to break it.** The first cases are refused on a cluster. Finished tables and partitions from Spark, PyArrow, Polars and DuckDB load as before, on a disk
+and in S3. Three things were found and mended, each with a test in `folders.rs` that failed before. A record of a commit was read before it was known to lie in the
+user's roots, so an error could tell something of one outside. One of 16 MB took 220 MB of the coordinator's memory; a record with 262,144 commas or more is now
+refused. And `base_2026001_edges.csv` was taken for Hive's. A `.hive-staging` folder that a finished job has left behind is refused too, until it is removed.

@@ -12,3 +12,6 @@ string id.
 **Test.** `zeros_where_rows_were_never_written_are_refused` in `crates/io/tests/tables/guesses.rs`, which failed before.
 
 **Cost.** Lines of 256 bytes or more are searched once more. A field that is padded with that many zeros is refused.
+
+**Attempt to break it.** The first cases are refused on a cluster. Ordinary files from PyArrow, pandas, Polars, DuckDB and Spark load as before. Nothing was found,
+but a hole of under 256 bytes is not seen.

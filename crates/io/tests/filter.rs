@@ -178,6 +178,7 @@ fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
         ("2022/09/01", "day = '09/01/2022'"),
         ("3 Sep 2021", "day >= '2022'"),
         ("Sep 3, 2022", "day = '2022-09-03'"),
+        ("September 3, 2022", "day = '03-SEP-2022'"),
         ("Sep 3, 2022", "day < 'Oct 1, 2022'"),
         ("2022-09-03", "day > TIMESTAMP '2022-09-01 00:00:00'"),
     ] {
@@ -292,5 +293,15 @@ fn two_columns_that_spell_one_date_or_uuid_in_two_ways_are_not_taken_to_differ()
     }
     for (a, b) in [("2022/09/01", "2022-9-2"), ("1/11/2022", "11/1/2022"), (uuid, &uuid.replace('5', "F"))] {
         assert_eq!(compare(a, b), Ok(0), "{a} and {b}");
+    }
+}
+
+#[test]
+fn a_date_that_stands_for_none_is_certainly_not_equal_to_a_real_one() {
+    for none in ["0000-00-00", "0000-00-00 00:00:00", "00/00/0000", "9999-99-99"] {
+        let days = ["2022-09-01", none];
+        assert_eq!(select_days(&days, &format!("day <> '{none}'")), Ok(vec![0]));
+        assert_eq!(select_days(&days, &format!("day IN ('{none}', '')")), Ok(vec![1]));
+        assert_eq!(select_days(&days, "day = '2022-09-01' AND day IN ('2022-09-01')"), Ok(vec![0]));
     }
 }

@@ -1,6 +1,7 @@
 //! The part of a load that stores the properties, on an exchange of its own.
 
 use phantom_bsp::{Gathered, Result};
+use phantom_io::tables::Warning;
 use phantom_transport::Exchange;
 use tracing::debug;
 
@@ -27,8 +28,12 @@ pub struct PropertyLoad {
     later: Option<LaterColumns>,
 }
 
-/// What the properties add to each shard.
-pub struct StoredProperties(Vec<(usize, Stored)>);
+/// What the properties add to a snapshot.
+pub struct StoredProperties {
+    shards: Vec<(usize, Stored)>,
+    /// Those of the topology too, since all of its lines were read first.
+    warnings: Vec<Warning>,
+}
 
 impl NumberedRows {
     pub(crate) fn new(loader: &Loader, numbering: Numbering, locations: RowLocations) -> Self {
@@ -78,19 +83,20 @@ impl PropertyLoad {
         }
         debug!("the rows have reached their shards");
         let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));
-        let Gathered(all) = rounds.reduce(Gathered(own.collect())).await?;
-        Ok(StoredProperties(all))
+        let contribution = (Gathered(own.collect()), Gathered(loader.notes.warnings()));
+        let (Gathered(shards), Gathered(warnings)) = rounds.reduce(contribution).await?;
+        Ok(StoredProperties { shards, warnings })
     }
 }
 
 impl StoredProperties {
     /// The summary of the whole snapshot, from that of its topology.
     pub fn add_to(mut self, mut summary: Summary) -> Summary {
-        self.0.sort_unstable_by_key(|&(shard, _)| shard);
-        for (shard, (_, stored)) in summary.shards.iter_mut().zip(self.0) {
+        self.shards.sort_unstable_by_key(|&(shard, _)| shard);
+        for (shard, (_, stored)) in summary.shards.iter_mut().zip(self.shards) {
             shard.pieces += stored.pieces;
             shard.bytes += stored.bytes;
         }
-        summary
+        Summary { warnings: Warning::first_of_each(self.warnings), ..summary }
     }
 }

@@ -17,6 +17,15 @@ pub fn looks_like_date(text: &[u8]) -> bool {
     is_in_figures(text) || is_in_words(text)
 }
 
+/// Whether `text` looks like a date, and has numbers that could be a day and a month. Databases write `0000-00-00` for none.
+fn may_be_a_day(text: &[u8]) -> bool {
+    let is_possible = |word: &&[u8]| match str::from_utf8(word).map(str::parse::<u32>) {
+        Ok(Ok(number)) => (1..=31).contains(&number),
+        _ => true,
+    };
+    looks_like_date(text) && words(text).take(3).filter(is_possible).count() >= 2
+}
+
 fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(|byte| !byte.is_ascii_alphanumeric()).filter(|word| !word.is_empty())
 }
@@ -75,7 +84,7 @@ pub fn check(
             operator.accepts(time.cmp(&other_time)) == operator.accepts(value.cmp(other))
         }
         // A word that is no date has no place in their order, but it is certainly not equal to one.
-        _ => !operator.orders() && !looks_like_date(value),
+        _ => !operator.orders() && !may_be_a_day(value),
     };
     if is_sound { Ok(()) } else { Err(misleading(column, value)) }
 }
@@ -107,7 +116,7 @@ pub struct Dates {
 impl Dates {
     pub fn among<'a>(strings: impl IntoIterator<Item = &'a [u8]>) -> Self {
         let mut dates = Self::default();
-        for text in strings.into_iter().filter(|text| looks_like_date(text)) {
+        for text in strings.into_iter().filter(|text| may_be_a_day(text)) {
             match instant(text) {
                 Some(time) => dates.times.push(time),
                 None => dates.outlines.push(outline(text)),
@@ -126,17 +135,29 @@ impl Dates {
     pub fn check_absent(&self, column: &str, value: &[u8]) -> Result<(), Error> {
         let is_sound = match instant(value) {
             Some(time) => self.outlines.is_empty() && self.times.binary_search(&time).is_err(),
-            None if !looks_like_date(value) => true,
+            None if !may_be_a_day(value) => true,
             None => self.times.is_empty() && self.outlines.binary_search(&outline(value)).is_err(),
         };
         if is_sound { Ok(()) } else { Err(misleading(column, value)) }
     }
 }
 
-/// A date without its separators, capitals and leading zeros, so that `09/03/2022` is the same as `9.3.2022`.
+/// A date without its separators, capitals and leading zeros, so that `09/03/2022` is the same as `9.3.2022`. A month's name
+/// is cut to three letters and put after the day.
 fn outline(date: &[u8]) -> Vec<u8> {
-    let trimmed = words(date).map(|word| &word[word.iter().take_while(|&&byte| byte == b'0').count()..]);
-    Vec::from_iter(trimmed).join(&b' ').trim_ascii_end().to_ascii_lowercase()
+    let mut words = words(date);
+    let mut first = Vec::from_iter(words.by_ref().take(2));
+    if let Some(month) = first.iter().position(|word| word[0].is_ascii_alphabetic()) {
+        let name = first.remove(month);
+        first.push(&name[..name.len().min(3)]);
+    }
+    let mut outline = Vec::new();
+    for word in first.into_iter().chain(words) {
+        outline.extend(word.iter().skip_while(|&&byte| byte == b'0').map(u8::to_ascii_lowercase));
+        outline.push(b' ');
+    }
+    outline.truncate(outline.trim_ascii_end().len());
+    outline
 }
 
 pub fn misleading(column: &str, value: &[u8]) -> Error {

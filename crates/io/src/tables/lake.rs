@@ -34,6 +34,12 @@ pub fn refuse_tables(path: &str, files: &[File]) -> Result<(), Error> {
     refuse_enclosed(path)
 }
 
+/// Fails if a `file` is a link to a `target` whose name shows that it belongs to a table with a log.
+pub fn refuse_target(file: &File, target: &Path) -> Result<(), Error> {
+    let table = target.file_name().and_then(|name| table_marked_by(name.to_str()?));
+    table.map_or(Ok(()), |table| Err(refusal(&file.path, table)))
+}
+
 /// Fails if `path` lies inside a table with a log.
 pub fn refuse_enclosed(path: &str) -> Result<(), Error> {
     enclosing_table(path)?.map_or(Ok(()), |table| Err(refusal(path, table)))
@@ -89,7 +95,8 @@ fn is_hive_folder(name: &str) -> bool {
     let is_transaction = |part: &str| part.len() == 7 && part.bytes().all(|byte| byte.is_ascii_digit());
     let parts: Vec<_> = name.splitn(4, '_').collect();
     matches!(parts[..], ["delta", first, last, ..] if is_transaction(first) && is_transaction(last))
-        || matches!(parts[..], ["base", last, ..] if is_transaction(last))
+        || matches!(parts[..], ["base", last] if is_transaction(last))
+        || matches!(parts[..], ["base", last, writer] if is_transaction(last) && writer.strip_prefix('v').is_some_and(is_transaction))
 }
 
 /// The kind of table whose root is one of the folders above `path`.

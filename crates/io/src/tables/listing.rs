@@ -15,6 +15,7 @@ use rustix::fs::{Mode, OFlags};
 use phantom_runtime::mounts::LazyRoots;
 
 use crate::tables::file::{File, OUTSIDE};
+use crate::tables::unfinished::Drafts;
 use crate::tables::{Error, lake, s3, unfinished};
 
 /// Symbolic links can form a loop, so a walk stops at this depth.
@@ -34,6 +35,7 @@ const FOLDER_MARKER: &str = "_$folder$";
 struct Walked {
     /// If these are given, no folder outside them is listed, since an error might show the names in it.
     roots: Option<LazyRoots>,
+    drafts: Drafts,
     /// For the current path.
     now: BTreeSet<(u64, u64)>,
     /// For how many paths in all.
@@ -56,14 +58,14 @@ pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Err
         if let Some(roots) = walked.roots.as_ref().filter(|_| !s3::is_s3(path)) {
             confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
         }
-        refuse_linked(path, &found)?;
+        refuse_linked(path, &found, &mut walked.drafts)?;
         files.append(&mut found);
     }
     refuse_emptied_beside(&empty, &files)?;
     Ok(files)
 }
 
-fn confine(files: &mut [File], roots: &LazyRoots) -> Option<()> {
+pub fn confine(files: &mut [File], roots: &LazyRoots) -> Option<()> {
     for file in files {
         let resolved = fs::canonicalize(&file.path).ok()?;
         file.root = Some(roots.holding(&resolved)?.to_str()?.to_owned());
@@ -72,18 +74,19 @@ fn confine(files: &mut [File], roots: &LazyRoots) -> Option<()> {
 }
 
 /// Judges the places to which links below `path` have led, as if they had been named themselves.
-fn refuse_linked(path: &str, files: &[File]) -> Result<(), Error> {
+fn refuse_linked(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Error> {
     let Ok(resolved) = fs::canonicalize(path) else { return Ok(()) };
     let mut folders = BTreeMap::<PathBuf, Vec<File>>::new();
     for file in files {
         let place = identity(file);
         if let Some(folder) = place.parent().filter(|_| place != resolved.join(file.below(path))) {
+            lake::refuse_target(file, &place)?;
             folders.entry(folder.to_owned()).or_default().push(file.clone());
         }
     }
     for (folder, files) in folders {
         lake::refuse_enclosed(&files[0].path)?;
-        unfinished::refuse_unfinished_partition(&folder.to_string_lossy(), &files)?;
+        unfinished::refuse_unfinished_partition(&folder.to_string_lossy(), &files, drafts)?;
     }
     Ok(())
 }
@@ -111,7 +114,8 @@ fn list_one(path: &str, walked: &mut Walked, empty: &mut Vec<File>) -> Result<Ve
     }
     files.sort();
     lake::refuse_tables(path, &files)?;
-    unfinished::refuse(path, &files)?;
+    unfinished::refuse(path, &files, &mut walked.drafts)?;
+    unfinished::refuse_replaced(&files, walked.roots.as_ref())?;
     for file in without_bytes(path, &files) {
         if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension)) {
             refuse_emptied(file)?;

@@ -68,6 +68,13 @@ impl Input {
                 "the column `id` was left out, because `id` stands for `{ids:.200}` in filters and results; rename it to keep it"
             ));
         }
+        for (surveys, properties) in [(&edges, &edge_fields[2..]), (&vertices, &vertex_fields[1..])] {
+            for Field { name, .. } in properties.iter().filter(|field| field.is_visible()) {
+                let columns = Vec::from_iter(found(surveys, name));
+                refuse_mixed_units(&columns)?;
+                refuse_bare_uuids(&columns)?;
+            }
+        }
         warnings::note_null_ids(&edges, &ends, ids, &notes);
         warnings::note_null_ids(&vertices, &id, ids, &notes);
         warnings.extend(Warning::first_of_each(notes.warnings()));
@@ -157,25 +164,16 @@ impl Input {
         }
         let mut kinds = Vec::new();
         let sampled = sampled(surveys, name);
-        let mut first_unit = None;
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
                 Evidence::Decimal => kinds.push((file, Kind::Float)),
                 Evidence::Uuid => kinds.push((file, Kind::Text)),
-                Evidence::Duration(unit) => {
-                    let &mut (first, its_unit) = first_unit.get_or_insert((file, unit));
-                    if unit != its_unit {
-                        let reason = format!("`{name}` counts {unit} here, but {its_unit} in {first}");
-                        return Err(Error::at(file, reason));
-                    }
-                    kinds.push((file, Kind::Int));
-                }
+                Evidence::Duration(_) => kinds.push((file, Kind::Int)),
                 Evidence::Sampled(_) => {}
                 Evidence::Unsupported => return Ok(None),
             }
         }
-        refuse_bare_uuids(&Vec::from_iter(found(surveys, name)))?;
         if let Some(&chosen) = self.types.get(name) {
             return Ok(Some(chosen));
         }
@@ -217,6 +215,17 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
         (None, Some(_)) => Ok(IdKind::Text),
         (None, None) => Ok(sampled.id_kind()),
     }
+}
+
+/// Fails if some of the `columns` that become one hold durations in different units.
+fn refuse_mixed_units(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let mut durations = columns.iter().filter_map(|(file, found)| match found.kind {
+        Evidence::Duration(unit) => Some((file, &found.name, unit)),
+        _ => None,
+    });
+    let Some((first, name, its_unit)) = durations.next() else { return Ok(()) };
+    let Some((file, _, unit)) = durations.find(|&(.., unit)| unit != its_unit) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` counts {unit} here, but {its_unit} in {first}")))
 }
 
 /// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.

@@ -3,14 +3,16 @@
 //! A job keeps its drafts in a hidden folder beside the data, and removes that folder before it writes `_SUCCESS`. An
 //! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
+use phantom_runtime::mounts::LazyRoots;
 use serde::Deserialize;
 
-use crate::tables::file::File;
-use crate::tables::listing::is_hidden;
+use crate::tables::file::{File, OUTSIDE};
+use crate::tables::listing::{confine, is_hidden};
 use crate::tables::{Error, lake};
 
 const DRAFTS: &str = "_temporary";
@@ -25,11 +27,13 @@ const PART: &str = ".part";
 const FORMATS: [&str; 5] = [".csv", ".tsv", ".txt", ".gz", ".parquet"];
 /// The most that is read of a record of a commit.
 const LARGEST_COMMIT: u64 = 16 << 20;
+/// The most names that it may list. Each takes more memory than its letters do.
+const MOST_COMMITTED: usize = 1 << 18;
 /// A job's drafts are this deep at most, unless the table has very many levels of partitions.
 const DEEPEST_DRAFT: usize = 16;
 
 /// Fails if a write is under way, or has failed halfway, at `path`, below which the sorted `files` were listed.
-pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
+pub fn refuse(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Error> {
     let exists = |wanted: String| files.binary_search_by(|file| file.path.cmp(&wanted)).is_ok();
     for file in files {
         let below = file.below(path);
@@ -52,8 +56,7 @@ pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
             offset += name.len() + 1;
         }
     }
-    refuse_replaced(files)?;
-    refuse_unfinished_partition(path, files)
+    refuse_unfinished_partition(path, files, drafts)
 }
 
 fn is_partial(name: &str) -> bool {
@@ -63,7 +66,7 @@ fn is_partial(name: &str) -> bool {
 
 /// Fails if one of the sorted `files` has been replaced by a later write. Databricks keeps such a file until it vacuums the
 /// folder, and only lists it in that write's `_committed_…`.
-fn refuse_replaced(files: &[File]) -> Result<(), Error> {
+pub fn refuse_replaced(files: &[File], roots: Option<&LazyRoots>) -> Result<(), Error> {
     #[derive(Deserialize)]
     struct Commit {
         removed: Vec<String>,
@@ -77,15 +80,23 @@ fn refuse_replaced(files: &[File]) -> Result<(), Error> {
         };
         // A walk does not look at hidden files.
         let record = match fs::symlink_metadata(&file.path) {
-            Ok(metadata) if metadata.is_file() => File::on_disk(&file.path, &metadata),
+            Ok(metadata) if metadata.is_file() => {
+                let mut record = File::on_disk(&file.path, &metadata);
+                if let Some(roots) = roots {
+                    confine(std::slice::from_mut(&mut record), roots)
+                        .ok_or_else(|| Error::at(file, OUTSIDE))?;
+                }
+                record
+            }
             Ok(_) => continue,
             Err(_) => file.clone(),
         };
         let record = record.head(LARGEST_COMMIT)?;
-        let removed = match serde_json::from_slice(&record) {
-            Ok(Commit { removed }) => removed,
-            Err(_) if record.is_empty() => continue,
-            Err(_) => {
+        let is_bounded = memchr::memchr_iter(b',', &record).count() < MOST_COMMITTED;
+        let removed = match is_bounded.then(|| serde_json::from_slice(&record)) {
+            Some(Ok(Commit { removed })) => removed,
+            _ if record.is_empty() => continue,
+            _ => {
                 return Err(Error::at(
                     file,
                     "it should say which files here count, and cannot be understood",
@@ -104,7 +115,7 @@ fn refuse_replaced(files: &[File]) -> Result<(), Error> {
 }
 
 /// The drafts of a partition such as `table/day=1` are at the root of its table.
-pub fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> {
+pub fn refuse_unfinished_partition(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Error> {
     let is_partition =
         |folder: &&Path| folder.file_name().is_some_and(|name| name.to_string_lossy().contains('='));
     // A link such as `latest` may lead to a partition, and so may a partition to another disk.
@@ -113,21 +124,32 @@ pub fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Err
     for root in spellings.flat_map(|path| path.ancestors().take_while(is_partition).filter_map(Path::parent))
     {
         // A write to other partitions does no harm to one that was whole before it began.
-        if let Some(drafts) = drafts_in(root)?
+        if let Some(name) = drafts.at(root)?
             && success_after(root, files.iter()).is_none()
         {
-            return Err(refusal(&root.to_string_lossy(), &drafts));
+            return Err(refusal(&root.to_string_lossy(), name));
         }
     }
     Ok(())
 }
 
-/// The name of a folder of drafts at the `root` of a table.
-fn drafts_in(root: &Path) -> Result<Option<String>, Error> {
-    Ok(match lake::names_in(&root.join(DRAFTS))?.is_empty() {
-        true => lake::name_starting(root, &STAGED_DRAFTS)?,
-        false => Some(DRAFTS.to_owned()),
-    })
+/// What a listing has found at the roots of tables, by a hash of their paths, which may be long. A search reads the names of
+/// all of a table's partitions, so it must not be repeated for each of those.
+#[derive(Default)]
+pub struct Drafts(HashMap<blake3::Hash, Option<String>>);
+
+impl Drafts {
+    /// The name of a folder of drafts at the `root` of a table.
+    fn at(&mut self, root: &Path) -> Result<Option<&str>, Error> {
+        let name = match self.0.entry(blake3::hash(root.as_os_str().as_encoded_bytes())) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => unknown.insert(match lake::names_in(&root.join(DRAFTS))?.is_empty() {
+                true => lake::name_starting(root, &STAGED_DRAFTS)?,
+                false => Some(DRAFTS.to_owned()),
+            }),
+        };
+        Ok(name.as_deref())
+    }
 }
 
 fn refusal(folder: &str, name: &str) -> Error {
@@ -163,4 +185,22 @@ fn is_empty_since(path: &Path, time: SystemTime, depth: usize) -> bool {
 
 fn modified(path: &Path) -> Option<SystemTime> {
     fs::metadata(path).and_then(|metadata| metadata.modified()).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_root_of_a_table_is_searched_once_for_all_its_partitions() {
+        let table = tempfile::tempdir().unwrap();
+        let judge = |day: u32, drafts: &mut Drafts| {
+            refuse_unfinished_partition(&format!("{}/day={day}", table.path().display()), &[], drafts)
+        };
+        let mut drafts = Drafts::default();
+        assert!(judge(1, &mut drafts).is_ok());
+        fs::create_dir(table.path().join(".spark-staging-1")).unwrap();
+        assert!(judge(2, &mut drafts).is_ok());
+        assert!(judge(2, &mut Drafts::default()).is_err());
+    }
 }

@@ -221,10 +221,13 @@ fn a_table_is_known_by_the_most_common_of_its_marks() {
         (format!("metadata/snap-7-1-{UUID}.avro"), "Iceberg"),
         (format!("manifest/manifest-{UUID}-0"), "Paimon"),
         ("e/base_0000002/000000_0".to_owned(), "Hive"),
+        ("e/base_0000002_v0000031/000000_0".to_owned(), "Hive"),
     ] {
         assert_refused(&Files::new(&[(&mark, b"3,4"), ("e/a.csv", b"1,2")]).input(), table);
     }
-    assert_eq!(rows(&Files::new(&[("e/base_20260101/a.csv", b"1,2")]).input()).unwrap(), ["1 2"]);
+    for name in ["e/base_20260101/a.csv", "e/base_2026001_edges.csv"] {
+        assert_eq!(rows(&Files::new(&[(name, b"1,2")]).input()).unwrap(), ["1 2"]);
+    }
 }
 
 #[test]
@@ -261,4 +264,27 @@ fn a_file_that_a_later_commit_has_replaced_is_refused() {
     assert_refused(&files.input(), "has been replaced");
     std::fs::remove_file(files.path("e/part-0-tid-1.csv")).unwrap();
     assert_eq!(rows(&files.input()).unwrap(), ["3 4"]);
+}
+
+#[test]
+fn a_record_of_a_commit_is_not_read_outside_the_roots() {
+    let files = Files::new(&[("open/a.csv", b"1,2"), ("private/_committed_1", b"no record")]);
+    std::os::unix::fs::symlink(files.path("private"), files.path("open/link")).unwrap();
+    let edges = vec![files.path("open/link/_committed_1")];
+    let input = Input { edges, roots: Some(vec![files.path("open")]), ..Input::default() };
+    assert_refused(&input, "out of the roots");
+}
+
+#[test]
+fn a_record_of_a_commit_with_more_names_than_a_plan_may_hold_is_refused() {
+    let commit = format!(r#"{{"removed":["a"{}]}}"#, r#","a""#.repeat(1 << 20));
+    let files = Files::new(&[("e/a.csv", b"1,2"), ("e/_committed_1", commit.as_bytes())]);
+    assert_refused(&files.input(), "cannot be understood");
+}
+
+#[test]
+fn a_link_does_not_hide_the_name_that_marks_a_file_as_part_of_a_table() {
+    let files = Files::new(&[("t/ducklake-1.parquet", b"1,2"), ("e/.keep", b"")]);
+    std::os::unix::fs::symlink(files.path("t/ducklake-1.parquet"), files.path("e/monday")).unwrap();
+    assert_refused(&files.input(), "DuckLake");
 }

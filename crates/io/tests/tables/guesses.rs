@@ -342,6 +342,14 @@ fn a_sample_that_starts_inside_quotes_does_not_decide_a_kind() {
 }
 
 #[test]
+fn a_sample_is_believed_though_all_its_rows_end_in_a_quote() {
+    let row = |id| format!("{id},7,{},a pizza of 12\"\n", if id < 20_000 { "" } else { "5" });
+    let rows = String::from_iter((1..60_000).map(row));
+    let files = sampled_in_places(&format!("src,dst,amount,memo\n{rows}"));
+    Input { edge_filter: Some("amount > 1".into()), ..files.input() }.plan().unwrap();
+}
+
+#[test]
 fn a_plan_reads_little_of_a_file_that_is_vast_and_empty() {
     let files = edges("1,2\n".repeat(1000));
     std::fs::File::options().write(true).open(files.path("e")).unwrap().set_len(1 << 32).unwrap();

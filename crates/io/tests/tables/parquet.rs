@@ -300,3 +300,14 @@ fn durations_in_different_units_are_not_made_one_column() {
     assert_refused(&mixed.input(), "`age` counts microseconds here, but seconds in");
     assert_eq!(rows(&Files::new(&[("e", b""), ("v", &seconds)]).input()).unwrap(), ["1 2"]);
 }
+
+#[test]
+fn the_units_of_a_column_that_is_not_read_may_differ() {
+    let part = |age| write(vec![("src", ints([1])), ("dst", ints([2])), ("age", age)]);
+    let seconds = part(Arc::new(DurationSecondArray::from(vec![2])));
+    let micros = part(Arc::new(DurationMicrosecondArray::from(vec![9])));
+    let files = Files::new(&[("e/a", &seconds), ("e/b", &micros)]);
+    let filtered = |filter: &str| Input { edge_filter: Some(filter.into()), ..files.input() };
+    assert_eq!(rows(&filtered("src > 0")).unwrap(), ["1 2", "1 2"]);
+    assert_refused(&filtered("age > 5"), "`age` counts microseconds here");
+}

@@ -168,7 +168,7 @@ impl Sampler {
     /// If they `may_be_quoted`, they may have started inside a field. What comes before the likely end of one is then forgotten.
     fn read(&mut self, records: &mut Records, bytes: u64, may_be_quoted: bool) {
         let limit = records.end + bytes;
-        let before = may_be_quoted.then(|| self.columns.clone());
+        let mut before = may_be_quoted.then(|| self.columns.clone());
         // It is not yet known which columns have words, so a comment that reads as prose is left for the reader to judge.
         records.numeric = Some(vec![true; self.columns.len()]);
         records.counts_lines = false;
@@ -193,6 +193,9 @@ impl Sampler {
                 self.saw_open_quote = true;
                 break;
             }
+            // Within a field quotes come in pairs, so what follows a single one is outside it.
+            let last_quotes = |cell: Cell| cell.text.iter().rev().take_while(|&&byte| byte == b'"').count();
+            before.take_if(|_| records.cells().any(|cell| !cell.quoted && last_quotes(cell) % 2 == 1));
         }
         self.possible_row = self.possible_row.take().or(records.possible_row.take());
     }
