@@ -234,3 +234,29 @@ fn a_backup_of_another_cluster_is_refused_and_changes_nothing() -> Result<()> {
     }
     Ok(())
 }
+
+/// `up` quotes that log when it gives up, and clients refer to it.
+#[test]
+fn the_log_of_a_coordinator_that_has_lost_its_catalogue_says_so() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    fixture.cluster.down()?;
+    let dir = fixture.cluster.dir();
+    fs::remove_dir_all(dir.join("coordinator-0"))?;
+    let mut up = fixture.command("up").path("--dir", dir).spawn()?;
+    let said = eventually(|| {
+        // Both nodes are awaited, since one that has yet to lock its pid file would outlive the test.
+        for (id, words) in [
+            ("node-0", "turned away"),
+            ("node-1", "turned away"),
+            ("coordinator-0", "the catalogue is blank"),
+        ] {
+            let log = fs::read_to_string(dir.join(format!("logs/{id}.log")))?;
+            ensure!(log.contains(words), "{log}");
+        }
+        Ok(())
+    });
+    up.kill()?;
+    up.wait()?;
+    said
+}

@@ -29,7 +29,7 @@ impl Cluster {
         if is_blank && self.members.is_outnumbered() {
             return Err(ErrorKind::Unavailable.because(
                 "the catalogue is blank, and the nodes that call belong to another: restore a backup \
-                 (docs/backup.md), or empty the nodes' folders",
+                 (docs/backup.md), or empty those nodes' folders, or stop them if they are strays",
             ));
         }
         Ok(())

@@ -34,7 +34,11 @@ impl Cluster {
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
                 self.members.note_refusal(&hello);
-                self.members.note_stranger(&hello, self.tables.root.cluster());
+                if self.members.note_stranger(&hello, self.tables.root.cluster())
+                    && let Err(error) = self.check_not_lost()
+                {
+                    warn!(node = hello.process.id, %error, "a node has been turned away");
+                }
                 self.cx.send(session, Order::Refuse(reason));
                 self.cx.hang_up(session);
             }

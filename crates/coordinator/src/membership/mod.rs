@@ -22,7 +22,7 @@ mod roster;
 mod slow;
 mod strangers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_protocol::{ClusterId, NodeHello, Order};
@@ -73,8 +73,9 @@ pub struct Membership {
     may_be_cut_off: bool,
     /// The nodes that are down, and are calling a standby.
     stranded: BTreeSet<NodeId>,
-    /// Some of the machines from which a node of another cluster has been turned away, and none has joined since.
-    strangers: BTreeSet<String>,
+    /// Some of the machines from which a node of another cluster has been turned away, and none has joined since, with
+    /// when each last called.
+    strangers: BTreeMap<String, Duration>,
     /// Nothing starts before this.
     paused_until: Duration,
 }
@@ -201,7 +202,7 @@ impl Membership {
             has_met_witness: false,
             may_be_cut_off: false,
             stranded: BTreeSet::new(),
-            strangers: BTreeSet::new(),
+            strangers: BTreeMap::new(),
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
         }
     }
@@ -217,6 +218,7 @@ impl Membership {
     /// Does what is due, and returns the nodes that have been silent for so long that they count as failed.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<NodeId> {
         self.is_assembled |= self.now >= self.paused_until;
+        self.forget_silent_strangers();
         let was_strained = self.detector.is_strained();
         let silent = self.detector.check(self.now);
         let is_strained = self.detector.is_strained();

@@ -183,3 +183,28 @@ fn a_backup_may_replace_only_one_of_its_own_past_or_of_what_was_given_up() {
     assert!(!crate::has_forgotten(&good, &old) && !crate::has_forgotten(&good, &good));
     assert!(!crate::has_forgotten(&rig.catalogue, &good));
 }
+
+#[test]
+fn a_new_cluster_goes_on_once_the_strays_that_outnumbered_it_have_been_stopped() {
+    let mut rig = on_blank_catalogue(5);
+    rig.start_as_stranger(0);
+    rig.wait(100);
+    assert!(rig.cluster.check_readable().is_err(), "it has no machine of its own");
+    (3..5).for_each(|node| rig.start_with_empty_disk(node));
+    for _ in 0..4 {
+        (0..3).for_each(|node| rig.start_as_stranger(node));
+        rig.wait(20);
+        assert!(rig.cluster.check_readable().is_err());
+    }
+    rig.wait(20);
+    assert!(rig.cluster.check_readable().is_ok());
+}
+
+/// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
+#[test]
+#[should_panic = "it is listed"]
+fn a_blank_catalogue_is_not_listed_before_any_node_has_called() {
+    let mut rig = on_blank_catalogue(4);
+    rig.wait(100);
+    assert!(rig.cluster.check_readable().is_err(), "it is listed");
+}
