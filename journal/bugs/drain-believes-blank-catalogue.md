@@ -12,4 +12,8 @@ receipt, or lists the node, answers with success.
 
 **Test.** `a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node` in `crates/client/tests/failures.rs`.
 
-**Cost.** Two more requests. A drain that outlasts its receipt, which takes a day or 256 other commands of administration, fails at its end though the node has left.
+**Cost.** Two more requests. A drain that outlasts its receipt, which takes a day or 256 other commands of administration, fails though the node has left if the leader
+also changes just as it ends.
+
+**Attempt to break it.** At first every drain that outlasted its receipt failed. `status` now names the leader's term with a `term_id` that no other has. Within a term only the end of a
+drain takes a node off the list, so it is enough that one term has listed the node and then has not. The test is `a_drain_that_outlasts_its_receipt_ends_well_if_one_term_has_seen_the_node_leave`.

@@ -64,17 +64,14 @@ impl Args {
                 to: to.clone(),
                 with: with.clone(),
                 join: *join,
+                submitted_at: jobs.first().map(|job| job.submitted_at),
                 ..Default::default()
             };
             let watch = |progress: f64, waiting: Option<String>| {
                 bar.set_position((1000.0 * (before as f64 + progress * share) / wanted.len() as f64) as u64);
                 bar.set_message(waiting.unwrap_or_default());
             };
-            client.export(&request, watch).await?;
-            match jobs.first() {
-                Some(job) => client.check_identity(job).await,
-                None => Ok(()),
-            }
+            client.export(&request, watch).await
         };
         let mut ended = Vec::new();
         for mut pending in by_batch.into_values() {

@@ -14,6 +14,9 @@ pub struct Status {
     pub under_replicated: u64,
     /// Rises with every new leader, and whenever a node that has been given work fails.
     pub epoch: u64,
+    /// Names this leader's term, and no other of any cluster.
+    #[serde(default)]
+    pub term_id: String,
     /// Records of the catalogue that cannot be read, up to 100 of them. All else is served without them.
     #[serde(default)]
     pub set_aside: Vec<SetAside>,

@@ -21,6 +21,9 @@ pub struct ExportRequest {
     /// Writes one table with a row for every vertex, instead of one for each job in a folder of its name.
     #[serde(default)]
     pub join: bool,
+    /// When the first of the jobs was submitted, if the caller knows. It travels in the query.
+    #[serde(skip)]
+    pub submitted_at: Option<u64>,
     /// The user whose token came with it. The server sets it, and leaves it empty for the operator.
     #[serde(skip)]
     pub user: Option<String>,

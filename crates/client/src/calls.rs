@@ -29,26 +29,33 @@ impl Client {
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
         let path = format!("/v1/nodes/{}/drain", escape(node));
         let key = fresh_key();
-        let is_listed = async || -> Result<bool> {
-            Ok(self.status().await?.nodes.iter().any(|listed| listed.process.id == node))
-        };
-        let forgotten = |error: Error| {
-            match error.kind {
-            ErrorKind::NotFound => ErrorKind::Conflict.because(format!(
-                "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
-                 its disk until `phantom status` shows the other nodes with no copy missing"
-            )),
-            _ => error,
-        }
-        };
+        let lists_node = |status: &Status| status.nodes.iter().any(|listed| listed.process.id == node);
         self.post_as::<()>(&key, &path, &()).await?;
+        let mut listed_in = None;
         loop {
-            while is_listed().await? {
+            let status = self.status().await?;
+            if lists_node(&status) {
+                listed_in = Some(status.term_id).filter(|id| !id.is_empty());
                 tokio::time::sleep(Duration::from_millis(250)).await;
+                continue;
             }
             // A catalogue that has forgotten the node does not list it either. Only the one that took the drain has its receipt.
-            self.post_as::<()>(&key, &path, &()).await.map_err(forgotten)?;
-            if !is_listed().await? {
+            let repeated = self.post_as::<()>(&key, &path, &()).await;
+            let status = self.status().await?;
+            match repeated {
+                Ok(()) => {}
+                Err(error) if error.kind.is_passing() => return Err(error),
+                // A drain may outlast its receipt. Within one term, nothing else takes a node off the list.
+                Err(_) if listed_in.as_ref() == Some(&status.term_id) && !lists_node(&status) => {}
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    return Err(ErrorKind::Conflict.because(format!(
+                        "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
+                         its disk until `phantom status` shows the other nodes with no copy missing"
+                    )));
+                }
+                Err(error) => return Err(error),
+            }
+            if !lists_node(&status) {
                 return Ok(());
             }
         }
@@ -198,11 +205,11 @@ impl Client {
         request: &ExportRequest,
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<()> {
+        let condition = request.submitted_at.map(|time| format!("&submitted_at={time}")).unwrap_or_default();
+        let path = format!("/v1/exports?wait=1{condition}");
         self.learn_standbys().await?;
         let key = fresh_key();
-        while let Export::Running { progress, waiting } =
-            self.post_as(&key, "/v1/exports?wait=1", request).await?
-        {
+        while let Export::Running { progress, waiting } = self.post_as(&key, &path, request).await? {
             watch(progress, waiting);
         }
         Ok(())

@@ -252,6 +252,35 @@ async fn a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node
 }
 
 #[tokio::test]
+async fn a_drain_that_outlasts_its_receipt_ends_well_if_one_term_has_seen_the_node_leave() {
+    for (last_term, has_ended) in [("first", true), ("second", false)] {
+        // How many drains and how many statuses have been asked for.
+        let asked = Mutex::new((0, 0));
+        let leader = peer(move |request| {
+            let (drains, statuses) = &mut *asked.lock();
+            if request.starts_with("POST") {
+                *drains += 1;
+                return if *drains == 1 {
+                    Act::Answer("null".into())
+                } else {
+                    Act::Refuse(ErrorKind::NotFound)
+                };
+            }
+            *statuses += usize::from(request.contains("/v1/status"));
+            let node = serde_json::from_value(serde_json::json!({
+                "id": "node-0", "machine": "m", "pid": 1, "dir": "", "command": [], "url": "", "state": "draining",
+                "memory": 0, "peak_memory": 0, "failures": 0,
+            }));
+            let (nodes, term_id) =
+                if *statuses <= 1 { (vec![node.unwrap()], "first") } else { (Vec::new(), last_term) };
+            let status = Status { nodes, term_id: term_id.into(), ..Status::default() };
+            Act::Answer(serde_json::to_string(&status).unwrap())
+        });
+        assert_eq!(client(&[&leader.await]).drain_and_wait("node-0").await.is_ok(), has_ended);
+    }
+}
+
+#[tokio::test]
 async fn a_wait_does_not_take_another_batch_with_the_same_ids_for_its_own() {
     let job = |state: &str, submitted_at: u64| {
         serde_json::json!({

@@ -32,6 +32,7 @@ use self::recall::{LONG_RECALLS, Recalled};
 use crate::Config;
 use crate::cluster::Cluster;
 use crate::context::Effects;
+use crate::fingerprint::Fingerprint;
 use crate::ids::SessionId;
 use crate::keepers::{Content, Keepers, Part};
 use crate::scheduler::Scheduler;
@@ -66,6 +67,8 @@ pub struct Experience {
 pub struct Leadership {
     state: Mutex<State>,
     leader: Leader,
+    /// See [`Status::term_id`].
+    term_id: String,
     started: Instant,
     failure_timeout: Duration,
     experience: Arc<Mutex<Experience>>,
@@ -142,6 +145,8 @@ impl Leadership {
         let term = Term(leader.term());
         let now = started.elapsed();
         let failure_timeout = config.failure_timeout;
+        // A store that has gone back may give one process the same term twice.
+        let term_id = Fingerprint::of(&(config.seed, term.0, now)).as_str()[..16].to_owned();
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let state = Mutex::new(State {
@@ -157,6 +162,7 @@ impl Leadership {
         let leadership = Arc::new(Self {
             state,
             leader,
+            term_id,
             started,
             failure_timeout,
             experience,
@@ -216,7 +222,7 @@ impl Leadership {
             cluster.check_not_lost()?;
             let is_trusted = cluster.check_readable().is_ok() && cluster.check_history().is_ok();
             self.has_answered.fetch_or(is_trusted, Relaxed);
-            Ok(cluster.status())
+            Ok(Status { term_id: self.term_id.clone(), ..cluster.status() })
         };
         self.answer(status).await
     }

@@ -174,6 +174,7 @@ impl Cluster {
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
             expected_finish: self.scheduler.seconds_left(self.view()).map(after),
+            ..Status::default()
         }
     }
 

@@ -119,6 +119,12 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
         if request.user.is_some() && job.line.user != request.user {
             return Err(ErrorKind::Forbidden.because(format!("job {id} is another user's")));
         }
+        let submitted_at = view.tables.jobs.batch_of(job).submitted_at;
+        if jobs.is_empty() && request.submitted_at.is_some_and(|expected| expected != submitted_at) {
+            return Err(ErrorKind::NotFound.because(format!(
+                "the cluster has forgotten job {id}, and has given its id to another; submit it again"
+            )));
+        }
         let output = match output_of(job) {
             Err(error) if request.join || job.end.is_none() => return Err(error),
             outcome => outcome.ok().map(|(output, _)| output),
@@ -127,7 +133,6 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             return Err(ErrorKind::Lost.because(format!("job {id}: {LOST}")));
         }
         snapshots.extend(output.map(|_| job.snapshot));
-        let submitted_at = view.tables.jobs.batch_of(job).submitted_at;
         jobs.push(EndedJob { id, line: job.line.clone(), submitted_at, output });
     }
     if snapshots.len() > 1 {

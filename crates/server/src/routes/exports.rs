@@ -3,6 +3,8 @@
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use phantom_api::{Export, ExportRequest};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::graphs::check_absolute;
 use super::{Reply, Shared, Wait};
@@ -10,20 +12,29 @@ use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Submitted {
+    /// The first job's `submitted_at`. If a cluster made anew has given its id to another job, nothing is written.
+    submitted_at: Option<u64>,
+}
+
 /// Has the nodes write results as Parquet.
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may export only their own results, and only
 /// into folders of their own in the roots that the operator allows.
-#[utoipa::path(post, path = "/v1/exports", params(Wait, Once), request_body = ExportRequest,
+#[utoipa::path(post, path = "/v1/exports", params(Wait, Submitted, Once), request_body = ExportRequest,
     responses((status = OK, body = Export)))]
 pub async fn export(
     State(server): Shared,
     Once(service): Once,
     Extension(caller): Extension<Caller>,
     Query(wait): Query<Wait>,
+    Query(submitted): Query<Submitted>,
     body: Parsed<ExportRequest>,
 ) -> Reply<Export> {
     let mut request = body.value;
+    request.submitted_at = submitted.submitted_at;
     check_absolute(&request.to)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);

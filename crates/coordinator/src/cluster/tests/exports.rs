@@ -96,3 +96,17 @@ fn reports_that_come_after_a_deposed_leader_has_ended_an_export_are_ignored() {
         assert!(rig.cluster.runs.attempt_at(&work).is_none());
     }
 }
+
+#[test]
+fn a_job_is_not_exported_in_the_place_of_another_that_had_its_id() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    let own = rig.cluster.job_statuses()[0].submitted_at;
+    let refusal_for = |time| {
+        let request = ExportRequest { jobs: vec![JobId(1)], submitted_at: Some(time), ..Default::default() };
+        crate::queries::results::export_subject(rig.cluster.view(), &request).err().map(|error| error.kind)
+    };
+    assert_eq!(refusal_for(own), None);
+    assert_eq!(refusal_for(own + 1), Some(ErrorKind::NotFound));
+}
