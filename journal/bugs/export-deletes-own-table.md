@@ -12,3 +12,6 @@ removed the last copy of its result.
 **Test.** `the_export_of_a_job_that_has_since_failed_spares_its_own_table` in `crates/io/src/tables/publish/tests.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** A review found nothing. Another night's table is still removed (`a_later_night_replaces_an_earlier_one_and_a_failed_job_leaves_no_table`). By the rule, so is one of an
+earlier cluster whose ids were higher, and one whose footer has no time.

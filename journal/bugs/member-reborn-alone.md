@@ -13,3 +13,5 @@ catalogue there, and for a minute some clients were told that no job or snapshot
 **Test.** `a_member_that_has_come_back_as_an_empty_cluster_of_its_own_hides_no_catalogue` in `crates/catalogue/tests/etcd.rs`.
 
 **Cost.** While the store is blank, each read of the head asks every member, and waits up to 2 s for one that hangs.
+
+**Attempt to break it.** Nothing broke. With one member of three paused, `up` of a new cluster took 3.3 s instead of 0.2 s. With one killed, and at every later start, it took as long as before.

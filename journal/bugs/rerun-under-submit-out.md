@@ -11,3 +11,6 @@
 **Test.** `a_job_that_is_rerun_while_its_batch_is_followed_is_downloaded` in `tests/cluster/downloads.rs`.
 
 **Cost.** Such a job is downloaded only when its batch has ended.
+
+**Attempt to break it.** A review found nothing. Every job has a first ending by the time that the wait returns, since a removed one stays in the list. One that is rerun twice is dealt with by its
+last state. One that is removed before its late download fails the command.

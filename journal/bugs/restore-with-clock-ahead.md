@@ -14,3 +14,5 @@ does not fit, it says to restore into an empty store.
 `crates/catalogue/tests/backup.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** Nothing broke. The steps of `docs/backup.md` were followed on real processes after the loss of the coordinator's folder, and the cluster took a batch and a backup afterwards.
