@@ -16,7 +16,7 @@ The seed that showed it passes.
 **Cost.** A more urgent claim that could not make the room itself waits for that one turn. It may be another first turn.
 
 **Attempt to break it.** Only fresh seeds: 100 of the tests of random events, which passed, and 120 in very little memory, of which two failed, as they do without the mend.
-Overdue passes [still go first](overdue-passes-delay-first-turn.md) while no room has been made.
+Overdue passes [still went first](overdue-passes-delay-first-turn.md) while no room had been made, which is mended.
 
 A second attempt only read the scheduler, and found nobody whom the new order starves. A claim gets its precedence only after every more urgent one was passed over in that round, or from a pass that is split,
 and loses it when it starts. If it has no victim, or a protected one, the claims behind it are still served. An overdue pass that was passed over goes before the next newcomer, and then holds for the work that was let past it.

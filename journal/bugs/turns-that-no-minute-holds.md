@@ -16,7 +16,7 @@ starts. Either it is stopped every time and never ends, or one such job waits fo
 Neither argument covers all that is late. Between 15 and 32 users a schedule exists, and the second holds only because a load saves nothing after its
 reading, and a pass nothing within a superstep.
 
-The late turns that [random events in very little memory](rebuilt-layout-leaves-no-room.md) found are of neither kind. One of them is [a third case](overdue-passes-delay-first-turn.md).
+The late turns that [random events in very little memory](rebuilt-layout-leaves-no-room.md) found are of neither kind. One of them was [a third case](overdue-passes-delay-first-turn.md), which is mended.
 
 **What was tried.** Most of what comes before those bounds is mended: [the line](batch-users-wait-in-line.md), [loads and exports](loads-and-exports-never-yield.md) and
 [passes](pass-that-does-not-save-holds-on.md). With s = 2 the scheduler serves 14 users in time where the bound allows 32, because a turn computes for at least 2 s, and a

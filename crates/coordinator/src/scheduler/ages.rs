@@ -29,6 +29,9 @@ const PATIENCE_OF_A_FURTHER_PASS: Duration = Duration::from_secs(5 * 60);
 const PATIENCE_OF_A_FURTHER_JOB: Duration = Duration::from_secs(30 * 60);
 /// A first turn goes before a further one, unless that is so much later already.
 const HEAD_START: Duration = Duration::from_secs(2 * 60);
+/// Even then the further one gives way to first turns that can still be in time, until those have taken so long. That is
+/// more than any line takes that is served in time.
+const GIVING_WAY: Duration = Duration::from_secs(2 * 60);
 /// A line of users that has not moved for so long has its claims early, if it is too long to be served after [`PATIENCE`].
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// A checkpoint is expected to take at least this long.
@@ -59,6 +62,8 @@ pub struct Age {
     inherited: Duration,
     /// Whether it has its claim early, because so many wait with it.
     is_hurried: bool,
+    /// The least that the first turns take which have begun before it although it was more urgent.
+    given_way: Duration,
     waited: Duration,
     patience: Duration,
 }
@@ -133,6 +138,7 @@ impl Ages {
                         has_made_room: false,
                         backfilled_since: None,
                         is_hurried: false,
+                        given_way: Duration::ZERO,
                         inherited,
                         waited,
                         patience,
@@ -154,7 +160,7 @@ impl Ages {
             Waiter::Work(_) => None,
         });
         let turns = BTreeSet::from_iter(users).len() / starts.count();
-        let line = (SHORTEST_TURN + save.max(USUAL_SAVE)) * turns as u32;
+        let line = turn_and(save) * turns as u32;
         for (waiter, age) in &mut self.waiters {
             age.is_hurried |=
                 matches!(waiter, Waiter::User(..)) && age.waited > Duration::ZERO && age.slack() <= line;
@@ -167,14 +173,23 @@ impl Ages {
     }
 
     /// What has run out of patience, the most urgent first. But a first turn for which room has been made goes before
-    /// those, or they would take that room.
-    pub fn claims(&self) -> Vec<(Waiter, Age)> {
+    /// those, or they would take that room. And while a first turn is at stake, further ones [give way](GIVING_WAY).
+    pub fn claims(&self, save: Duration) -> Vec<(Waiter, Age)> {
         let due = self.waiters.iter().filter(|(_, age)| age.waited >= age.patience || age.is_hurried);
         let mut claims: Vec<_> = due.map(|(waiter, age)| (waiter.clone(), age.clone())).collect();
+        let is_any_at_stake = claims.iter().any(|(_, age)| age.is_at_stake(save));
         claims.sort_by_key(|(_, age)| {
-            std::cmp::Reverse((age.is_first && age.has_made_room, age.urgency(), age.inherited))
+            let gives_way = is_any_at_stake && !age.is_first && age.given_way < GIVING_WAY;
+            std::cmp::Reverse((age.is_first && age.has_made_room, !gives_way, age.urgency(), age.inherited))
         });
         claims
+    }
+
+    /// Notes that a first turn begins before the `later` claims, and ends with a `save`.
+    pub fn note_first_turn(&mut self, served: &Age, later: &[(Waiter, Age)], save: Duration) {
+        for (waiter, _) in later.iter().filter(|(_, age)| age.urgency() > served.urgency()) {
+            self.waiters.entry(waiter.clone()).and_modify(|age| age.given_way += turn_and(save));
+        }
     }
 
     pub fn note_room_made(&mut self, waiter: &Waiter) {
@@ -221,6 +236,11 @@ impl Ages {
             self.waiters.entry(Waiter::User(job.line.user.clone(), job.batch)).or_insert(heir);
         }
     }
+}
+
+/// How long the shortest turn takes, with the `save` that ends it.
+fn turn_and(save: Duration) -> Duration {
+    SHORTEST_TURN + save.max(USUAL_SAVE)
 }
 
 /// Everything that waits, with what is to start for it and with its patience.

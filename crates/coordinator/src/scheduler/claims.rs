@@ -38,7 +38,7 @@ pub struct Claims {
 impl Scheduler {
     /// Takes the next step for the most urgent claim that can be helped. Other candidates follow only if there is none.
     pub(super) fn serve_claims(&mut self, view: View, round: &mut Round) -> Next {
-        let mut claims = self.ages.claims();
+        let mut claims = self.ages.claims(self.suspensions.latest_save);
         claims.retain(|(waiter, age)| !round.claims.contains(waiter) && self.may_claim(view, age));
         self.claims.first = None;
         let mut outlooks = Outlooks::new();
@@ -48,7 +48,7 @@ impl Scheduler {
             let outcome = self.consider(view, candidate, true, &mut outlooks);
             let obstacle = match round.settle(view, candidate, true, outcome) {
                 Ok(decision) => {
-                    self.note_claimed(view, &decision, age);
+                    self.note_claimed(view, &decision, age, later);
                     self.ages.note_precedence(age);
                     return Next::End(Some(decision));
                 }
@@ -126,7 +126,7 @@ impl Scheduler {
         self.claims.holds_exports = true;
     }
 
-    fn note_claimed(&mut self, view: View, decision: &Decision, age: &Age) {
+    fn note_claimed(&mut self, view: View, decision: &Decision, age: &Age, later: &[(Waiter, Age)]) {
         let begins_a_turn = matches!(
             decision,
             Decision::StartPass(..)
@@ -134,6 +134,9 @@ impl Scheduler {
                 | Decision::StartLoad { .. }
                 | Decision::StartExport { .. }
         );
+        if begins_a_turn && age.is_first {
+            self.ages.note_first_turn(age, later, self.suspensions.latest_save);
+        }
         if begins_a_turn && !age.is_first && age.has_made_room {
             let pause = pause(self.suspensions.latest_save, self.ages.count_returning());
             self.claims.paused_until = view.cx.now() + pause;

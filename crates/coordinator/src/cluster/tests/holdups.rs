@@ -240,8 +240,42 @@ fn room_that_is_made_for_a_first_turn_does_not_go_to_overdue_passes() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn overdue_passes_leave_time_for_a_first_turn() {
-    // This is expected to fail. See journal/bugs/overdue-passes-delay-first-turn.md.
-    assert_a_visitor_starts_in_time(&mut with_overdue_passes(49));
+    for left in 1..=60 {
+        assert_a_visitor_starts_in_time(&mut with_overdue_passes(left));
+    }
+}
+
+#[test]
+fn so_they_do_for_several() {
+    for left in 25..=45 {
+        let mut working = with_overdue_passes(left);
+        for number in 4..6 {
+            working.submit("g", vec![(large(number, &format!("another{number}")), ENDLESS)], 0);
+        }
+        assert_a_visitor_starts_in_time(&mut working);
+    }
+}
+
+#[test]
+fn a_suspended_pass_gets_its_turns_although_newcomers_never_stop_coming() {
+    // They come more quickly than they can be served, just as quickly, and more slowly.
+    for interval in [3, 4, 6, 22] {
+        let mut working = with_room_for_one_large_job();
+        working.submit("g", vec![(large(0, "patient"), ENDLESS)], 0);
+        let mut visits = Vec::new();
+        for number in 1..=1000 / interval {
+            visits.push(working.submit("g", vec![(large(number, &format!("visitor{number}")), ENDLESS)], 0));
+            working.work(interval as u64);
+            // Each leaves once its turn is over.
+            let rig = &mut working.rig;
+            let has_had_its_turn =
+                |job: &mut u64| rig.job(*job).started_at.is_some() && rig.running() != [*job];
+            for job in Vec::from_iter(visits.extract_if(.., has_had_its_turn)) {
+                rig.act(|cluster| cluster.cancel(JobId(job))).unwrap();
+            }
+        }
+        let turns = working.rig.job(1).resumed_from;
+        assert!(turns.len() >= 2 && turns.is_sorted_by(|a, b| a < b), "every {interval} s: {turns:?}");
+    }
 }
