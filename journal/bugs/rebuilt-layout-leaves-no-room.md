@@ -34,4 +34,4 @@ Each change of leader makes the rig's loads read from the start. After the last,
 With a little more room, five seeds of about 200 left a newcomer waiting for over the promised minute, and not because of this mend. In seed 5 [the room that was made for it went to other passes](room-for-first-turn-goes-to-others.md),
 and in seeds 46 and 359 [overdue passes went first](overdue-passes-delay-first-turn.md). Seeds 123 and 200 come from the rig, whose snapshots have no edges, so that building a layout reserves next to no memory. Four layouts stood where
 two fit, and the snapshots' jobs dropped and rebuilt each other's for 40 s and 17 s, in which nothing ran and nothing aged. Of 500 short random scripts on four such snapshots, 29 stalled in that way, some for the whole hour
-that they were given. Of several thousand with edges, and with builds that took from no time to 4 s, none did. That is no proof: nothing in `scheduler/round.rs` forbids the cycle.
+that they were given. Of several thousand with edges, and with builds that took from no time to 4 s, none did. That was no proof, and [the cycle was later shown with edges too](snapshots-drop-each-others-layouts.md), and mended.

@@ -99,14 +99,16 @@ pub struct Ages {
 
 impl Ages {
     /// Finds what waits now, and adds the time that has passed to what waited before.
-    pub fn review(&mut self, view: View, queue: &Queue) {
+    pub fn review(&mut self, view: View, queue: &Queue, is_contested: bool) {
         let now = view.cx.now();
         if now < self.reviewed_at + REVIEW {
             return;
         }
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
-        // While the first layout is built, or the cluster recovers, everybody waits and nobody is starved.
-        let is_working = view.runs.attempts().any(|it| !matches!(it.work, Work::Layout(_) | Work::Sum(_)));
+        // While the first layout is built, or the cluster recovers, everybody waits and nobody is starved. That is
+        // not so while layouts are built in place of others that are wanted.
+        let is_working =
+            is_contested || view.runs.attempts().any(|it| !matches!(it.work, Work::Layout(_) | Work::Sum(_)));
         let inheritance = self.inheritance.get_or_insert_with(|| Inheritance::new(view));
         let mut earlier = std::mem::take(&mut self.waiters);
         for (waiter, candidate, patience) in waiting(view, queue) {

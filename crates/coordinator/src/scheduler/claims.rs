@@ -46,14 +46,15 @@ impl Scheduler {
             let candidate = &age.candidate;
             let later = &claims[position + 1..];
             let outcome = self.consider(view, candidate, true, &mut outlooks);
-            let obstacle = match round.settle(view, candidate, true, outcome) {
-                Ok(decision) => {
-                    self.note_claimed(view, &decision, age, later);
-                    self.ages.note_precedence(age);
-                    return Next::End(Some(decision));
-                }
-                Err(obstacle) => obstacle,
-            };
+            let obstacle =
+                match round.settle(view, &self.queue, &mut self.is_contested, candidate, true, outcome) {
+                    Ok(decision) => {
+                        self.note_claimed(view, &decision, age, later);
+                        self.ages.note_precedence(age);
+                        return Next::End(Some(decision));
+                    }
+                    Err(obstacle) => obstacle,
+                };
             match obstacle {
                 // The room that was made must still be there when its layout is ready.
                 Obstacle::Building if age.has_made_room => self.hold_for(candidate),
@@ -127,13 +128,7 @@ impl Scheduler {
     }
 
     fn note_claimed(&mut self, view: View, decision: &Decision, age: &Age, later: &[(Waiter, Age)]) {
-        let begins_a_turn = matches!(
-            decision,
-            Decision::StartPass(..)
-                | Decision::ResumePass(..)
-                | Decision::StartLoad { .. }
-                | Decision::StartExport { .. }
-        );
+        let begins_a_turn = decision.begins_a_turn();
         if begins_a_turn && age.is_first {
             self.ages.note_first_turn(age, later, self.suspensions.latest_save);
         }

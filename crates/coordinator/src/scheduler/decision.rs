@@ -65,6 +65,16 @@ pub enum Decision {
     FailLoad(LoadKey, Error),
 }
 
+impl Decision {
+    /// Whether it starts an attempt at a pass, a load or an export.
+    pub(super) fn begins_a_turn(&self) -> bool {
+        matches!(
+            self,
+            Self::StartPass(..) | Self::ResumePass(..) | Self::StartLoad { .. } | Self::StartExport { .. }
+        )
+    }
+}
+
 pub struct NewPass {
     pub snapshot: RunId,
     pub options: Options,

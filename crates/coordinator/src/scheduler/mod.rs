@@ -86,6 +86,8 @@ pub struct Scheduler {
     claims: Claims,
     reservation: Option<Reservation>,
     suspensions: Suspensions,
+    /// Whether a layout has been dropped that other work waits to use, and the work that is first in line has yet to start.
+    is_contested: bool,
     /// Why the latest round passed over these candidates.
     reasons: BTreeMap<Candidate, String>,
     /// Why it started nothing on these snapshots.
@@ -171,7 +173,8 @@ impl Scheduler {
             self.reasons.clear();
             self.snapshot_reasons.clear();
             self.plans.review(view, &self.queue);
-            self.ages.review(view, &self.queue);
+            self.is_contested &= self.plans.in_force().next().is_some();
+            self.ages.review(view, &self.queue, self.is_contested);
             self.ages.hurry(view, self.suspensions.latest_save);
             self.claims.holds_exports = false;
             self.claims.backfill = None;
@@ -208,7 +211,7 @@ impl Scheduler {
         loop {
             let Some(candidate) = self.next_candidate(view, round) else { return self.help(view) };
             let outcome = self.consider(view, &candidate, false, &mut outlooks);
-            match round.settle(view, &candidate, false, outcome) {
+            match round.settle(view, &self.queue, &mut self.is_contested, &candidate, false, outcome) {
                 Ok(decision) => {
                     self.ages.note_start(view, &decision);
                     self.take_jobs(view, &decision, Some(&candidate));
@@ -223,10 +226,7 @@ impl Scheduler {
     }
 
     fn help(&self, view: View) -> Option<Decision> {
-        let is_drained = |snapshot| {
-            self.queue.len_on(snapshot) == 0
-                && view.waiting_passes().all(|pass| pass.record.snapshot != snapshot)
-        };
+        let is_drained = |snapshot| !round::has_waiting_work(view, &self.queue, snapshot);
         let mut plans = self.plans.in_force().filter(|&(snapshot, _)| is_drained(snapshot));
         // Work that waits for memory has the first claim on what is idle.
         plans.find_map(|(snapshot, plan)| {
@@ -359,6 +359,15 @@ impl Scheduler {
             Obstacle::Building if held.is_some() => {
                 self.reservation = held;
                 return Next::End(None);
+            }
+            // If the holder fell back each time that a layout was new, those before it would have built the next.
+            Obstacle::Own(Wait { reason, need: None })
+                if held.is_some() && self.is_contested && round.awaits_layouts =>
+            {
+                self.reservation = held;
+                self.reasons.insert(candidate.clone(), reason);
+                round.passed_over.insert(candidate);
+                return Next::Candidate;
             }
             Obstacle::Imminent => return Next::End(None),
             Obstacle::Building => {

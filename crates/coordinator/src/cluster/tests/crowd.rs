@@ -178,7 +178,7 @@ impl Crowd {
 }
 
 /// `SEEDS` says how many seeds to try, and `FIRST_SEED` from where.
-fn try_seeds(run: impl Fn(u64) -> Result<(), String>) {
+pub(super) fn try_seeds(run: impl Fn(u64) -> Result<(), String>) {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first = number("FIRST_SEED", 0);
     let failure = |seed| run(seed).err().map(|reason| format!("seed {seed}: {reason}"));

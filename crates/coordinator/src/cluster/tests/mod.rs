@@ -10,6 +10,7 @@ mod bounds;
 mod calls;
 mod commands;
 mod commits;
+mod contest;
 mod copies;
 mod crashes;
 mod crowd;
