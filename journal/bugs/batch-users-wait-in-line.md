@@ -9,7 +9,7 @@ A user could also be overtaken without limit: while another's short jobs of her 
 
 **Fix.** The users of one batch age like any others, and get their claims in order of age. For a line of claims several passes are asked to save at once, and the
 time to save is taken out of each turn. If no pass has started for 10 s, and the line is too long to be served after 30 s, its claims come early.
-With checkpoints of 2 s, 14 users who each need all the memory now have their turns in time. [No schedule serves any number](turns-that-no-minute-holds.md).
+With checkpoints of 2 s, 14 users who each need all the memory then had their turns in time. [No schedule serves any number](turns-that-no-minute-holds.md).
 
 **Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `the_last_of_a_batchs_users_gets_a_turn_in_time`, which was the expected failure, and
 `a_long_line_of_users_has_its_claims_early_enough_for_the_last`. `a_night_of_many_users_whose_passes_keep_ending_suspends_none` demanded the very wait that is

@@ -35,7 +35,7 @@ const GIVING_WAY: Duration = Duration::from_secs(2 * 60);
 /// A line of users that has not moved for so long has its claims early, if it is too long to be served after [`PATIENCE`].
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// A checkpoint is expected to take at least this long.
-const USUAL_SAVE: Duration = Duration::from_secs(2);
+pub const USUAL_SAVE: Duration = Duration::from_secs(2);
 /// How many of a user's batches age. There are several because the oldest may be unable to run at all.
 const BATCHES_A_USER: usize = 8;
 /// Ages are brought up to date no more often than this.
@@ -81,7 +81,12 @@ impl Age {
 
     /// Whether it waits for a first turn, and would have that in time if room were made now, after a `save`.
     pub fn is_at_stake(&self, save: Duration) -> bool {
-        self.is_first && self.waited <= MINUTE + save
+        self.time_left(save).is_some()
+    }
+
+    /// Within how long its first turn must begin, if that is at stake.
+    pub fn time_left(&self, save: Duration) -> Option<Duration> {
+        (MINUTE + save).checked_sub(self.waited).filter(|_| self.is_first)
     }
 
     fn urgency(&self) -> Duration {

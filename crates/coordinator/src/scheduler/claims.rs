@@ -5,9 +5,10 @@
 //! What it can still lack is a [`Need`](super::decision::Need). Nothing else starts while room is made for that,
 //! unless what is in the way will go on for a while anyhow.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::ages::{Age, Waiter};
+use super::ages::{Age, USUAL_SAVE, Waiter};
 use super::decision::{Candidate, Decision, Obstacle, Wait};
 use super::suspension::{Pressure, SHORTEST_TURN, Step, TURN};
 use super::{Next, Outlooks, Round, Scheduler};
@@ -21,6 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
 const ROUND: Duration = Duration::from_secs(50);
 /// For that promise, saving may take about this large a part of the time. With more, hardly anything would get done.
 const LEAST_TIMES_THE_SAVE: u32 = 3;
+/// Short turns are planned to end so long before they must, since stopping and starting passes takes time too.
+const MARGIN: Duration = Duration::from_secs(4);
 
 /// What the claims mean for other work.
 #[derive(Default)]
@@ -60,7 +63,9 @@ impl Scheduler {
                 Obstacle::Building if age.has_made_room => self.hold_for(candidate),
                 Obstacle::Own(Wait { reason, need: Some(need) })
                 | Obstacle::Snapshot(Wait { reason, need: Some(need) }) => {
-                    let pressure = pressure(age, later, self.suspensions.latest_save);
+                    let save = self.suspensions.latest_save;
+                    let first_turn = short_turn(view, &claims[position..], save);
+                    let pressure = Pressure { first_turn, ..pressure(age, later, save) };
                     let victims = self.suspensions.victims(view, &need, pressure);
                     if victims.is_empty() {
                         round.claims.insert(waiter.clone());
@@ -162,10 +167,30 @@ fn pressure(age: &Age, later: &[(Waiter, Age)], save: Duration) -> Pressure {
     let turn = if is_late && age.is_promised() { SHORTEST_TURN } else { turn };
     Pressure {
         turn,
+        first_turn: None,
         is_late: is_late || turn == SHORTEST_TURN,
         is_for_newcomer: is_late && age.is_at_stake(save),
         backfilled_since: age.backfilled_since,
     }
+}
+
+/// How long first turns may last, if a `line` of claims is in time only with less than the [`SHORTEST_TURN`]. Each ends with
+/// a `save`. There is none if some would be late even then, since everybody's work would be cut up in vain.
+fn short_turn(view: View, line: &[(Waiter, Age)], save: Duration) -> Option<Duration> {
+    let save = if save.is_zero() { USUAL_SAVE } else { save };
+    let side_by_side = view.running_passes().count().max(1);
+    // One turn ends the wait of all of a user's batches.
+    let mut users = BTreeSet::new();
+    let line =
+        line.iter().filter(|(waiter, _)| !matches!(waiter, Waiter::User(user, _) if !users.insert(user)));
+    let mut turn = SHORTEST_TURN;
+    for (position, (_, age)) in line.enumerate() {
+        let Some(left) = age.time_left(save) else { continue };
+        let turns_before_it = (position / side_by_side) as u32;
+        let spare = left.checked_sub(save * turns_before_it)?;
+        turn = turn.min(spare.saturating_sub(MARGIN) / (turns_before_it + 1));
+    }
+    (turn < SHORTEST_TURN).then_some(turn)
 }
 
 /// How long a further turn lasts at least, after a `save` that took so long, if so many are promised another.

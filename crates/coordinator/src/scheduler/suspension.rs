@@ -20,7 +20,7 @@ use crate::view::View;
 
 /// How long an attempt runs before it may be suspended, unless many wait.
 pub const TURN: Duration = Duration::from_secs(20);
-/// However many wait.
+/// However many wait, unless [less](Pressure::first_turn) gives them all a first turn in time.
 pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// A member gives up a checkpoint if its routes change while it saves, so the request is repeated.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ const IDLE: f64 = 0.02;
 pub struct Pressure {
     /// How long they may run before they are suspended.
     pub turn: Duration,
+    /// How long a pass may run that has just begun, if that must be less for a line of users to be served in time.
+    pub first_turn: Option<Duration>,
     /// Whether it, or a claim behind it, can wait no longer.
     pub is_late: bool,
     /// Whether this is the last moment to give it its first turn in time. Nothing else is worth another's unsaved work.
@@ -51,14 +53,15 @@ pub struct Pressure {
 impl Pressure {
     /// That of work which has no claim.
     pub const GENTLE: Self =
-        Self { turn: TURN, is_late: false, is_for_newcomer: false, backfilled_since: None };
+        Self { turn: TURN, first_turn: None, is_late: false, is_for_newcomer: false, backfilled_since: None };
 
     fn precedes_backfill(self, attempt: &Attempt) -> bool {
         self.backfilled_since.is_none_or(|since| attempt.started_at < since)
     }
 
     fn leaves_its_turn(self, view: View, attempt: &Attempt) -> bool {
-        view.cx.now() < attempt.started_at + self.turn
+        let is_first = attempt.pass().is_some_and(|(_, it)| it.resumed_from.is_none() && !it.is_express);
+        view.cx.now() < attempt.started_at + self.first_turn.filter(|_| is_first).unwrap_or(self.turn)
     }
 }
 

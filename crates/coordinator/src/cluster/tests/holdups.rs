@@ -211,6 +211,53 @@ fn so_has_one_whose_checkpoints_alone_take_more_than_a_minute() {
     assert!(all_get_a_turn_in_time(40), "the turn is late");
 }
 
+#[test]
+fn a_line_has_shorter_turns_if_all_are_then_in_time() {
+    (15..=18).for_each(|users| assert!(all_get_a_turn_in_time(users), "{users} users"));
+}
+
+/// So many users have an endless job that needs all the memory, and that saves in three tenths of a second. Returns how
+/// many tenths each has run for after a minute.
+fn turns_with_quick_checkpoints(users: usize) -> Vec<u64> {
+    let mut rig = with_room_for_one_large_job().rig;
+    let job = |number| {
+        let mut job = large(number, &format!("user{number}"));
+        job["name"] = format!("j{number}").into();
+        job
+    };
+    rig.submit_to("g", (0..users).map(job).collect(), 1);
+    let mut turns = vec![0; users];
+    let mut saved_at = None;
+    for tenth in 1..=600 {
+        rig.tick_after(Duration::from_millis(100));
+        turns[rig.running()[0] as usize - 1] += 1;
+        if std::mem::take(&mut rig.asked_to_save).contains(&rig.pass().0) {
+            saved_at.get_or_insert(tenth + 2);
+        }
+        if saved_at.take_if(|at| *at == tenth).is_some() {
+            rig.checkpoint(tenth, 0..2);
+        }
+    }
+    turns
+}
+
+#[test]
+fn with_quick_checkpoints_a_hundred_users_have_a_turn_in_time() {
+    for users in [30, 40, 100] {
+        let turns = turns_with_quick_checkpoints(users);
+        assert!(!turns.contains(&0), "{turns:?}");
+    }
+}
+
+#[test]
+fn turns_are_not_shortened_for_a_line_that_is_in_time_anyway_or_late_anyway() {
+    for users in [5, 15, 300] {
+        let turns = turns_with_quick_checkpoints(users);
+        // The minute may end within a turn.
+        assert!(turns.iter().filter(|turn| (1..20).contains(*turn)).count() <= 1, "{turns:?}");
+    }
+}
+
 /// Three users' passes have waited for minutes behind the operator's load, which has `left` seconds to go. Saving takes 10 s.
 fn with_overdue_passes(left: u64) -> Working {
     let mut working = with_room_for_one_large_job();
