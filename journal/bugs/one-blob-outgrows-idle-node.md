@@ -18,7 +18,7 @@ compares the checksum again. Each slice is looked up anew, so a slow reader hold
 - An export makes room before it copies or encodes strings, and is stopped if there is none. A row group ends once its string ids take a 64th of the node's memory.
 - A node sheds its code when it sets its limit. Starting alone had made up to 26 MiB resident, where the kernel maps the program in large runs.
 
-In 24 MiB, the download, the scrub, `result --top`, adding two nodes and draining one now peak at 16 to 23 MiB, depending on those runs. `result --ids` needs a shard's ids whole, and is refused within the limit as before.
+In 24 MiB, the download, the scrub, `result --top`, adding two nodes and draining one now peak at 16 to 23 MiB, depending on those runs. [They are shorter now](smallest-node-passes-limit.md). `result --ids` needs a shard's ids whole, and is refused within the limit as before.
 
 **Test.** In `tests/cluster/estimate.rs`, `a_node_that_has_no_room_for_one_blob_stays_within_its_limit` and `blobs_that_do_not_fit_move_to_new_nodes_within_the_limit`.
 `crates/storage/tests/large_blobs.rs` has each way of copying, and disks that go wrong in the middle of a blob. `crates/server/src/blobs.rs` has a blob that rots or goes while it is sent,

@@ -32,5 +32,5 @@ grows with the square of the size. A start reads every table in the same way. A 
 The rest was only read. An entry across the end of a part is carried over, the encoding is that of 9fc7536, and a table counts only with its checksum and its number of entries. A pack that is removed
 takes its cleared table with it, and no process gives a number out twice. Two gaps that were read then have since been [shown and mended](rotten-table-still-counts.md).
 
-**What is left.** Reading, syncing or deleting a blob of such a pack still loads its whole table, without first making room for it.
-So does the scrub, for a blob in it that is not sound.
+**What was left.** Reading, syncing or deleting a blob of such a pack loaded its whole table without first making room for it.
+That is [mended too](wide-table-passes-limit.md).

@@ -9,6 +9,7 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use clap::value_parser;
 use phantom_algorithms::Registry;
+use phantom_protocol::memory::Shares;
 use phantom_runtime::version::BuildId;
 use phantom_runtime::{Workers, memory};
 use phantom_server::{node_routes, serve_apart};
@@ -57,7 +58,7 @@ impl Args {
     pub async fn run(self, command: Vec<String>, build_id: BuildId, algorithms: Registry) -> Result<()> {
         let threads = self.threads();
         let limit = self.memory.unwrap_or_else(host::spare_memory);
-        memory::tune_heap(threads, limit);
+        memory::tune_heap(threads.min(Shares::of(Some(limit)).threads()), limit);
         memory::set_limit(limit);
         let _claim = self.common.claim(Some("data")).await?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);

@@ -160,6 +160,15 @@ fn a_node_that_has_no_room_for_one_blob_stays_within_its_limit() -> Result<()> {
 }
 
 #[test]
+fn a_node_maps_its_code_in_short_runs() -> Result<()> {
+    let fixture = Fixture::start("--nodes 1 --threads 1")?;
+    let maps = std::fs::read_to_string(format!("/proc/{}/maps", fixture.cluster.status()?.nodes[0].pid))?;
+    let runs = maps.lines().filter(|line| line.contains(" r-xp ")).count();
+    assert!(runs > 100, "its code is in {runs} mappings");
+    Ok(())
+}
+
+#[test]
 fn blobs_that_do_not_fit_move_to_new_nodes_within_the_limit() -> Result<()> {
     const LIMIT: u64 = 36 << 20;
     let fixture = with_blobs_that_do_not_fit()?;
@@ -182,6 +191,18 @@ fn the_limit_for_a_snapshot_lays_out_many_vertices_that_have_no_message_slot() -
         String::from_iter((0..1_500_000).map(|pair| format!("{},{}\n", id(2 * pair), id(2 * pair + 1))));
     fixture.command("load g").path("--edges", fixture.write("edges.csv", pairs)?).succeed()?;
     run_in_estimated_limit(&fixture, json!({"name": "job", "algorithm": "kcore", "k": 1}))
+}
+
+#[test]
+fn the_limit_for_a_snapshot_has_room_to_locate_very_many_blobs() -> Result<()> {
+    const COLUMNS: usize = 16_000;
+    let fixture = Fixture::start("--nodes 1 --threads 2 --failure-timeout 60s")?;
+    let header = String::from_iter((0..COLUMNS).map(|column| format!(",c{column}")));
+    let rows = String::from_iter((0..100).map(|id| format!("{id}{}\n", ",x".repeat(COLUMNS))));
+    let vertices = fixture.write("vertices.csv", format!("id{header}\n{rows}"))?;
+    let edges = fixture.write("edges.csv", "src,dst\n1,2\n")?;
+    fixture.command("load g").path("--edges", edges).path("--vertices", vertices).succeed()?;
+    run_in_estimated_limit(&fixture, json!({"name": "job", "algorithm": "degree"}))
 }
 
 /// Loads `g`, whose many columns make many blobs, and gives a job whose filter reads the one wide column.

@@ -36,12 +36,18 @@ const ARRIVING_KEY: u64 = 18;
 /// Placement by community gives a node less than so many times its share of the vertices, and of the edges.
 const MOST_SHARES: f64 = 2.1;
 
+/// What a blob takes in the table that locates it on a node's disk, and how much of such a table the slack covers.
+const LOCATED_BLOB: u64 = 64;
+const TABLE_IN_SLACK: u64 = 4 << 20;
+
 /// What is known of a snapshot that has been loaded.
 pub(crate) struct Stored {
     pub graph: Graph,
     /// By shard. There are no links if an earlier build loaded it.
     pub vertices: Vec<u64>,
     pub links: Vec<u64>,
+    /// The most blobs that one shard has.
+    pub most_pieces: u64,
     /// The most that the string ids of one shard take.
     pub id_bytes: u64,
     /// The fullest node's census on the ring as it is, and each shard's rank there.
@@ -58,6 +64,13 @@ impl Stored {
         let ids = if may_read_ids { self.id_bytes } else { 0 };
         let properties = if job.filters().next().is_some() { self.most_properties_at_once() } else { 0 };
         2 * (ids + properties) * at_once
+    }
+
+    /// What one of so many nodes needs beyond its slack to locate its blobs. Each shard has two copies.
+    fn for_locating(&self, nodes: usize) -> u64 {
+        let shards = self.vertices.len();
+        let held = (2 * shards.div_ceil(nodes)).min(shards) as u64;
+        (held * self.most_pieces * LOCATED_BLOB).saturating_sub(TABLE_IN_SLACK)
     }
 
     /// The most of one shard's properties that filters hold, whichever columns they name.
@@ -190,8 +203,9 @@ pub(crate) fn estimate_on(
         most_reserved =
             most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored)).max(inputs);
     }
+    let table = stored.as_ref().map_or(0, |stored| stored.for_locating(nodes));
     let limit = |layout: phantom_layout::Estimate, reserved| {
-        Shares::limit_for(layout.build_peak.max(layout.census.bytes + reserved))
+        Shares::limit_for(table + layout.build_peak.max(layout.census.bytes + reserved))
     };
     let limit_bytes = limit(most, most_reserved);
     let phantom_layout::Estimate { census, build_peak } = usual;

@@ -253,6 +253,7 @@ impl From<Failure> for Fault {
             Error::Unreachable(_) | Error::Exhausted(_) => {
                 Self::Network(Some(failure.node.clone()), failure.to_string())
             }
+            Error::OutOfMemory(_) => Self::OutOfMemory(failure.to_string()),
             Error::Fenced { .. } => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {
                 Self::Unreadable(failure.to_string())

@@ -8,7 +8,7 @@ use std::io;
 
 use crate::extent::is_exhaustion;
 use crate::index::Summary;
-use crate::pack::{Draft, PackId};
+use crate::pack::{Draft, PackId, room_for_table};
 use crate::pack_store::PackStore;
 use crate::slices::COPIED_AT_ONCE;
 use crate::{BlobId, Error, Object, Result};
@@ -53,12 +53,26 @@ impl PackStore {
             packs.extend(self.index.lock().packs_of(object).map(|(pack, _)| pack));
         }
         for pack in packs {
-            if let Some(table) = self.table(pack)? {
+            if !self.kill_whole(pack, &keep)
+                && let Some(table) = self.table(pack)?
+            {
                 self.index.lock().kill(pack, &table, |id| !keep(id.object, id.shard));
             }
         }
         self.drop_dead_drafts();
         self.collect_garbage()
+    }
+
+    /// Kills all of a pack if `keep` rejects all of it, and says whether it did. That needs no room for its table.
+    fn kill_whole(&self, pack: PackId, keep: impl Fn(Object, u32) -> bool) -> bool {
+        let mut index = self.index.lock();
+        let is_rejected = index.summary(pack).is_some_and(|summary| {
+            summary.withheld.is_empty() && summary.stock.holdings().all(|held| !keep(held.object, held.shard))
+        });
+        if is_rejected {
+            index.kill_all(pack);
+        }
+        is_rejected
     }
 
     /// Rewrites each pack whose table has rotted on the disk but is still in the cache. Its blobs can be read for
@@ -150,7 +164,10 @@ impl PackStore {
     fn replace(&self, packs: &[PackId]) -> Result<()> {
         let mut draft = None;
         for &pack in packs {
-            for id in self.live_blobs(pack)? {
+            let blobs = self.each_live_blob(pack)?;
+            let count = self.index.lock().summary(pack).map_or(0, |pack| pack.live_blobs);
+            let _room = room_for_table(count)?;
+            for id in blobs {
                 match self.copy(id, &mut draft) {
                     Ok(()) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
                     Err(error) => return Err(error),
@@ -202,13 +219,18 @@ impl PackStore {
     }
 
     pub fn live_blobs(&self, pack: PackId) -> io::Result<Vec<BlobId>> {
-        if !self.index.lock().has_live_blobs(pack) {
-            return Ok(Vec::new());
-        }
-        let Some(table) = self.table(pack)? else { return Ok(Vec::new()) };
-        let index = self.index.lock();
-        let live = table.entries.iter().enumerate().filter(|&(position, _)| index.is_live(pack, position));
-        Ok(live.map(|(_, &(id, _))| id).collect())
+        Ok(self.each_live_blob(pack)?.collect())
+    }
+
+    /// It holds the pack's table, and no list beside it.
+    fn each_live_blob(&self, pack: PackId) -> io::Result<impl Iterator<Item = BlobId>> {
+        let has_any = self.index.lock().has_live_blobs(pack);
+        let table = if has_any { self.table(pack)? } else { None };
+        Ok(table.into_iter().flat_map(move |table| {
+            let live =
+                (0..table.entries.len()).filter(move |&position| self.index.lock().is_live(pack, position));
+            live.map(move |position| table.entries[position].0)
+        }))
     }
 
     pub fn packs_where(&self, is_wanted: impl Fn(&Summary) -> bool) -> Vec<PackId> {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use phantom_runtime::memory::OutOfMemory;
 use phantom_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,9 @@ pub enum Error {
     /// The folder is in a format that this build cannot read, and has been left as it was.
     #[error("{0}")]
     Unsupported(String),
+    /// The node's memory limit leaves no room for a pack's table. The disk is not at fault.
+    #[error("the table that locates a pack's blobs does not fit: {0}; raise --memory or add nodes")]
+    OutOfMemory(String),
 }
 
 impl Error {
@@ -75,6 +79,9 @@ impl From<&io::Error> for Error {
     fn from(error: &io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ if error.get_ref().is_some_and(|cause| cause.is::<OutOfMemory>()) => {
+                Self::OutOfMemory(error.to_string())
+            }
             _ if is_exhaustion(error) => Self::Exhausted(error.to_string()),
             _ => Self::Disk(error.to_string()),
         }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
+use phantom_runtime::memory::{self, Reservation};
 use serde::de::DeserializeOwned;
 
 use crate::disk::{Disk, File};
@@ -31,6 +32,17 @@ const WRITE_BACK_BYTES: u64 = 4 << 20;
 /// Where each of a pack's blobs lies.
 pub(crate) type Table = Vec<Entry>;
 type Entry = (BlobId, Extent);
+
+/// No entry takes fewer bytes on the disk.
+const LEAST_ENTRY_BYTES: u64 = 8;
+/// A table of up to so many entries comes out of the node's slack.
+const SMALL_TABLE: usize = 16_384;
+
+/// Keeps room for a table, unless it is small. The threads that serve the disk are not stopped at the memory limit, so they must ask.
+pub(crate) fn room_for_table(entries: usize) -> io::Result<Option<Reservation>> {
+    let room = (entries > SMALL_TABLE).then(|| memory::room_or_refusal(entries * size_of::<Entry>()));
+    room.transpose().map_err(|refusal| io::Error::new(io::ErrorKind::OutOfMemory, refusal))
+}
 
 /// A pack's number on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +117,7 @@ impl PackId {
         }
         let mut table = Table::new();
         let mut count = None;
+        let mut _room = None;
         let mut checksum = RunningChecksum::default();
         let mut bytes = Vec::new();
         for start in (0..place.size).step_by(CHECKED_AT_ONCE) {
@@ -115,6 +128,9 @@ impl PackId {
             let mut rest = &bytes[..];
             if start == 0 {
                 count = take::<usize>(&mut rest);
+                let entries = count.unwrap_or(0).min((place.size / LEAST_ENTRY_BYTES) as usize);
+                _room = room_for_table(entries)?;
+                table.reserve_exact(entries);
             }
             table.extend(std::iter::from_fn(|| take::<Entry>(&mut rest)));
             bytes = rest.to_vec();
@@ -218,6 +234,10 @@ impl Draft {
     }
 
     pub fn append(&mut self, id: BlobId, bytes: &[u8]) -> io::Result<()> {
+        // The writer may be on another node, where this one's limit does not stop it.
+        if (self.table.len() + 1).is_multiple_of(SMALL_TABLE) && self.table.len() > SMALL_TABLE {
+            room_for_table(2 * SMALL_TABLE)?;
+        }
         let extent = Extent::write(&*self.file, self.size, bytes)?;
         self.table.push((id, extent));
         self.grow(extent.size);

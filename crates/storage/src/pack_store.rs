@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use phantom_runtime::memory;
 use tokio::sync::Notify;
 use tracing::warn;
 
@@ -84,7 +85,16 @@ impl PackStore {
             compacting: Mutex::default(),
         };
         for &pack in &packs {
-            match pack.read_table(&*disk) {
+            // Nothing else empties the cache until the store is open.
+            if memory::check(0).is_err() {
+                pack_store.tables.lock().clear();
+            }
+            let mut table = pack.read_table(&*disk);
+            if table.as_ref().is_err_and(is_exhaustion) {
+                pack_store.tables.lock().clear();
+                table = pack.read_table(&*disk);
+            }
+            match table {
                 Ok(table) => pack_store.enter(pack, SortedTable::new(table), true)?,
                 Err(error) if is_out_of_reach(&error) || is_damage(&error) => {
                     warn!(file = pack.file(), %error, "skipping a pack that cannot be read");

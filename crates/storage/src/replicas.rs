@@ -3,7 +3,7 @@
 //! The coordinator decides where replicas belong. This module only carries that out: it fetches a blob from any node
 //! that has it, copies shards to this node, and deletes spare replicas once the others have been verified.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How many shards are copied or verified at once. Most are small, so one at a time would be bound by round trips.
 const COPIES_AT_ONCE: usize = 4;
+/// A repair puts no more blobs into one pack, unless one shard has more. The pack's table is in memory while it is written.
+const BLOBS_PER_PACK: u64 = 32_768;
 
 /// A node's access to all stores in the cluster, its own included. Cheap to clone.
 #[derive(Clone)]
@@ -110,8 +112,27 @@ impl Replicas {
         }
     }
 
-    /// Makes this node's copies of these shards whole, with one fsync, and one more for each shard that has large blobs.
-    pub async fn repair(&self, epoch: u64, wants: &[Want]) -> Result<(), Failure> {
+    /// Makes this node's copies of these shards whole, with one fsync for thousands of blobs, and one more for each shard that has large ones.
+    pub async fn repair(&self, epoch: u64, mut wants: &[Want]) -> Result<(), Failure> {
+        let mut outcome = Ok(());
+        while !wants.is_empty() {
+            let mut blobs = 0;
+            let fitting = wants.iter().take_while(|want| {
+                blobs += u64::from(want.pieces);
+                blobs <= BLOBS_PER_PACK
+            });
+            let (together, rest) = wants.split_at(fitting.count().max(1));
+            let repaired = self.repair_together(epoch, together).await;
+            if is_unreachable(&repaired) {
+                return repaired;
+            }
+            outcome = outcome.and(repaired);
+            wants = rest;
+        }
+        outcome
+    }
+
+    async fn repair_together(&self, epoch: u64, wants: &[Want]) -> Result<(), Failure> {
         let copy = |index: usize| async move {
             let mut written = Vec::new();
             let copied = self.copy(epoch, &wants[index], &mut written).await;
@@ -177,23 +198,24 @@ impl Replicas {
     async fn copy(&self, epoch: u64, want: &Want, written: &mut Vec<BlobId>) -> Result<(), Failure> {
         let &Want { object, shard, pieces, .. } = want;
         let lists = want.holders.iter().map(|holder| self.ask(holder, List(object, shard), Vec::new()));
-        let mut sources: BTreeMap<u64, Vec<Address>> = BTreeMap::new();
+        let mut sources = Vec::new();
         let mut failure = None;
         for (holder, list) in want.holders.iter().zip(join_all(lists).await) {
             match list {
-                Ok((list, _)) => {
-                    for piece in list {
-                        sources.entry(piece).or_default().push(holder.clone());
-                    }
-                }
+                Ok((list, _)) => sources.push((holder, list)),
                 Err(error) => failure = Some(error),
             }
         }
         let here = self.store.pieces(object, shard).await.map_err(|error| self.local_failure(error))?;
-        sources.retain(|piece, _| here.binary_search(piece).is_err());
+        let mut lacking = Vec::from_iter(sources.iter().flat_map(|(_, list)| list).copied());
+        lacking.sort_unstable();
+        lacking.dedup();
+        lacking.retain(|piece| here.binary_search(piece).is_err());
         let mut arrivals = Arrivals::new(self.store.clone(), epoch);
         let mut copied = Ok(());
-        for (&piece, holders) in &sources {
+        for &piece in &lacking {
+            let holders = sources.iter().filter(|(_, list)| list.binary_search(&piece).is_ok());
+            let holders = holders.map(|&(holder, _)| holder.clone()).collect();
             copied = self.copy_blob(epoch, object.blob(shard, piece), holders, &mut arrivals, written).await;
             if copied.is_err() {
                 break;
@@ -203,7 +225,7 @@ impl Replicas {
         if let Some(failure) = failure {
             return Err(failure);
         }
-        if here.len() + sources.len() < pieces as usize {
+        if here.len() + lacking.len() < pieces as usize {
             return Err(self.local_failure(Error::Incomplete(object, shard)));
         }
         Ok(())
@@ -214,11 +236,10 @@ impl Replicas {
         &self,
         epoch: u64,
         id: BlobId,
-        holders: &[Address],
+        mut holders: Vec<Address>,
         arrivals: &mut Arrivals,
         written: &mut Vec<BlobId>,
     ) -> Result<(), Failure> {
-        let mut holders = holders.to_vec();
         let mut failure = self.local_failure(Error::Missing(id));
         loop {
             let begin = |holder| self.slice_from(holder, Get { id, offset: 0, most: COPIED_AT_ONCE });

@@ -223,3 +223,20 @@ async fn a_disk_that_has_been_given_up_is_read_again_once_a_late_read_has_return
     drop(hung.gate.acquire().await);
     reader.replicas.repair(0, &whole_at(&hung)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_repair_of_very_many_blobs_writes_several_packs_so_that_no_table_grows_large() {
+    const SHARDS: u32 = 9;
+    const PIECES: u32 = 4000;
+    let a = node().await;
+    let b = node().await;
+    let ids = (0..SHARDS).flat_map(|shard| (0..PIECES).map(move |piece| SNAPSHOT.blob(shard, piece.into())));
+    a.store.write(0, ids.map(|id| (id, Bytes::from_static(b"x"))).collect()).await.unwrap();
+    a.store.sync(0, vec![SNAPSHOT.blob(0, 0)]).await.unwrap();
+
+    let want = |shard| Want { object: SNAPSHOT, shard, pieces: PIECES, holders: vec![a.address.clone()] };
+    b.replicas.repair(0, &Vec::from_iter((0..SHARDS).map(want))).await.unwrap();
+    assert!(b.store.stock().holdings().eq(a.store.stock().holdings()));
+    let files = phantom_storage::Disk::list(&b.disk).unwrap();
+    assert!(files.iter().filter(|name| name.ends_with(".pack")).count() == 2, "{files:?}");
+}

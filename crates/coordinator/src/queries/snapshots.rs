@@ -27,6 +27,13 @@ pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Stored
         graph: snapshot.graph.clone(),
         vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices.into()).collect(),
         links: snapshot.links.clone(),
+        most_pieces: snapshot
+            .shape
+            .shards
+            .iter()
+            .map(|&ShardSize(_, pieces)| pieces.into())
+            .max()
+            .unwrap_or(0),
         id_bytes: snapshot.id_bytes,
         counted: census_on_ring(view, snapshot),
     };

@@ -26,6 +26,8 @@ const FASTEST_TOUCHING: u64 = 256;
 /// Code that was shed comes back when it is used, with no allocation to warn of it, and stopping work runs a great
 /// deal of it. So this much is kept for code even while less is resident.
 const ROOM_FOR_CODE: u64 = 20 * MIB;
+/// A node that runs nothing, and only stores and serves, needs no more than this for code.
+const ROOM_FOR_IDLE_CODE: u64 = 8 * MIB;
 /// This close to the limit, code is shed ahead of need: the first use of a function can map megabytes of it.
 const CODE_GUARD: u64 = 8 * MIB;
 /// It is shed no more often than this, because what is in use must be mapped again each time.
@@ -33,6 +35,8 @@ const CODE_GUARD_INTERVAL: Duration = Duration::from_millis(50);
 /// So much may be left free on the heap for the next piece of work, or one part in so many of what is allocated.
 const WORTH_TRIMMING: i64 = 4 << 20;
 const WORTH_TRIMMING_ONE_IN: i64 = 16;
+/// Two absurd sizes must not add up to a small one.
+const LARGEST_RESERVATION: u64 = 1 << 52;
 
 static BUDGET: OnceLock<Budget> = OnceLock::new();
 
@@ -139,6 +143,22 @@ pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
     reserve(bytes).map(drop)
 }
 
+/// Keeps room for what a thread that cannot be stopped is about to allocate. Its caller can only fail, and the smallest nodes
+/// would fail every [`check`], so this may take some of the room that is kept for the code of passes.
+pub fn room_or_refusal(bytes: usize) -> Result<Reservation, OutOfMemory> {
+    reserve(bytes).or_else(|_| {
+        let budget = BUDGET.get().expect("nothing is refused without a limit");
+        let reservation = Reservation((bytes as u64).min(LARGEST_RESERVATION));
+        budget.reserved.fetch_add(reservation.0, Relaxed);
+        let needed = budget.needed_with(budget.room_for_code.min(ROOM_FOR_IDLE_CODE));
+        if needed > budget.ceiling() {
+            Err(OutOfMemory { needed, limit: budget.limit })
+        } else {
+            Ok(reservation)
+        }
+    })
+}
+
 /// Gives the heap's free pages back, unless it has gathered few since that was last done here. Trimming visits every free
 /// chunk and interrupts every thread for each, which can take longer than a small pass.
 pub(crate) fn trim_if_worthwhile() {
@@ -160,7 +180,7 @@ pub(super) fn relieve(bytes: usize) {
     let Some(budget) = BUDGET.get() else { return };
     if budget.is_time_to_look(bytes as u64) && budget.needed() + bytes as u64 > budget.ceiling() {
         heap::trim();
-        code::shed();
+        budget.shed_code_if_much();
         budget.next_look.store(0, Relaxed);
     }
 }
@@ -169,8 +189,7 @@ pub(super) fn relieve(bytes: usize) {
 #[inline]
 pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
     let Some(budget) = BUDGET.get() else { return Ok(Reservation(0)) };
-    // Two absurd sizes must not add up to a small one.
-    let reservation = Reservation((bytes as u64).min(1 << 52));
+    let reservation = Reservation((bytes as u64).min(LARGEST_RESERVATION));
     // What others have reserved counts too. Each may be too little to be worth a look, and none is allocated yet.
     let wanted = match reservation.0 {
         0 => 0,
@@ -231,7 +250,7 @@ impl Budget {
         if needed > ceiling {
             self.shedders.lock().iter().for_each(|shed| shed());
             heap::trim();
-            code::shed();
+            self.shed_code_if_much();
             needed = self.needed();
         }
         if needed > ceiling {
@@ -254,8 +273,20 @@ impl Budget {
     fn shed_code_if_due(&self) {
         let mut shed_at = self.code_shed_at.lock();
         if shed_at.elapsed() >= CODE_GUARD_INTERVAL {
-            code::shed();
+            self.shed_code_if_much();
             *shed_at = Instant::now();
+        }
+    }
+
+    /// The smallest nodes are always short of room, and would otherwise map their code anew for each read of the disk.
+    fn shed_code_if_much(&self) {
+        if self
+            .statm
+            .as_ref()
+            .and_then(Resident::read)
+            .is_none_or(|resident| resident.files > ROOM_FOR_IDLE_CODE)
+        {
+            code::shed();
         }
     }
 
@@ -263,10 +294,14 @@ impl Budget {
         self.limit.saturating_sub(margin(self.limit))
     }
 
-    /// What is resident or reserved. Where the kernel does not say, the count stands in for it.
     fn needed(&self) -> u64 {
+        self.needed_with(self.room_for_code)
+    }
+
+    /// What is resident or reserved. Where the kernel does not say, the count stands in for it.
+    fn needed_with(&self, room_for_code: u64) -> u64 {
         let held = match self.statm.as_ref().and_then(Resident::read) {
-            Some(Resident { total, files }) => total + self.room_for_code.saturating_sub(files),
+            Some(Resident { total, files }) => total + room_for_code.saturating_sub(files),
             None => count::allocated(),
         };
         held + self.reserved.load(Relaxed)

@@ -2,8 +2,32 @@
 //!
 //! The kernel maps code in generous runs around each page that is used, and counts all of it as resident. That
 //! comes to tens of mebibytes, of which one pass runs a small part. Dropped pages are mapped again when they are used.
+//!
+//! A run can be as long as the piece in which the kernel has cached the file, which is up to 2 MiB. But it never crosses the
+//! end of a mapping, so a node divides its code into many small ones.
 
 use std::ops::Range;
+
+/// The most code that using one page makes resident, once it has been divided.
+const RUN: usize = 32 << 10;
+/// A larger program has longer runs. A process may have 65,530 mappings, and needs most of them for its data.
+const MOST_RUNS: usize = 4096;
+
+/// Keeps the kernel from mapping much more of the program than is used. Call it before much code has run.
+pub fn map_code_sparingly() {
+    let run = RUN.max(size() as usize / MOST_RUNS).next_multiple_of(page_size());
+    for segment in read_only_segments() {
+        // Neighbours that differ in a flag stay apart. This one changes nothing, since a core dump has no code anyway.
+        #[cfg(target_os = "linux")]
+        for start in
+            (segment.start.next_multiple_of(run) + run..segment.end.saturating_sub(run)).step_by(2 * run)
+        {
+            // SAFETY: the range lies within a mapping of the executable's file, and the call leaves its contents alone.
+            unsafe { libc::madvise(start as *mut libc::c_void, run, libc::MADV_DONTDUMP) };
+        }
+    }
+    shed();
+}
 
 /// The size of the code and constants, resident or not.
 pub(super) fn size() -> u64 {

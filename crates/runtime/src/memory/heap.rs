@@ -10,13 +10,16 @@
 /// the node's compute `threads`, and a few to share.
 ///
 /// Giving pages back interrupts every other thread, which on some virtual machines takes longer than the task that used
-/// them. So an arena may keep a task's temporary arrays, if the node's memory `limit` is large enough.
+/// them. So an arena may keep a task's temporary arrays, if the node's memory `limit` is large enough. No trimming
+/// takes that from an arena, so all of them together may keep only an eighth of the limit.
 pub fn tune_heap(threads: usize, limit: u64) {
+    let arenas = threads as u64 + 3;
+    let kept = (limit / 256).clamp(2 << 20, 4 << 20).min(limit / 8 / arenas).max(256 << 10);
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
         (libc::M_MMAP_THRESHOLD, 2 << 20),
-        (libc::M_TRIM_THRESHOLD, (limit / 256).clamp(2 << 20, 4 << 20) as i32),
-        (libc::M_ARENA_MAX, threads as i32 + 3),
+        (libc::M_TRIM_THRESHOLD, kept as i32),
+        (libc::M_ARENA_MAX, arenas as i32),
     ] {
         // SAFETY: the call takes no pointer, and changes only the allocator's policy.
         unsafe { libc::mallopt(setting, value) };
