@@ -22,7 +22,7 @@ with the build before. `cluster/tests/commands.rs` in the coordinator holds the 
 
 **Cost.** The catalogue is in format 6. A command adds about 200 bytes to its write, and a refusal or the end of an export now costs a write.
 Receipts are bounded for each caller and subject, as [the API](../../docs/api.md#riding-through-failures) says; a try that arrives after its receipt has gone
-[counts as a new command](late-try-outlives-receipt.md). A repeat whose snapshot, batch or job somebody has removed meanwhile changes nothing, but fails as `not_found`.
+[counted as a new command](late-try-outlives-receipt.md), which has been mended since. A repeat whose snapshot, batch or job somebody has removed meanwhile changes nothing, but fails as `not_found`.
 
 **Attempt to break it.** It found four faults. Each is mended, and has a test in `cluster/tests/commands.rs` that failed before.
 
@@ -36,7 +36,7 @@ Receipts are bounded for each caller and subject, as [the API](../../docs/api.md
 Reading found no way to reach another caller's receipt, whose name is a hash that covers the caller, the method and the path. A token follows from its salt only with the operator's token. But a backup that has such a receipt lets its reader test guesses of that token, so it must be a random one, as those that Phantom makes are.
 A repeated `token issue` may return a token that has been revoked since, as its first answer would have been, and does not make it valid again.
 
-A second attempt only read those four mends, and found no fault beyond [the open one](late-try-outlives-receipt.md). That now has one more case: a refused `rm` that was kept in memory, because a node
+A second attempt only read those four mends, and found no fault beyond [the one that was then open](late-try-outlives-receipt.md). That had one more case: a refused `rm` that was kept in memory, because a node
 was unheard, is not written by the `load` that follows, so a late try that reaches a later term removes the new snapshot. The two tests that changed with the mends were less strict than before. Neither
 filled another caller's pool of removals any more, nor held removals to 256, or 32 on a full store. `another_callers_removals_neither_hold_back_a_removal_nor_push_out_its_receipt` and
 `few_receipts_of_removals_are_kept_once_they_are_no_longer_recent` now do, and pass.

@@ -116,7 +116,7 @@ fn warn_of_unconverged_jobs(batch: &Batch, console: &Console) {
 
 /// Whether a batch that is refused so may be accepted once a load has begun.
 fn may_await_load(error: &phantom_api::Error) -> bool {
-    error.kind == ErrorKind::NotFound
+    (error.kind == ErrorKind::NotFound && !error.message.contains(phantom_api::BATCH_REMOVED))
         || (error.kind == ErrorKind::Conflict && error.message.contains(phantom_api::NOT_YOURS))
 }
 

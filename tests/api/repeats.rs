@@ -15,30 +15,41 @@ use crate::site::{Answer, BINARY, Site, exchange};
 struct Tap {
     url: String,
     sent: Arc<Mutex<Vec<u8>>>,
+    /// While it is locked, the end of a request's JSON is held back.
+    gate: Arc<Mutex<()>>,
 }
 
 impl Tap {
     fn start(site: &Site) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        let tap = Self { url: format!("http://{}", listener.local_addr()?), sent: Arc::default() };
+        let tap = Self {
+            url: format!("http://{}", listener.local_addr()?),
+            sent: Arc::default(),
+            gate: Arc::default(),
+        };
         let leader = site.url.trim_start_matches("http://").to_owned();
         let sent = tap.sent.clone();
+        let gate = tap.gate.clone();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Ok(server) = TcpStream::connect(&leader) else { continue };
                 let sent = sent.clone();
-                thread::spawn(move || Self::relay(&client, &server, &sent));
+                let gate = gate.clone();
+                thread::spawn(move || Self::relay(&client, &server, &sent, &gate));
             }
         });
         Ok(tap)
     }
 
-    fn relay(mut client: &TcpStream, mut server: &TcpStream, sent: &Mutex<Vec<u8>>) {
+    fn relay(mut client: &TcpStream, mut server: &TcpStream, sent: &Mutex<Vec<u8>>, gate: &Mutex<()>) {
         thread::scope(|scope| {
             scope.spawn(move || io::copy(&mut server, &mut client));
             let mut buffer = [0; 4096];
             while let Ok(count @ 1..) = client.read(&mut buffer) {
                 sent.lock().unwrap().extend(&buffer[..count]);
+                if buffer[..count].ends_with(b"}") {
+                    drop(gate.lock());
+                }
                 server.write_all(&buffer[..count]).ok();
             }
             server.shutdown(Shutdown::Both).ok();
@@ -60,12 +71,18 @@ impl Tap {
     }
 }
 
-/// Restarts the cluster, and returns a function that delivers a request to the new leader.
-fn restart(site: &Site) -> Result<impl Fn(&str) -> Result<Answer>> {
+/// Restarts the cluster, and returns the new leader's URL.
+fn start_again(site: &Site, while_down: impl FnOnce() -> Result<()>) -> Result<String> {
     site.cluster.down()?;
+    while_down()?;
     site.cluster.up()?;
     let status: Value = site.cluster.command("status").json()?;
-    let url = status["coordinators"][0]["url"].as_str().context("no URL")?.to_owned();
+    Ok(status["coordinators"][0]["url"].as_str().context("no URL")?.to_owned())
+}
+
+/// Restarts the cluster, and returns a function that delivers a request to the new leader.
+fn restart(site: &Site) -> Result<impl Fn(&str) -> Result<Answer>> {
+    let url = start_again(site, || Ok(()))?;
     Ok(move |request: &str| {
         eventually(|| {
             let answer = exchange(&url, request)?;
@@ -141,5 +158,100 @@ fn a_late_request_leaves_later_jobs_and_tables_as_they_are() -> Result<()> {
     ensure!(job["id"] == 3 && job["state"] != "cancelled", "{job}");
     ensure!(deliver(&submission)?.status == 404 && site.cluster.jobs()?.len() == 2);
     ensure!(deliver(&export)?.json()?["state"] == "done" && !site.path("exports/e").exists());
+    Ok(())
+}
+
+#[test]
+fn a_late_request_changes_nothing_once_its_receipt_has_been_pushed_out() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    let endless = site.path("endless.jsonl");
+    fs::write(&endless, r#"{"name": "endless", "algorithm": "pagerank", "iterations": 1000000000}"#)?;
+
+    tap.command(&site, "submit g --wait").arg(site.path("jobs.jsonl")).succeed()?;
+    let submission = tap.take("POST /v1/batches")?;
+    site.cluster.command("rm 2").succeed()?;
+    // Each copy has another key, and is refused.
+    for number in 0..256 {
+        let other = submission.replacen("idempotency-key: ", &format!("idempotency-key: {number}-"), 1);
+        let answer = exchange(&site.url, &other.replacen(r#""graph":"g""#, r#""graph":"h""#, 1))?;
+        ensure!(answer.status == 404, "{answer:?}");
+    }
+    site.cluster.command("submit g").arg(endless).succeed()?;
+    tap.command(&site, "cancel 3").succeed()?;
+    let cancellation = tap.take("POST /v1/jobs")?;
+    for _ in 0..8 {
+        site.cluster.command("cancel 3").succeed()?;
+    }
+    site.cluster.command("rerun 3").succeed()?;
+
+    let check = |url: &str, status| {
+        let answers = [exchange(url, &submission)?, exchange(url, &cancellation)?];
+        let jobs: Vec<Value> = site.cluster.command("jobs").json()?;
+        ensure!(jobs.len() == 2 && jobs[1]["state"] != "cancelled", "{jobs:?}");
+        ensure!(answers.iter().all(|answer| answer.status == status), "{answers:?}");
+        Ok(())
+    };
+    check(&site.url, 409)?;
+    check(&start_again(&site, || Ok(()))?, 503)
+}
+
+#[test]
+fn a_late_request_changes_nothing_once_a_restore_has_forgotten_its_receipt() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    site.cluster.command("catalogue backup").arg(site.path("backup")).succeed()?;
+    tap.command(&site, "rm --graph h").fail(&["no snapshot"])?;
+    let removal = tap.take("DELETE")?;
+
+    let restore = Command::new(BINARY, "catalogue restore").arg(site.path("backup"));
+    let url = start_again(&site, || {
+        restore.path("--dir", site.path("cluster")).arg("--replace").succeed().map(drop)
+    })?;
+    site.cluster.command("load h").path("--edges", site.path("open/edges.csv")).succeed()?;
+    let answer = exchange(&url, &removal)?;
+    let graphs: Vec<Value> = site.cluster.command("graphs").json()?;
+    ensure!(graphs.len() == 2, "the new snapshot is gone");
+    ensure!(answer.body.contains("another leader"), "{answer:?}");
+    Ok(())
+}
+
+#[test]
+fn a_submission_that_awaits_its_load_does_not_queue_its_removed_batch_again() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    let submit = tap.command(&site, "submit g --await-load 1m").arg(site.path("jobs.jsonl"));
+    thread::scope(|scope| {
+        let gate = tap.gate.lock().unwrap();
+        let submitting = scope.spawn(|| submit.fail(&["has been removed"]));
+        eventually(|| tap.sent.lock().unwrap().ends_with(b"}").then_some(()).context("it was not sent"))?;
+        // This copy stands for a try whose answer is lost.
+        ensure!(exchange(&site.url, &tap.take("POST /v1/batches")?)?.status == 200);
+        site.cluster.command("cancel 2").succeed()?;
+        site.cluster.command("rm 2").succeed()?;
+        drop(gate);
+        submitting.join().unwrap()
+    })?;
+    ensure!(site.cluster.jobs()?.len() == 1);
+    Ok(())
+}
+
+#[test]
+fn an_export_whose_client_is_gone_leaves_a_receipt() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    tap.command(&site, "export 1").path("--to", site.path("exports/e")).succeed()?;
+    // Another command, which does not wait. It has no moment, so only a receipt can stop its repeat.
+    let export = tap.take("POST /v1/exports")?.replace("exports/e", "exports/f").replace("wait=1", "wait=0");
+    let export =
+        export.replace("idempotency-key: ", "idempotency-key: 2").replace("phantom-moment", "unused");
+    exchange(&site.url, &export)?;
+    eventually(|| Ok(fs::metadata(site.path("exports/f/near/_SUCCESS"))?))?;
+    // An export to the same folder begins only once that one has ended.
+    site.cluster.command("export 1").path("--to", site.path("exports/f")).succeed()?;
+    fs::remove_dir_all(site.path("exports/f"))?;
+
+    let answer = restart(&site)?(&export.replace("wait=0", "wait=60"))?;
+    ensure!(answer.json()?["state"] == "done" && !site.path("exports/f").exists(), "{answer:?}");
     Ok(())
 }

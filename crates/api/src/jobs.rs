@@ -42,6 +42,8 @@ id! {
 
 /// What the refusal of a batch says if some other user has the snapshot's name. The operator's load may yet take it.
 pub const NOT_YOURS: &str = "not by you or the operator";
+/// What a repeated submission is told if its batch is gone. Unlike a missing snapshot, that is no reason to submit it again.
+pub const BATCH_REMOVED: &str = "was accepted, and has been removed";
 
 /// Asks for a batch to be run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

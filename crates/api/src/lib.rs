@@ -5,6 +5,7 @@
 
 mod access;
 mod cluster;
+mod commands;
 mod error;
 mod exports;
 mod graphs;
@@ -22,6 +23,7 @@ pub use access::*;
 pub use async_trait::async_trait;
 use bytes::Bytes;
 pub use cluster::*;
+pub use commands::*;
 pub use error::*;
 pub use exports::*;
 pub use graphs::*;
@@ -31,18 +33,6 @@ pub use quotas::*;
 pub use reports::*;
 pub use results::*;
 pub use rows::*;
-
-/// The header that has the same value on every try of one command.
-pub const COMMAND_HEADER: &str = "idempotency-key";
-
-/// Something that a client asks for once, though it may have to send the request several times.
-#[derive(Clone, Debug)]
-pub struct Command {
-    /// A user's name, or nothing for the operator.
-    pub caller: String,
-    /// What tells it from the caller's other commands.
-    pub key: String,
-}
 
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///
@@ -66,6 +56,17 @@ pub trait Service: Send + Sync {
     /// Starts a load, or joins the one with the same key, and waits at most `timeout` for its end.
     /// A failed load is an error and leaves nothing behind.
     async fn load(&self, request: LoadRequest, timeout: Duration) -> Result<Load>;
+
+    /// How this command's load came out, if it has. It touches no path, so it can be asked before a client is told to wait
+    /// for one, which that client takes as proof that the load has not ended.
+    async fn ended_load(&self, _request: &LoadRequest) -> Result<Option<Graph>> {
+        Ok(None)
+    }
+
+    /// As [`Self::ended_load`], for an export.
+    async fn has_exported(&self, _request: &ExportRequest) -> Result<bool> {
+        Ok(false)
+    }
 
     /// The loads that have not ended, oldest first.
     async fn loads(&self) -> Result<Vec<LoadStatus>>;
@@ -155,9 +156,9 @@ pub trait Service: Send + Sync {
         Ok(None)
     }
 
-    /// Fails on a standby. Anyone can cause this call, so it neither writes nor waits.
-    async fn check_lead(&self) -> Result<()> {
-        Ok(())
+    /// The present by the leader's clock. Fails on a standby. Anyone can cause this call, so it neither writes nor waits.
+    async fn check_lead(&self) -> Result<Moment> {
+        Ok(Moment { term: 0, uptime: 0 })
     }
 
     /// The users' tokens.

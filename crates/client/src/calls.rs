@@ -9,7 +9,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Client, fresh_key};
+use crate::Client;
+use crate::leader::Tries;
 
 impl Client {
     /// The cluster's processes and their health.
@@ -36,9 +37,9 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<Graph> {
         self.learn_standbys().await?;
-        let key = fresh_key();
+        let mut tries = Tries::of_new_command();
         loop {
-            match self.post_as(&key, "/v1/graphs?wait=1", request).await? {
+            match self.post_as(&mut tries, "/v1/graphs?wait=1", request).await? {
                 Load::Loading { progress, waiting } => watch(progress, waiting),
                 Load::Done { graph } => return Ok(graph),
             }
@@ -159,9 +160,9 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<()> {
         self.learn_standbys().await?;
-        let key = fresh_key();
+        let mut tries = Tries::of_new_command();
         while let Export::Running { progress, waiting } =
-            self.post_as(&key, "/v1/exports?wait=1", request).await?
+            self.post_as(&mut tries, "/v1/exports?wait=1", request).await?
         {
             watch(progress, waiting);
         }
@@ -213,11 +214,16 @@ impl Client {
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.post_as(&fresh_key(), path, body).await
+        self.post_as(&mut Tries::of_new_command(), path, body).await
     }
 
-    /// As [`Self::post`], for one of the requests of the command with this key.
-    async fn post_as<T: DeserializeOwned>(&self, key: &str, path: &str, body: &impl Serialize) -> Result<T> {
+    /// As [`Self::post`], for one of the requests of a command that takes several.
+    async fn post_as<T: DeserializeOwned>(
+        &self,
+        tries: &mut Tries,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("requests are plain JSON");
         // The server would hang up in the middle of the body, which looks like a failure that is worth a retry.
         if body.len() > MAX_BATCH_BYTES {
@@ -225,11 +231,12 @@ impl Client {
                 format!("the request has {} bytes, and may have {MAX_BATCH_BYTES}; split it", body.len());
             return Err(ErrorKind::Invalid.because(reason));
         }
-        parse(&self.coordinators.call(Method::POST, path, Some(key), body.into()).await?)
+        parse(&self.coordinators.call(Method::POST, path, Some(tries), body.into()).await?)
     }
 
     async fn delete(&self, path: &str) -> Result<()> {
-        parse(&self.coordinators.call(Method::DELETE, path, Some(&fresh_key()), Bytes::new()).await?)
+        let mut tries = Tries::of_new_command();
+        parse(&self.coordinators.call(Method::DELETE, path, Some(&mut tries), Bytes::new()).await?)
     }
 }
 

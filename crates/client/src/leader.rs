@@ -2,6 +2,7 @@
 //!
 //! A request that changes something has the same key on every try, by which the cluster lets it take effect once. So one
 //! that fails for a passing reason is simply sent again, after all known coordinators have been asked which of them leads.
+//! Each try also quotes the leader's clock, so that it does no harm however late it arrives.
 
 use std::time::Duration;
 
@@ -10,12 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Busy, Invalid, NotFound, NotLeader, Unauthenticated, Unavailable};
-use phantom_api::{COMMAND_HEADER, Error, Result};
+use phantom_api::{COMMAND_HEADER, DOUBT_HEADER, Error, MOMENT_HEADER, Moment, Result};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use reqwest::{Method, Url};
+use reqwest::{Method, RequestBuilder, Url};
 use tokio::time::{Instant, sleep};
 
-use crate::{Address, http};
+use crate::{Address, fresh_key, http};
 
 /// How long to look for a cluster that has never answered, whose address is probably wrong.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,6 +42,39 @@ struct Known {
     /// The coordinator that last said that it leads, until a request to it fails.
     leader: Option<String>,
     ever_answered: bool,
+}
+
+/// What the tries of one command share.
+pub struct Tries {
+    key: String,
+    /// No try can have decided the command before this moment, and none at all if there is none.
+    in_doubt_since: Option<Moment>,
+}
+
+impl Tries {
+    pub fn of_new_command() -> Self {
+        Self { key: fresh_key(), in_doubt_since: None }
+    }
+
+    /// A leader of an earlier release tells no moment.
+    fn label(&self, mut request: RequestBuilder, now: Option<Moment>) -> RequestBuilder {
+        for (header, moment) in [(MOMENT_HEADER, now), (DOUBT_HEADER, self.in_doubt_since)] {
+            if let Some(moment) = moment {
+                request = request.header(header, moment.to_string());
+            }
+        }
+        request.header(COMMAND_HEADER, &self.key)
+    }
+
+    /// Takes in how a try came out that was sent at this moment.
+    fn note(&mut self, sent_at: Moment, answer: &Result<Bytes>) {
+        self.in_doubt_since = match answer {
+            // Only a load or an export that has not ended is asked for again.
+            Ok(_) => Some(sent_at),
+            Err(failure) if failure.kind == Busy => self.in_doubt_since,
+            Err(_) => Some(self.in_doubt_since.unwrap_or(sent_at).covering(sent_at)),
+        };
+    }
 }
 
 impl Coordinators {
@@ -73,9 +107,15 @@ impl Coordinators {
         known.dedup();
     }
 
-    /// Repeats a request until a leader answers it. One that changes something needs its command's `key`.
-    pub async fn call(&self, method: Method, path: &str, key: Option<&str>, body: Bytes) -> Result<Bytes> {
-        self.repeat(method, path, key, body, false).await
+    /// Repeats a request until a leader answers it. One that changes something needs its command's `tries`.
+    pub async fn call(
+        &self,
+        method: Method,
+        path: &str,
+        tries: Option<&mut Tries>,
+        body: Bytes,
+    ) -> Result<Bytes> {
+        self.repeat(method, path, tries, body, false).await
     }
 
     /// As [`Self::call`], for an answer that may take long to make. It waits for as long as the leader shows signs of life.
@@ -87,30 +127,40 @@ impl Coordinators {
         &self,
         method: Method,
         path: &str,
-        key: Option<&str>,
+        mut tries: Option<&mut Tries>,
         body: Bytes,
         is_slow: bool,
     ) -> Result<Bytes> {
         let start = Instant::now();
         let mut may_have_taken_effect = false;
         loop {
-            let failure = match self.leader().await {
+            let failure = match self.leader(tries.is_some()).await {
                 Err(failure) => failure,
-                Ok(url) => match self.send(&method, &url, path, key, body.clone(), is_slow).await {
-                    Err(failure) if failure.kind == Busy => failure,
-                    Err(failure) if matches!(failure.kind, NotLeader | Unavailable) => {
-                        self.known.lock().leader = None;
-                        may_have_taken_effect = true;
-                        failure
+                Ok((url, now)) => {
+                    let mut request = self.http.request(method.clone(), format!("{url}{path}"));
+                    if let Some(tries) = &tries {
+                        request = tries.label(request, now);
                     }
-                    // An earlier try deleted it, and the answer to that try was lost.
-                    Err(gone)
-                        if gone.kind == NotFound && method == Method::DELETE && may_have_taken_effect =>
-                    {
-                        return Ok(Bytes::from_static(b"null"));
+                    let answer = self.send(request, &url, body.clone(), is_slow).await;
+                    if let (Some(tries), Some(now)) = (&mut tries, now) {
+                        tries.note(now, &answer);
                     }
-                    answer => return answer,
-                },
+                    match answer {
+                        Err(failure) if failure.kind == Busy => failure,
+                        Err(failure) if matches!(failure.kind, NotLeader | Unavailable) => {
+                            self.known.lock().leader = None;
+                            may_have_taken_effect = true;
+                            failure
+                        }
+                        // An earlier try deleted it, and the answer to that try was lost.
+                        Err(gone)
+                            if gone.kind == NotFound && method == Method::DELETE && may_have_taken_effect =>
+                        {
+                            return Ok(Bytes::from_static(b"null"));
+                        }
+                        answer => return answer,
+                    }
+                }
             };
             self.give_up_if_overdue(start.elapsed(), failure)?;
             sleep(RETRY_PAUSE).await;
@@ -133,25 +183,11 @@ impl Coordinators {
         Err(Unavailable.because(format!("no leader answered in {FAILOVER_TIMEOUT:?} ({failure}); {advice}")))
     }
 
-    async fn send(
-        &self,
-        method: &Method,
-        url: &str,
-        path: &str,
-        key: Option<&str>,
-        body: Bytes,
-        is_slow: bool,
-    ) -> Result<Bytes> {
+    async fn send(&self, request: RequestBuilder, url: &str, body: Bytes, is_slow: bool) -> Result<Bytes> {
         let timeout = ANSWER_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
-        let mut request = self
-            .http
-            .request(method.clone(), format!("{url}{path}"))
-            .header(CONTENT_TYPE, "application/json");
+        let mut request = request.header(CONTENT_TYPE, "application/json");
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
-        }
-        if let Some(key) = key {
-            request = request.header(COMMAND_HEADER, key);
         }
         let request = request.body(body);
         if !is_slow {
@@ -174,19 +210,31 @@ impl Coordinators {
         }
     }
 
-    /// The leader's URL. All coordinators are asked at once, so that a frozen one delays nothing.
-    async fn leader(&self) -> Result<String> {
-        let mut probes: FuturesUnordered<_> = match &*self.known.lock() {
-            Known { leader: Some(leader), .. } => return Ok(leader.clone()),
-            Known { urls, .. } => urls.iter().map(|url| self.probe(url.clone())).collect(),
-        };
+    /// The leader's URL, and its present moment if that is needed.
+    async fn leader(&self, needs_moment: bool) -> Result<(String, Option<Moment>)> {
+        let Some(url) = self.known.lock().leader.clone() else { return self.find_leader().await };
+        if !needs_moment {
+            return Ok((url, None));
+        }
+        // This stands in for the try, so a leader that is only slow has as long as that would give it.
+        let now = self.ask_moment(&url, ANSWER_TIMEOUT).await;
+        Ok((url, now.inspect_err(|_| self.known.lock().leader = None)?))
+    }
+
+    /// All coordinators are asked at once, so that a frozen one delays nothing.
+    async fn find_leader(&self) -> Result<(String, Option<Moment>)> {
+        let urls = self.known.lock().urls.clone();
+        let mut probes = FuturesUnordered::from_iter(urls.into_iter().map(|url| self.probe(url)));
         let mut failures = Vec::new();
         while let Some((url, outcome)) = probes.next().await {
-            let Err(failure) = outcome else {
-                let mut known = self.known.lock();
-                known.ever_answered = true;
-                known.leader = Some(url.clone());
-                return Ok(url);
+            let failure = match outcome {
+                Err(failure) => failure,
+                Ok(now) => {
+                    let mut known = self.known.lock();
+                    known.ever_answered = true;
+                    known.leader = Some(url.clone());
+                    return Ok((url, now));
+                }
             };
             // A standby names the leader, which this client may not have heard of.
             self.learn(failure.leader.clone());
@@ -197,9 +245,16 @@ impl Coordinators {
     }
 
     /// Asks one coordinator whether it leads, and returns its URL with the answer.
-    async fn probe(&self, url: String) -> (String, Result<Bytes>) {
-        let request = self.http.get(format!("{url}/readyz"));
-        let outcome = async { http::read(http::send(request, PROBE_TIMEOUT).await?).await }.await;
+    async fn probe(&self, url: String) -> (String, Result<Option<Moment>>) {
+        let outcome = self.ask_moment(&url, PROBE_TIMEOUT).await;
         (url, outcome)
+    }
+
+    /// Fails unless the coordinator leads.
+    async fn ask_moment(&self, url: &str, timeout: Duration) -> Result<Option<Moment>> {
+        let response = http::send(self.http.get(format!("{url}/readyz")), timeout).await?;
+        let moment =
+            response.headers().get(MOMENT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        http::read(response).await.map(|_| moment)
     }
 }

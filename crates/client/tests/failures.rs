@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_api::{Batch, Blob, CHECKSUM_HEADER, ErrorKind, JobId, JobState, Status, Submission};
+use phantom_api::{
+    Batch, Blob, CHECKSUM_HEADER, DOUBT_HEADER, ErrorKind, ExportRequest, JobId, JobState, MOMENT_HEADER,
+    Status, Submission,
+};
 use phantom_client::{Address, Client};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,6 +28,8 @@ enum Act {
     BrokenBlob,
     /// An answer that takes longer to make than most may.
     SlowAnswer(&'static str),
+    /// A leader's answer to `/readyz`.
+    Ready(&'static str),
     HangUp,
     Freeze,
 }
@@ -69,6 +74,10 @@ async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Optio
             let checksum = phantom_runtime::checksum(b"rig");
             let answer =
                 format!("HTTP/1.1 200 X\r\ncontent-length: 5\r\n{CHECKSUM_HEADER}: {checksum}\r\n\r\nrig");
+            return socket.write_all(answer.as_bytes()).await.ok();
+        }
+        Act::Ready(moment) => {
+            let answer = format!("HTTP/1.1 200 X\r\nconnection: close\r\n{MOMENT_HEADER}: {moment}\r\n\r\n");
             return socket.write_all(answer.as_bytes()).await.ok();
         }
         Act::HangUp => return None,
@@ -122,6 +131,38 @@ async fn a_submission_whose_answer_was_lost_goes_unchanged_to_the_next_leader() 
     };
     assert_eq!(client(&[&first, &second]).submit(&request).await.unwrap().id.0, 7);
     assert_eq!(*bodies.lock(), vec![serde_json::to_string(&request).unwrap(); 2]);
+}
+
+#[tokio::test]
+async fn each_try_says_when_it_was_sent_and_since_when_its_command_is_in_doubt() {
+    let tries = Arc::new(Mutex::new(Vec::new()));
+    let noted = tries.clone();
+    let leader = peer(move |request| {
+        let mut tries = noted.lock();
+        if request.starts_with("GET /readyz") {
+            return Act::Ready(["1-10", "1-20", "1-30", "2-15", "2-40", "2-50"][tries.len()]);
+        } else if request.starts_with("GET") {
+            return healthy();
+        }
+        let header = |name| request.lines().find_map(|line| line.strip_prefix(name)).unwrap_or(": none");
+        tries.push(format!("sent{}, since{}", header(MOMENT_HEADER), header(DOUBT_HEADER)));
+        match tries.len() {
+            1 => Act::Refuse(ErrorKind::Busy),
+            2..=4 => Act::HangUp,
+            5 => Act::Answer(r#"{"state": "running", "progress": 0.5}"#.into()),
+            _ => Act::Answer(r#"{"state": "done"}"#.into()),
+        }
+    });
+    client(&[&leader.await]).export(&ExportRequest::default(), |_, _| {}).await.unwrap();
+    let expected = [
+        "sent: 1-10, since: none",
+        "sent: 1-20, since: none",
+        "sent: 1-30, since: 1-20",
+        "sent: 2-15, since: 1-20",
+        "sent: 2-40, since: 1-15",
+        "sent: 2-50, since: 2-40",
+    ];
+    assert_eq!(*tries.lock(), expected);
 }
 
 #[tokio::test]

@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use phantom_api::Moment;
 use phantom_catalogue::Change;
 use phantom_protocol::{Order, RunId};
 use phantom_storage::Object;
 
+use crate::fingerprint::Fingerprint;
 use crate::ids::SessionId;
 
 /// What the outside world must do to catch up with the state.
@@ -35,6 +37,8 @@ pub struct Context {
     started_at: u64,
     /// When this leader took over, and the cluster's uptime then.
     took_over: (Duration, u64),
+    /// See [`Moment::term`].
+    term_name: u64,
     last_run: RunId,
     effects: Effects,
     /// Gathered by session, so that a node gets one order however many objects an event frees.
@@ -44,10 +48,13 @@ pub struct Context {
 
 impl Context {
     pub fn new(now: Duration, started_at: u64, last_run: RunId) -> Self {
+        // The first run has the term and a random number in it. One process may lead a term again, if the store forgets it.
+        let term_name = Fingerprint::of(&(last_run, started_at, now));
         Self {
             now,
             started_at,
             took_over: (now, 0),
+            term_name: u64::from_str_radix(&term_name.as_str()[..16], 16).expect("it is hexadecimal"),
             last_run,
             effects: Effects::default(),
             deletions: BTreeMap::new(),
@@ -79,6 +86,11 @@ impl Context {
     pub fn uptime(&self) -> u64 {
         let (moment, uptime) = self.took_over;
         uptime + self.now.saturating_sub(moment).as_millis() as u64
+    }
+
+    /// The moment at which this leader took over.
+    pub fn first_moment(&self) -> Moment {
+        Moment { term: self.term_name, uptime: self.took_over.1 }
     }
 
     /// Takes a figure that an earlier leader committed.

@@ -21,6 +21,7 @@ use crate::export_plan;
 use crate::ids::ExportKey;
 use crate::leader::Leadership;
 use crate::queries::results;
+use crate::tables::Ticket;
 
 /// How many folders are worked on between two proofs that this coordinator still leads.
 const FOLDERS_AT_ONCE: usize = 16;
@@ -34,6 +35,7 @@ pub async fn export(
     workers: &Workers,
     turns: &Mounts,
     request: ExportRequest,
+    ticket: Option<Ticket>,
     patience: Duration,
 ) -> Result<Export> {
     let key = ExportKey(blake3::hash(format!("{request:?}").as_bytes()).to_hex().as_str().into());
@@ -43,7 +45,16 @@ pub async fn export(
         let own_request = request.clone();
         let plan = workers.blocking(move || export_plan::plan(&own_request, subject, algorithms));
         let plan = Arc::new(plan.await?);
-        match leadership.act(|cluster| cluster.begin_export(&key, &request, plan.clone())) {
+        // Another try may have seen it through while this one was planning.
+        let begin = |cluster: &mut Cluster| -> Result<_> {
+            if let Some(outcome) = cluster.view().outcome_of(ticket.as_ref()) {
+                return outcome.map(|_| None);
+            }
+            cluster.view().check_is_new(ticket.as_ref())?;
+            Ok(Some(cluster.begin_export(&key, &request, plan.clone())))
+        };
+        let Some(begun) = leadership.act(begin)? else { return Ok(Export::Done) };
+        match begun {
             Ok(true) => {
                 let exporter = Exporter {
                     leadership: leadership.clone(),
@@ -52,7 +63,7 @@ pub async fn export(
                     key: key.clone(),
                     plan,
                 };
-                tokio::spawn(exporter.run(request));
+                tokio::spawn(exporter.run(request, ticket));
             }
             Ok(false) => {}
             Err(reason) => {
@@ -88,11 +99,17 @@ struct Exporter {
 
 impl Exporter {
     /// It goes on without its client, and ends with the leader's term.
-    async fn run(self, request: ExportRequest) {
+    async fn run(self, request: ExportRequest, ticket: Option<Ticket>) {
         let outcome = self.write(&request).await;
         let error = outcome.as_ref().err().map(ToString::to_string);
         info!(destination = request.to, tables = self.plan.tables.len(), error, "an export has ended");
-        self.leadership.act(|cluster| cluster.end_export(&self.key, outcome));
+        self.leadership.act(|cluster| {
+            // Its client may be gone, and a late try would write the tables again.
+            if let Some(ticket) = ticket.filter(|_| outcome.is_ok()) {
+                cluster.settle(&ticket, Ok(()));
+            }
+            cluster.end_export(&self.key, outcome);
+        });
     }
 
     async fn write(&self, request: &ExportRequest) -> Result<()> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use phantom_api::{ErrorKind, Result, Status};
+use phantom_api::{ErrorKind, Moment, Result, Status};
 use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
 use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
@@ -67,6 +67,8 @@ pub struct Leadership {
     state: Mutex<State>,
     leader: Leader,
     started: Instant,
+    /// When it took over, by this process's clock and by the cluster's.
+    took_over: (Instant, Moment),
     failure_timeout: Duration,
     experience: Arc<Mutex<Experience>>,
     deferred: mpsc::UnboundedSender<Deferred>,
@@ -144,6 +146,7 @@ impl Leadership {
         let failure_timeout = config.failure_timeout;
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        let took_over = (started + now, cluster.view().cx.first_moment());
         let state = Mutex::new(State {
             cluster,
             outboxes: BTreeMap::new(),
@@ -158,6 +161,7 @@ impl Leadership {
             state,
             leader,
             started,
+            took_over,
             failure_timeout,
             experience,
             deferred,
@@ -193,6 +197,12 @@ impl Leadership {
         }
         state.note_work(allocations_of_this_thread() - allocations_before);
         outcome
+    }
+
+    /// The present. No receipt that is made from now on has an earlier uptime. This does not wait for the state.
+    pub fn moment(&self) -> Moment {
+        let (instant, first) = self.took_over;
+        Moment { uptime: first.uptime + instant.elapsed().as_millis() as u64, ..first }
     }
 
     /// Reads the state as it is, which may not be durable yet.

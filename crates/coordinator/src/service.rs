@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use phantom_api::{
     Batch, BatchId, BatchReport, Command, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph,
-    JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange,
-    Result, Rows, RowsRequest, Service, Source, Status, Submission, Token, async_trait,
+    JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
+    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use serde::Serialize;
@@ -51,6 +51,16 @@ impl Coordinator {
             Ok(())
         };
         self.leadership()?.ask(settle).await
+    }
+
+    /// The durable `outcome` of a command whose tries are timed, if it has one. Finding none costs no write.
+    async fn ended<T>(&self, outcome: impl Fn(View) -> Option<Result<T>>) -> Result<Option<T>> {
+        let leadership = self.leadership()?;
+        let is_timed = self.command.as_ref().is_some_and(|command| command.timing.is_some());
+        if !is_timed || leadership.peek(&outcome).is_none() {
+            return Ok(None);
+        }
+        leadership.query(|view, _| outcome(view).transpose()).await
     }
 
     /// Plans a load, or follows the plan that an earlier request with this `key` began. Says why, if it is not ready yet.
@@ -159,6 +169,19 @@ impl Service for Coordinator {
             self.settle(ticket, Err(refusal.clone())).await?;
         }
         outcome
+    }
+
+    async fn ended_load(&self, request: &LoadRequest) -> Result<Option<Graph>> {
+        let Some(ticket) = self.ticket(Subject::Load, &request.key) else { return Ok(None) };
+        self.ended(|view| snapshots::ended_load(view, request, &ticket)).await
+    }
+
+    async fn has_exported(&self, request: &ExportRequest) -> Result<bool> {
+        let ticket = self.ticket(Subject::Export, &request.key);
+        let outcome = |view: View| {
+            view.outcome_of(ticket.as_ref()).or_else(|| view.check_is_new(ticket.as_ref()).err().map(Err))
+        };
+        Ok(self.ended(outcome).await?.is_some())
     }
 
     async fn loads(&self) -> Result<Vec<LoadStatus>> {
@@ -275,8 +298,15 @@ impl Service for Coordinator {
         if let Some(outcome) = leadership.peek(|view| view.outcome_of(ticket.as_ref())) {
             return leadership.ask(|_| outcome.map(|_| Export::Done)).await;
         }
-        let outcome =
-            exporter::export(leadership, &self.workers, &self.export_turns, request, patience).await;
+        let outcome = exporter::export(
+            leadership,
+            &self.workers,
+            &self.export_turns,
+            request,
+            ticket.clone(),
+            patience,
+        )
+        .await;
         if !matches!(outcome, Ok(Export::Running { .. })) {
             self.settle(ticket, outcome.clone().map(drop)).await?;
         }
@@ -315,8 +345,8 @@ impl Service for Coordinator {
         Ok(self.stores.hold(&self.leadership()?, paths).await)
     }
 
-    async fn check_lead(&self) -> Result<()> {
-        self.leadership().map(drop)
+    async fn check_lead(&self) -> Result<Moment> {
+        Ok(self.leadership()?.moment())
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {

@@ -39,6 +39,11 @@ impl<'a> View<'a> {
         self.tables.receipts.outcome(ticket?)
     }
 
+    /// Refuses a try that has found no outcome, if that may only have been forgotten.
+    pub fn check_is_new(self, ticket: Option<&Ticket>) -> phantom_api::Result<()> {
+        ticket.map_or(Ok(()), |ticket| self.tables.receipts.check_is_new(ticket, self.cx))
+    }
+
     /// The passes that have an attempt which is not stalled, each with that attempt.
     pub fn running_passes(self) -> impl Iterator<Item = (&'a Pass, &'a Attempt)> + Clone {
         self.runs.attempts().filter_map(move |attempt| Some((&self.passes[attempt.pass()?.0], attempt)))

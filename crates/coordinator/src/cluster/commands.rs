@@ -4,7 +4,7 @@
 //!
 //! [`Receipts`]: crate::tables::Receipts
 
-use phantom_api::{BatchId, ErrorKind, Result};
+use phantom_api::{BATCH_REMOVED, BatchId, ErrorKind, Result};
 
 use super::Cluster;
 use crate::admission::CheckedBatch;
@@ -30,6 +30,7 @@ impl Cluster {
         if let Some(outcome) = self.view().outcome_of(ticket) {
             return outcome;
         }
+        self.view().check_is_new(ticket)?;
         ticket.map_or(Ok(()), |ticket| self.tables.receipts.allow(ticket, &self.cx))?;
         let outcome = change(self);
         match (&outcome, ticket) {
@@ -43,9 +44,12 @@ impl Cluster {
     pub fn accept_once(&mut self, ticket: Option<&Ticket>, checked: CheckedBatch) -> Result<BatchId> {
         if let Some(outcome) = self.view().outcome_of(ticket) {
             let id = outcome?;
-            let removed =
-                || ErrorKind::NotFound.because(format!("batch {id} was accepted, and has been removed"));
+            let removed = || ErrorKind::NotFound.because(format!("batch {id} {BATCH_REMOVED}"));
             return jobs::repeated_batch(self.view(), &checked)?.ok_or_else(removed);
+        }
+        // A batch that is still there is as good as its receipt.
+        if let Err(doubt) = self.view().check_is_new(ticket) {
+            return jobs::repeated_batch(self.view(), &checked)?.ok_or(doubt);
         }
         let mut batch = None;
         self.answer_once(ticket, |cluster| Ok(batch.insert(cluster.accept(checked)?).to_string()))?;

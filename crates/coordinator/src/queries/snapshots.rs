@@ -12,6 +12,7 @@ use crate::runs::{Group, Layout, Progress, memory};
 use crate::scheduler::Scheduler;
 use crate::sizing::Stored;
 use crate::source::Request;
+use crate::tables::Ticket;
 use crate::tables::records::SnapshotRecord;
 use crate::view::View;
 use crate::work::Load;
@@ -98,6 +99,7 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
     if let Some(outcome) = view.outcome_of(request.ticket.as_ref()) {
         return outcome.and(Err(removed_again(name)));
     }
+    view.check_is_new(request.ticket.as_ref())?;
     // The operator takes a name from any user.
     let is_in_the_way = |holder: &Option<String>| user.is_some() || holder.is_none();
     if view.loads.named(name).is_some_and(|load| is_in_the_way(&load.user)) {
@@ -108,6 +110,18 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         check_name_is_free(view, name, user.as_deref())?;
     }
     Ok(None)
+}
+
+/// How the load of a command came out. It is `None` if that certainly has not ended.
+pub fn ended_load(view: View, request: &LoadRequest, ticket: &Ticket) -> Option<Result<api::Graph>> {
+    if view.loads.get(&LoadKey::from(request.key.as_str())).is_some() {
+        return None;
+    }
+    let outcome = view.outcome_of(Some(ticket)).or_else(|| view.check_is_new(Some(ticket)).err().map(Err))?;
+    Some(match view.tables.snapshots.listed().find(|snapshot| snapshot.key == request.key) {
+        Some(snapshot) => Ok(graph(view, snapshot)),
+        None => outcome.and(Err(removed_again(&request.name))),
+    })
 }
 
 /// What the client of a load is told, if the snapshot is gone before it has heard of it.

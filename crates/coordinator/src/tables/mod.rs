@@ -6,6 +6,7 @@
 mod jobs;
 mod quotas;
 mod receipts;
+mod receipts_gone;
 pub mod records;
 mod root;
 mod set_aside;
@@ -100,7 +101,7 @@ impl Tables {
             snapshots: Snapshots::new(snapshots),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
             tokens: Tokens::new(reader.table()),
-            receipts: Receipts::new(reader.table()),
+            receipts: Receipts::new(reader.table(), cx),
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,
         };

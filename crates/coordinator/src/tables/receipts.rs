@@ -6,14 +6,18 @@
 //!
 //! Receipts are bounded for each caller and [`Subject`], so that neither another user nor a flood of commands about
 //! something else can push one out. Nothing pushes out that of a removal while a try of it may still arrive.
+//!
+//! A try may still come after its receipt has gone. So one that finds none is [taken](Receipts::check_is_new) only by the
+//! leader whose clock it quotes, and only if that can prove that the command never had one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_api::{Command, ErrorKind, JobId, Result};
+use phantom_api::{Command, ErrorKind, JobId, Result, Timing};
 use phantom_catalogue::Room;
 use serde::{Deserialize, Serialize};
 
+use super::receipts_gone::{Gone, is_trace, trace_key};
 use super::records::{ReceiptRecord, Record};
 use crate::context::Context;
 use crate::fingerprint::Fingerprint;
@@ -56,13 +60,19 @@ pub struct Ticket {
     key: String,
     caller: String,
     pub subject: Subject,
+    timing: Option<Timing>,
 }
 
 impl Ticket {
     /// A key that is used again with other `arguments` is that of another command.
     pub fn new(command: &Command, subject: Subject, arguments: &impl Serialize) -> Self {
         let key = Fingerprint::of(&(command.caller.as_str(), &command.key, subject, arguments));
-        Self { key: key.as_str()[..32].to_owned(), caller: command.caller.clone(), subject }
+        Self {
+            key: key.as_str()[..32].to_owned(),
+            caller: command.caller.clone(),
+            subject,
+            timing: command.timing,
+        }
     }
 }
 
@@ -79,6 +89,9 @@ struct Pool {
 impl Pool {
     /// The pools that a receipt counts in.
     fn all_of(record: &ReceiptRecord) -> Vec<Self> {
+        if is_trace(record) {
+            return Vec::new();
+        }
         let all_jobs = matches!(record.subject, Subject::Job(_)).then_some(None);
         let pool = |subject| Self {
             subject,
@@ -109,13 +122,15 @@ pub struct Receipts {
     keys_by_number: BTreeMap<u64, String>,
     /// The numbers of each pool's receipts. No pool is empty.
     pools: BTreeMap<Pool, BTreeSet<u64>>,
+    gone: Gone,
 }
 
 impl Receipts {
-    pub(super) fn new(records: BTreeMap<String, ReceiptRecord>) -> Self {
+    pub(super) fn new(records: BTreeMap<String, ReceiptRecord>, cx: &mut Context) -> Self {
+        records.values().for_each(|record| cx.inherit_uptime(record.uptime));
         let mut records = Vec::from_iter(records.into_values());
         records.sort_by_key(|record| record.number);
-        let mut receipts = Self::default();
+        let mut receipts = Self { gone: Gone::new(records.iter()), ..Self::default() };
         records.into_iter().for_each(|record| receipts.insert(record));
         receipts
     }
@@ -123,6 +138,27 @@ impl Receipts {
     /// How a command came out, if it has.
     pub fn outcome(&self, ticket: &Ticket) -> Option<Result<String>> {
         self.by_key.get(&ticket.key).map(|receipt| receipt.outcome.clone())
+    }
+
+    /// Refuses a try that has no receipt, unless its command certainly never had one.
+    pub fn check_is_new(&self, ticket: &Ticket, cx: &Context) -> Result<()> {
+        let Some(Timing { sent_at, in_doubt_since: since }) = ticket.timing else { return Ok(()) };
+        let took_over = cx.first_moment();
+        // Its client may have been told of an outcome that only that leader knew. One that still waits sends another try.
+        if sent_at.term != took_over.term {
+            return Err(ErrorKind::Unavailable.because("the request was meant for another leader; repeat it"));
+        }
+        // Only recent receipts leave a trace.
+        let is_old = Duration::from_millis(took_over.uptime.saturating_sub(since.uptime)) >= RECENT_FOR;
+        let is_lost_earlier = since.term != took_over.term
+            && (is_old || self.gone.may_be_in_earlier_terms(&ticket.caller, ticket.subject, since.uptime));
+        if is_lost_earlier || self.gone.may_be_in_this_term(&ticket.caller, &ticket.key, since.uptime) {
+            return Err(ErrorKind::Conflict.because(
+                "an earlier try of this command may have taken effect, and its outcome is no longer known; \
+                 see whether it did before you run the command again",
+            ));
+        }
+        Ok(())
     }
 
     /// Holds back a new removal whose receipt would push out a recent one.
@@ -161,18 +197,19 @@ impl Receipts {
             error.message.truncate(error.message.floor_char_boundary(MESSAGE_BYTES));
         }
         let is_short = room.bytes < SHORT_ROOM_BYTES;
-        let Ticket { key, caller, subject } = ticket.clone();
+        let Ticket { key, caller, subject, .. } = ticket.clone();
         let is_only_in_memory = !may_write || (is_short && outcome.is_err());
-        let record = ReceiptRecord {
+        let mut record = ReceiptRecord {
             key,
             caller,
             subject,
-            number: self.next_number(),
+            number: 0,
             uptime: cx.uptime(),
             outcome,
             is_only_in_memory,
         };
         self.make_room_for(&record, is_short, cx);
+        record.number = self.next_number();
         if !is_only_in_memory {
             cx.write(record.put());
         }
@@ -186,7 +223,7 @@ impl Receipts {
         let first = Pool { subject, caller: String::new(), is_only_in_memory: false };
         let pools = self.pools.range(first..).take_while(|(pool, _)| pool.subject == subject);
         let numbers = Vec::from_iter(pools.flat_map(|(_, numbers)| numbers).copied());
-        numbers.into_iter().for_each(|number| self.remove(number, cx));
+        numbers.into_iter().for_each(|number| drop(self.remove(number, cx)));
     }
 
     fn make_room_for(&mut self, record: &ReceiptRecord, is_short: bool, cx: &mut Context) {
@@ -196,15 +233,34 @@ impl Receipts {
                     && let Some(&oldest) = own.first()
                     && own.len() >= pool.most(self.age(oldest, cx) < RECENT_FOR, is_short)
                 {
-                    self.remove(oldest, cx);
+                    self.push_out(oldest, cx);
                 }
             }
             if !record.is_only_in_memory
                 && let Some((&oldest, _)) = self.keys_by_number.first_key_value()
                 && self.age(oldest, cx) > KEPT_FOR
             {
-                self.remove(oldest, cx);
+                self.push_out(oldest, cx);
             }
+        }
+    }
+
+    /// Drops a receipt though a try of its command may yet come.
+    fn push_out(&mut self, number: u64, cx: &mut Context) {
+        let is_recent = self.age(number, cx) < RECENT_FOR;
+        let record = self.remove(number, cx);
+        if !is_trace(&record) {
+            self.gone.note(&record);
+        }
+        if is_recent && !record.is_only_in_memory {
+            let key = trace_key(&record.caller, record.subject);
+            let last =
+                self.by_key.remove(&key).inspect(|last| drop(self.keys_by_number.remove(&last.number)));
+            let uptime = last.map_or(record.uptime, |last| last.uptime.max(record.uptime));
+            let outcome = Ok(String::new());
+            let trace = ReceiptRecord { key, number: self.next_number(), uptime, outcome, ..record };
+            cx.write(trace.put());
+            self.insert(trace);
         }
     }
 
@@ -226,7 +282,7 @@ impl Receipts {
         self.by_key.insert(record.key.clone(), record);
     }
 
-    fn remove(&mut self, number: u64, cx: &mut Context) {
+    fn remove(&mut self, number: u64, cx: &mut Context) -> ReceiptRecord {
         let key = self.keys_by_number.remove(&number).expect("the receipt exists");
         let record = self.by_key.remove(&key).expect("the receipt exists");
         for pool in Pool::all_of(&record) {
@@ -239,5 +295,6 @@ impl Receipts {
         if !record.is_only_in_memory {
             cx.write(record.delete());
         }
+        record
     }
 }

@@ -3,7 +3,7 @@
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use phantom_api::{IssuedToken, Status, Token};
+use phantom_api::{IssuedToken, MOMENT_HEADER, Status, Token};
 
 use super::{Reply, Shared, check_name};
 use crate::access::{self, Caller};
@@ -17,10 +17,11 @@ pub async fn alive() -> &'static str {
 }
 
 /// Whether this coordinator leads. A standby answers 503.
-#[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String)))]
-pub async fn ready(State(server): Shared) -> Result<&'static str, Failure> {
-    server.service.check_lead().await?;
-    Ok("ok\n")
+#[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String,
+    headers(("phantom-moment" = String, description = "The leader's clock, for the next try of a command.")))))]
+pub async fn ready(State(server): Shared) -> Result<impl IntoResponse, Failure> {
+    let moment = server.service.check_lead().await?;
+    Ok(([(MOMENT_HEADER, moment.to_string())], "ok\n"))
 }
 
 /// Metrics for Prometheus.

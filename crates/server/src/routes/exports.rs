@@ -27,6 +27,9 @@ pub async fn export(
     check_absolute(&request.to)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
+    if service.has_exported(&request).await? {
+        return Ok(Json(Export::Done));
+    }
     let export = async move {
         let named = server.export_roots.spelled_within(&caller, vec![request.to.clone()]);
         if let Some(reason) = server.service.check_reach(named).await? {

@@ -41,6 +41,9 @@ pub async fn load(
     if let Source::Files(files) = &request.source {
         files.vertices.iter().chain(&files.edges).try_for_each(|path| check_absolute(path))?;
     }
+    if let Some(graph) = service.ended_load(&request).await? {
+        return Ok(Json(Load::Done { graph }));
+    }
     let load = async move {
         if let Source::Files(files) = &request.source {
             let paths = server.roots.spelled_within(&caller, files.paths());

@@ -5,23 +5,24 @@ use phantom_catalogue::Room;
 use super::*;
 use crate::tables::{Subject, Ticket};
 
-fn ticket(caller: &str, key: usize, subject: Subject) -> Ticket {
-    Ticket::new(&api::Command { caller: caller.into(), key: key.to_string() }, subject, &())
+pub(super) fn ticket(caller: &str, key: usize, subject: Subject) -> Ticket {
+    Ticket::new(&api::Command { caller: caller.into(), key: key.to_string(), timing: None }, subject, &())
 }
 
-fn remove(rig: &mut Rig, ticket: &Ticket, name: &str) -> api::Result<()> {
+pub(super) fn remove(rig: &mut Rig, ticket: &Ticket, name: &str) -> api::Result<()> {
     rig.act(|cluster| cluster.once(Some(ticket), |cluster| cluster.remove_graph(name, None)))
 }
 
 /// So many commands that change nothing.
-fn flood(rig: &mut Rig, caller: &str, keys: Range<usize>, subject: Subject) {
+pub(super) fn flood(rig: &mut Rig, caller: &str, keys: Range<usize>, subject: Subject) {
     for key in keys {
         rig.act(|cluster| cluster.once(Some(&ticket(caller, key, subject)), |_| Ok(()))).unwrap();
     }
 }
 
+/// This leaves out the few traces of receipts that have gone, whose bound has a test of its own.
 fn receipts(rig: &Rig) -> usize {
-    rig.catalogue.keys().filter(|name| name.starts_with("receipt/")).count()
+    rig.catalogue.keys().filter(|name| name.starts_with("receipt/") && !name.contains("gone-")).count()
 }
 
 #[test]
@@ -180,14 +181,4 @@ fn neither_a_refusal_nor_an_export_forks_a_catalogue_whose_last_writes_may_be_on
     rig.act(|cluster| cluster.settle(&ticket("", 0, Subject::Export), Ok(())));
     assert_eq!(rig.cluster.tables.root.latest_stamp(), stamp);
     assert!(rig.cluster.view().outcome_of(Some(&removal)).is_some());
-}
-
-/// An open bug: see `journal/bugs/late-try-outlives-receipt.md`.
-#[test]
-#[should_panic = "it is taken for new"]
-fn a_late_submission_is_known_however_many_its_caller_has_made_since() {
-    let mut rig = Rig::new(3, None);
-    flood(&mut rig, "ann", 0..300, Subject::Submission);
-    let first = ticket("ann", 0, Subject::Submission);
-    assert!(rig.cluster.view().outcome_of(Some(&first)).is_some(), "it is taken for new");
 }

@@ -26,6 +26,7 @@ mod helping;
 mod history;
 mod holdups;
 mod identity;
+mod late_tries;
 mod leeway;
 mod moves;
 mod narrowing;

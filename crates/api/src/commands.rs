@@ -1,0 +1,62 @@
+//! What a request says of its command, so that this takes effect at most once however its tries are lost or delayed.
+
+use std::fmt;
+use std::str::FromStr;
+
+/// The header that has the same value on every try of one command.
+pub const COMMAND_HEADER: &str = "idempotency-key";
+/// The header in which a leader's `/readyz` gives the present [`Moment`], and in which a try hands that back.
+pub const MOMENT_HEADER: &str = "phantom-moment";
+/// The header for [`Timing::in_doubt_since`].
+pub const DOUBT_HEADER: &str = "phantom-in-doubt-since";
+
+/// Something that a client asks for once, though it may have to send the request several times.
+#[derive(Clone, Debug)]
+pub struct Command {
+    /// A user's name, or nothing for the operator.
+    pub caller: String,
+    /// What tells it from the caller's other commands.
+    pub key: String,
+    /// A try without it counts as a new command once the outcome of the others has been forgotten.
+    pub timing: Option<Timing>,
+}
+
+/// When the tries of a command were sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// What the leader said just before this one.
+    pub sent_at: Moment,
+    /// No try can have decided the command before this.
+    pub in_doubt_since: Moment,
+}
+
+/// A reading of a leader's own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment {
+    /// Names one leader's term. No other has this number, even after a catalogue has been restored.
+    pub term: u64,
+    /// For how many milliseconds the cluster has had a leader. A new one goes on from the last figure that was committed.
+    pub uptime: u64,
+}
+
+impl Moment {
+    /// The moment from which a command is in doubt, once a `later` try is unanswered too.
+    pub fn covering(self, later: Self) -> Self {
+        Self { uptime: self.uptime.min(later.uptime), ..self }
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{}", self.term, self.uptime)
+    }
+}
+
+impl FromStr for Moment {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (term, uptime) = text.split_once('-').unwrap_or((text, ""));
+        Ok(Self { term: term.parse()?, uptime: uptime.parse()? })
+    }
+}
