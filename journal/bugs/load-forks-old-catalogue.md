@@ -38,6 +38,8 @@ a cluster drained to two machines, machines replaced under new names, restored b
 `one_machine_of_many_exports_its_results_and_says_what_writes_wait_for` failed before. Otherwise only the cost above showed: writes with one machine of several, and a load that waited
 for 24 s on two new machines. A client repeats a refused write for two minutes before it shows the reason.
 
-No further fork or deletion was found by reading. Two limits remain. With two machines in all, one that has missed the same writes is still believed, or neither could go on alone.
-And `result` and `submit --out` act on [what an old catalogue lists](old-catalogue-is-listed.md), so they may withdraw the download of a job that has been run again since.
+No further fork or deletion was found by reading. One limit remains. With two machines in all, one that has missed the same writes is still believed, or neither could go on alone.
+`result` and `submit --out` act on [what an old catalogue lists](old-catalogue-is-listed.md), and were suspected of withdrawing the download of a job that has been run again since. On real processes, with a catalogue
+that still listed the job as cancelled, neither did: a rerun keeps the id and the time of submission by which a job's own table is known. `submit --key … --out` kept a later batch's table too.
+`result` did remove another job's table from the folder that it was given, as it does on any catalogue, whether its job is done or has failed.
 The old test that now clears its nodes' stamps asks what it did before: its nodes named no cluster, so their stamps were never checked.

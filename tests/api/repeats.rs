@@ -245,7 +245,8 @@ fn an_export_whose_client_is_gone_leaves_a_receipt() -> Result<()> {
     let export = tap.take("POST /v1/exports")?.replace("exports/e", "exports/f").replace("wait=1", "wait=0");
     let export =
         export.replace("idempotency-key: ", "idempotency-key: 2").replace("phantom-moment", "unused");
-    exchange(&site.url, &export)?;
+    let begin = || Ok(exchange(&site.url, &export)?.json()?["waiting"].is_null());
+    eventually(|| begin().and_then(|has_begun: bool| has_begun.then_some(()).context("it waits")))?;
     eventually(|| Ok(fs::metadata(site.path("exports/f/near/_SUCCESS"))?))?;
     // An export to the same folder begins only once that one has ended.
     site.cluster.command("export 1").path("--to", site.path("exports/f")).succeed()?;
