@@ -256,3 +256,18 @@ fn an_export_whose_client_is_gone_leaves_a_receipt() -> Result<()> {
     ensure!(answer.json()?["state"] == "done" && !site.path("exports/f").exists(), "{answer:?}");
     Ok(())
 }
+
+#[test]
+fn a_late_removal_that_found_no_job_spares_the_one_that_gets_its_id() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    tap.command(&site, "rm 1").succeed()?;
+    let removal = tap.take("DELETE")?.replace("/v1/jobs/1", "/v1/jobs/2");
+    ensure!(exchange(&site.url, &removal)?.status == 404);
+    site.cluster.command("submit g --wait").arg(site.path("jobs.jsonl")).succeed()?;
+
+    let answer = exchange(&site.url, &removal)?;
+    ensure!(site.cluster.jobs()?.len() == 1, "the new job is gone");
+    ensure!(answer.status == 409, "{answer:?}");
+    Ok(())
+}

@@ -68,6 +68,9 @@ pub trait Service: Send + Sync {
         Ok(false)
     }
 
+    /// Notes that this command is refused because its job does not exist, so that a late try spares a job which gets that id.
+    fn note_no_such_job(&self, _id: JobId) {}
+
     /// The loads that have not ended, oldest first.
     async fn loads(&self) -> Result<Vec<LoadStatus>>;
 

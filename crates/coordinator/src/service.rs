@@ -184,6 +184,12 @@ impl Service for Coordinator {
         Ok(self.ended(outcome).await?.is_some())
     }
 
+    fn note_no_such_job(&self, id: JobId) {
+        if let (Some(ticket), Ok(leadership)) = (self.ticket(Subject::Job(id), &()), self.leadership()) {
+            leadership.act(|cluster| cluster.close_command(&ticket));
+        }
+    }
+
     async fn loads(&self) -> Result<Vec<LoadStatus>> {
         self.leadership()?.query(|view, scheduler| Ok(snapshots::loads(view, scheduler))).await
     }

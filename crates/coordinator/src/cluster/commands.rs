@@ -67,6 +67,11 @@ impl Cluster {
         }
     }
 
+    /// Refuses the late tries of a command that can have no receipt, because its job does not exist.
+    pub fn close_command(&mut self, ticket: &Ticket) {
+        self.tables.receipts.close(ticket, &self.cx);
+    }
+
     /// Adds a command's receipt to the write that is being put together for its effect.
     pub(super) fn note_outcome(&mut self, ticket: Option<&Ticket>, outcome: Result<String>) {
         if let Some(ticket) = ticket {

@@ -161,6 +161,11 @@ impl Receipts {
         Ok(())
     }
 
+    /// Treats a command as if its receipt had gone.
+    pub fn close(&mut self, ticket: &Ticket, cx: &Context) {
+        self.gone.note(&ticket.caller, &ticket.key, cx.uptime());
+    }
+
     /// Holds back a new removal whose receipt would push out a recent one.
     pub fn allow(&self, ticket: &Ticket, cx: &Context) -> Result<()> {
         let is_full = |is_only_in_memory| {
@@ -250,7 +255,7 @@ impl Receipts {
         let is_recent = self.age(number, cx) < RECENT_FOR;
         let record = self.remove(number, cx);
         if !is_trace(&record) {
-            self.gone.note(&record);
+            self.gone.note(&record.caller, &record.key, record.uptime);
         }
         if is_recent && !record.is_only_in_memory {
             let key = trace_key(&record.caller, record.subject);

@@ -38,11 +38,11 @@ impl Gone {
         Self { in_earlier_terms: traces.map(|it| (it.key.clone(), it.uptime)).collect(), ..Self::default() }
     }
 
-    pub fn note(&mut self, record: &ReceiptRecord) {
-        let keys = self.in_this_term.entry(record.caller.clone()).or_default();
-        let key = shorten(&record.key);
+    pub fn note(&mut self, caller: &str, key: &str, uptime: u64) {
+        let keys = self.in_this_term.entry(caller.to_owned()).or_default();
+        let key = shorten(key);
         keys.all.insert(key);
-        keys.queue.push_back((key, record.uptime));
+        keys.queue.push_back((key, uptime));
         if keys.queue.len() > MOST_KEYS
             && let Some((oldest, uptime)) = keys.queue.pop_front()
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
 use axum::{Extension, Json};
-use phantom_api::ErrorKind::{Forbidden, Invalid};
+use phantom_api::ErrorKind::{Forbidden, Invalid, NotFound};
 use phantom_api::{
     Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest, Submission,
 };
@@ -31,7 +31,13 @@ impl FromRequestParts<Arc<Server>> for Owned {
         let id = Path::<JobId>::from_request_parts(parts, server).await;
         let Path(id) =
             id.map_err(|_| Invalid.because("a job's id is a number; `phantom jobs` lists them"))?;
-        let job = server.service.job(id).await?;
+        let job = server.service.job(id).await;
+        if job.as_ref().is_err_and(|error| error.kind == NotFound)
+            && let Ok(Once(service)) = Once::from_request_parts(parts, server).await
+        {
+            service.note_no_such_job(id);
+        }
+        let job = job?;
         parts.extensions.get::<Caller>().expect("the route is guarded").must_own(&job)?;
         Ok(Self(job))
     }
