@@ -10,7 +10,8 @@ A refusal that [only its leader remembers](../../docs/api.md#riding-through-fail
 So a refused `rm --graph` that arrived in a later term removed a snapshot that had been loaded under that name since. The tests below showed both ways.
 
 Three more cases showed while this was mended. An export got its receipt only from its client's last poll, so if that client was gone, a late poll wrote the tables again.
-A late `rm` of a job that did not exist yet, which left no receipt, removed the job that got its id. And `submit --await-load` took the answer that its batch had been accepted and removed for a missing snapshot, and submitted it again.
+The server's own refusals left none: a late `rm` of a job that did not exist yet removed the job that got its id,
+and a load or an export that was refused for its path went ahead once that had changed. And `submit --await-load` took the answer that its batch had been accepted and removed for a missing snapshot, and submitted it again.
 
 **Cause.** Receipts are bounded, so that no user can fill the catalogue with them, and a try without one was taken for new.
 
@@ -25,13 +26,13 @@ A leader remembers the keys that it has dropped, 16,384 for each caller, so para
 20 minutes old: that receipt's time, in one record for each caller and kind of subject. A command that was in doubt for longer than that is not taken by a later leader.
 A load or an export is looked up before its client is told to wait for a mount, since that answer ends the doubt.
 
-An export now gets its receipt when it succeeds, a command that finds no job counts as one whose receipt has gone, and `--await-load` tells the two answers apart.
+An export now gets its receipt when it succeeds, and a refusal of a path gets one too. A command that finds no job counts as one whose receipt has gone. `--await-load` tells the two answers apart.
 
 Without traces, a new leader could only infer from a pool's size that something may have gone. A full store keeps 32 submissions, so a burst of that many would have failed at a change of leader.
 Making every command wait sooner than push out a recent receipt, as removals do, would cap the rate of submissions and of `cancel --batch`.
 
 **Test.** `crates/coordinator/src/cluster/tests/late_tries.rs`. Seven of its tests fail without the check, and the other two hold the traces' bound and that other commands cause no failure. It replaces the expected failure, which asked that
-the receipt be kept, with a test of the same name which asks that the batch is not queued again. The last five in `tests/api/repeats.rs` deliver the real client's requests late, and all fail with the build before.
+the receipt be kept, with a test of the same name which asks that the batch is not queued again. The last six in `tests/api/repeats.rs` deliver the real client's requests late, and all fail with the build before.
 `each_try_says_when_it_was_sent_and_since_when_its_command_is_in_doubt` holds the client's part.
 
 **Cost.** One `GET /readyz` before each try of a command, unless the client has just made one to find the leader. Up to about 1 MB of the leader's memory for each caller, and about 200 more bytes in a write that pushes out a recent receipt.
@@ -40,5 +41,4 @@ A trace is stored as a receipt, so the catalogue's format is the same. The API h
 A command whose try was lost can now fail as a `conflict` though it never took effect. That takes a change of leader, and before it either 20 minutes of doubt, as for a client that was suspended,
 or so many later commands of the same caller and kind that one of them was pushed out: 257 submissions, or 9 commands about one job. Within one term it takes more than 16,384.
 
-**Attempt to break it.** None yet by anyone but its author. The server's other refusals leave no receipt either. Nearly all would be the same for a late try. But if a user's load or export is refused for its path, and
-that path changes, a late try in the same term can be the command's one effect. That was found by reading.
+**Attempt to break it.** None yet by anyone but its author.

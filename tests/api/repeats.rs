@@ -271,3 +271,22 @@ fn a_late_removal_that_found_no_job_spares_the_one_that_gets_its_id() -> Result<
     ensure!(answer.status == 409, "{answer:?}");
     Ok(())
 }
+
+#[test]
+fn a_load_or_an_export_that_was_refused_for_its_path_stays_refused() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    let as_ann = |words| tap.command(&site, words).env("PHANTOM_TOKEN", &site.ann);
+    as_ann("load h").path("--edges", site.path("open/later.csv")).fail(&["later.csv"])?;
+    let load = tap.take("POST /v1/graphs")?;
+    fs::write(site.path("open/later.csv"), "src,dst\n1,2\n")?;
+    fs::create_dir_all(site.path("exports"))?;
+    std::os::unix::fs::symlink(site.path("open"), site.path("exports/e"))?;
+    as_ann("export 1").path("--to", site.path("exports/e")).fail(&["outside the roots"])?;
+    let export = tap.take("POST /v1/exports")?;
+    fs::remove_file(site.path("exports/e"))?;
+
+    let answers = [exchange(&site.url, &load)?, exchange(&site.url, &export)?];
+    ensure!(answers.iter().all(|answer| (400..=404).contains(&answer.status)), "{answers:?}");
+    Ok(())
+}

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use crate::JobId;
+
 /// The header that has the same value on every try of one command.
 pub const COMMAND_HEADER: &str = "idempotency-key";
 /// The header in which a leader's `/readyz` gives the present [`Moment`], and in which a try hands that back.
@@ -19,6 +21,16 @@ pub struct Command {
     pub key: String,
     /// A try without it counts as a new command once the outcome of the others has been forgotten.
     pub timing: Option<Timing>,
+}
+
+/// What a command is aimed at.
+pub enum Target {
+    /// The job with this id.
+    Job(JobId),
+    /// The load whose request has this key.
+    Load(String),
+    /// The export whose request has this key.
+    Export(String),
 }
 
 /// When the tries of a command were sent.

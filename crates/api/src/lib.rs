@@ -68,8 +68,11 @@ pub trait Service: Send + Sync {
         Ok(false)
     }
 
-    /// Notes that this command is refused because its job does not exist, so that a late try spares a job which gets that id.
-    fn note_no_such_job(&self, _id: JobId) {}
+    /// Notes that the server refuses this command for a reason that may cease, such as a job or a path that does not exist yet.
+    /// A late try then changes nothing.
+    async fn note_refusal(&self, _target: Target, _refusal: &Error) -> Result<()> {
+        Ok(())
+    }
 
     /// The loads that have not ended, oldest first.
     async fn loads(&self) -> Result<Vec<LoadStatus>>;

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, Command, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph,
-    JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
-    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Token, async_trait,
+    Batch, BatchId, BatchReport, Command, Error, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest,
+    Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
+    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use serde::Serialize;
@@ -30,6 +30,11 @@ impl Coordinator {
     /// What names the receipt of this call, if it is a try of a command.
     fn ticket(&self, subject: Subject, arguments: &impl Serialize) -> Option<Ticket> {
         self.command.as_ref().map(|command| Ticket::new(command, subject, arguments))
+    }
+
+    /// Whether this call is a try that quotes a leader's clock.
+    fn is_timed(&self) -> bool {
+        self.command.as_ref().is_some_and(|command| command.timing.is_some())
     }
 
     /// Makes a change that has no answer, once for each command.
@@ -56,8 +61,7 @@ impl Coordinator {
     /// The durable `outcome` of a command whose tries are timed, if it has one. Finding none costs no write.
     async fn ended<T>(&self, outcome: impl Fn(View) -> Option<Result<T>>) -> Result<Option<T>> {
         let leadership = self.leadership()?;
-        let is_timed = self.command.as_ref().is_some_and(|command| command.timing.is_some());
-        if !is_timed || leadership.peek(&outcome).is_none() {
+        if !self.is_timed() || leadership.peek(&outcome).is_none() {
             return Ok(None);
         }
         leadership.query(|view, _| outcome(view).transpose()).await
@@ -184,9 +188,20 @@ impl Service for Coordinator {
         Ok(self.ended(outcome).await?.is_some())
     }
 
-    fn note_no_such_job(&self, id: JobId) {
-        if let (Some(ticket), Ok(leadership)) = (self.ticket(Subject::Job(id), &()), self.leadership()) {
-            leadership.act(|cluster| cluster.close_command(&ticket));
+    async fn note_refusal(&self, target: Target, refusal: &Error) -> Result<()> {
+        if !self.is_timed() || refusal.kind.is_passing() {
+            return Ok(());
+        }
+        match target {
+            Target::Load(key) => self.settle(self.ticket(Subject::Load, &key), Err(refusal.clone())).await,
+            Target::Export(key) => {
+                self.settle(self.ticket(Subject::Export, &key), Err(refusal.clone())).await
+            }
+            Target::Job(id) => {
+                let ticket = self.ticket(Subject::Job(id), &()).expect("it is a command");
+                self.leadership()?.act(|cluster| cluster.close_command(&ticket));
+                Ok(())
+            }
         }
     }
 

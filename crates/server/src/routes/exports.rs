@@ -2,7 +2,7 @@
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use phantom_api::{Export, ExportRequest};
+use phantom_api::{Export, ExportRequest, Target};
 
 use super::graphs::check_absolute;
 use super::{Reply, Shared, Wait};
@@ -43,7 +43,10 @@ pub async fn export(
             .resolve(&caller, paths, move || crate::roots::destination(&to, roots.as_ref()))
             .await
         {
-            Ok(admitted) => (request.to, request.root) = admitted?,
+            Ok(Ok(admitted)) => (request.to, request.root) = admitted,
+            Ok(Err(refusal)) => {
+                return service.note_refusal(Target::Export(request.key), &refusal).await.and(Err(refusal));
+            }
             Err(reason) => return Ok(Export::Running { progress: 0.0, waiting: Some(reason) }),
         }
         service.export(request, wait.duration()).await

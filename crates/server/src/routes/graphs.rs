@@ -2,7 +2,9 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use phantom_api::{ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source};
+use phantom_api::{
+    ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source, Target,
+};
 
 use super::{Reply, Shared, Wait, check_name};
 use crate::Roots;
@@ -55,7 +57,10 @@ pub async fn load(
             let named = files.clone();
             let roots = server.roots.clone();
             match server.limits.resolve(&caller, files.paths(), move || confine(named, roots)).await {
-                Ok(confined) => *files = confined?,
+                Ok(Ok(confined)) => *files = confined,
+                Ok(Err(refusal)) => {
+                    return service.note_refusal(Target::Load(request.key), &refusal).await.and(Err(refusal));
+                }
                 Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
             }
         }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
 use axum::{Extension, Json};
-use phantom_api::ErrorKind::{Forbidden, Invalid, NotFound};
+use phantom_api::ErrorKind::{Forbidden, Invalid};
 use phantom_api::{
-    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest, Submission,
+    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest,
+    Submission, Target,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -32,10 +33,10 @@ impl FromRequestParts<Arc<Server>> for Owned {
         let Path(id) =
             id.map_err(|_| Invalid.because("a job's id is a number; `phantom jobs` lists them"))?;
         let job = server.service.job(id).await;
-        if job.as_ref().is_err_and(|error| error.kind == NotFound)
+        if let Err(refusal) = &job
             && let Ok(Once(service)) = Once::from_request_parts(parts, server).await
         {
-            service.note_no_such_job(id);
+            service.note_refusal(Target::Job(id), refusal).await?;
         }
         let job = job?;
         parts.extensions.get::<Caller>().expect("the route is guarded").must_own(&job)?;
