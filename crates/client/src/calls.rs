@@ -1,6 +1,7 @@
 //! One method of [`Client`] for each route of the API. They only name the route and convert JSON.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
@@ -23,6 +24,35 @@ impl Client {
     /// Starts moving every copy off a node.
     pub async fn drain(&self, node: &str) -> Result<()> {
         self.post(&format!("/v1/nodes/{}/drain", escape(node)), &()).await
+    }
+
+    /// Drains a node, and waits until it has left the cluster.
+    pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
+        let path = format!("/v1/nodes/{}/drain", escape(node));
+        let mut tries = Tries::of_new_command();
+        let is_listed = async || -> Result<bool> {
+            Ok(self.status().await?.nodes.iter().any(|listed| listed.process.id == node))
+        };
+        let forgotten = |error: Error| {
+            match error.kind {
+            ErrorKind::NotFound => ErrorKind::Conflict.because(format!(
+                "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
+                 its disk until `phantom status` shows the other nodes with no copy missing"
+            )),
+            _ => error,
+        }
+        };
+        self.post_as::<()>(&mut tries, &path, &()).await?;
+        loop {
+            while is_listed().await? {
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+            // A catalogue that has forgotten the node does not list it either. Only the one that took the drain has its receipt.
+            self.post_as::<()>(&mut tries, &path, &()).await.map_err(forgotten)?;
+            if !is_listed().await? {
+                return Ok(());
+            }
+        }
     }
 
     /// The bytes of a backup of the catalogue.
@@ -98,11 +128,21 @@ impl Client {
         }
     }
 
-    /// A batch once more than `ended` of its jobs have ended, or after a second.
+    /// A batch once more than `ended` of its jobs have ended, or after a second. It fails if its id now names another.
     pub async fn batch_after(&self, batch: &Batch, ended: usize) -> Result<Batch> {
         // Each answer lists the whole batch, so a large one is followed in strides.
         let ended = ended + batch.jobs.len().div_ceil(50);
-        self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await
+        let latest: Batch = self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await?;
+        batch.jobs.first().zip(latest.jobs.first()).map_or(Ok(()), |(own, found)| check_batch(own, found))?;
+        Ok(latest)
+    }
+
+    /// Fails if the id of `job` now names another. Called after a request, it shows that the answer was about this job.
+    pub async fn check_identity(&self, job: &JobStatus) -> Result<()> {
+        match self.job(job.id).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+            found => check_batch(job, &found?),
+        }
     }
 
     /// The caller's jobs, oldest first.
@@ -249,6 +289,17 @@ fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
 
 fn escape(text: &str) -> PercentEncode<'_> {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+/// Fails unless two jobs are of one submission. A cluster that is made anew gives out the same ids again.
+fn check_batch(own: &JobStatus, found: &JobStatus) -> Result<()> {
+    if (own.batch, own.submitted_at) == (found.batch, found.submitted_at) {
+        return Ok(());
+    }
+    Err(ErrorKind::NotFound.because(format!(
+        "the cluster has forgotten batch {}, and has given its ids to another; submit it again",
+        own.batch
+    )))
 }
 
 /// Replaces each of `jobs` with its `latest` status. One that was removed before it was seen to end counts as cancelled.

@@ -367,7 +367,9 @@ impl Service for Coordinator {
     }
 
     async fn check_lead(&self) -> Result<Moment> {
-        Ok(self.leadership()?.moment())
+        let leadership = self.leadership()?;
+        leadership.check_not_lost()?;
+        Ok(leadership.moment())
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {

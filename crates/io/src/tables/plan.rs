@@ -12,11 +12,15 @@ use crate::tables::split::{Format, Table};
 use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::tables::surveys::{MOST_COLUMN_BYTES, survey_table};
 use crate::tables::warnings::Warning;
-use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, listing, warnings};
+use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, listing, outage, warnings};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
     pub fn plan(&self) -> Result<Plan, Error> {
+        outage::await_descriptors(|| self.plan_once())
+    }
+
+    fn plan_once(&self) -> Result<Plan, Error> {
         let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
         let id = [IdColumn::new("id", &self.id)];
         if ends[0].name == ends[1].name {
@@ -69,6 +73,9 @@ impl Input {
         warnings.extend(Warning::first_of_each(notes.warnings()));
         warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
         warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
+        warnings.extend(warnings::about_uuids(&id_columns));
+        warnings.extend(warnings::about_case(&edges, &edge_fields[2..]));
+        warnings.extend(warnings::about_case(&vertices, &vertex_fields[1..]));
         let table = |fields: Vec<Field>, ids, filter| {
             let decimals = BTreeSet::from_iter(fields.iter().filter_map(|field| decimal::owner(&field.name)));
             let is_chosen = |number, name: &String| match number < ids {
@@ -150,14 +157,25 @@ impl Input {
         }
         let mut kinds = Vec::new();
         let sampled = sampled(surveys, name);
+        let mut first_unit = None;
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
                 Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Uuid => kinds.push((file, Kind::Text)),
+                Evidence::Duration(unit) => {
+                    let &mut (first, its_unit) = first_unit.get_or_insert((file, unit));
+                    if unit != its_unit {
+                        let reason = format!("`{name}` counts {unit} here, but {its_unit} in {first}");
+                        return Err(Error::at(file, reason));
+                    }
+                    kinds.push((file, Kind::Int));
+                }
                 Evidence::Sampled(_) => {}
                 Evidence::Unsupported => return Ok(None),
             }
         }
+        refuse_bare_uuids(&Vec::from_iter(found(surveys, name)))?;
         if let Some(&chosen) = self.types.get(name) {
             return Ok(Some(chosen));
         }
@@ -174,13 +192,14 @@ impl Input {
 
 /// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.
 fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind, Error> {
+    refuse_bare_uuids(columns)?;
     let mut int_file = None;
     let mut text_file = None;
     let mut sampled = Sample::default();
     for &(file, Found { name, kind, .. }) in columns {
         match kind {
-            Evidence::Declared(Kind::Int) => int_file = Some(file),
-            Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
+            Evidence::Declared(Kind::Int) | Evidence::Duration(_) => int_file = Some(file),
+            Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
                 return Err(Error::at(file, format!("the ids in `{name}` are neither integers nor strings")));
@@ -198,6 +217,14 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
         (None, Some(_)) => Ok(IdKind::Text),
         (None, None) => Ok(sampled.id_kind()),
     }
+}
+
+/// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.
+fn refuse_bare_uuids(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let uuids = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid));
+    let bytes = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Declared(Kind::Bytes)));
+    let Some(((first, _), (file, Found { name, .. }))) = uuids.zip(bytes) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` is bytes here, which would not equal the UUIDs in {first}")))
 }
 
 fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {

@@ -68,6 +68,18 @@ fn what_an_old_catalogue_has_forgotten_goes_at_the_operators_word_which_later_le
 }
 
 #[test]
+fn the_ids_of_an_abandoned_term_are_not_given_out_again() {
+    let mut rig = Rig::new(4, None);
+    let old = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    rig.lead_on(old, 2, Config { abandoned_term: 1, started_at: 1_800_000_000_000, ..config() });
+    rig.rejoin(0..4);
+    rig.submit(vec![lone(1, "a")]);
+    let job = rig.cluster.job_statuses().remove(0);
+    assert!(job.id.0 > 1 && job.batch.0 > 1);
+}
+
+#[test]
 fn a_node_that_slept_through_many_leaders_accuses_nobody() {
     let (mut rig, _) = job_done_since_backup();
     for number in 1..50 {
@@ -110,6 +122,20 @@ fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_
     rig.rejoin(0..4);
     rig.wait(30);
     assert!(rig.disks.iter().flatten().all(|((object, _), _)| object.kind == Kind::Snapshot));
+}
+
+#[test]
+fn a_restore_goes_on_from_the_ids_in_the_store_if_those_are_ahead_of_its_term() {
+    let (mut rig, mut backup) = job_done_since_backup();
+    rig.lead_on(restored(backup.clone(), 50), 51, config());
+    rig.rejoin(0..4);
+    let unknown = |name: usize| json!({"name": name.to_string(), "algorithm": "none"});
+    (0..3).for_each(|_| rig.submit((0..8000).map(unknown).collect()));
+    crate::prepare_restore(&mut backup, &rig.catalogue);
+    rig.lead_on(restored(backup, 52), 53, config());
+    rig.rejoin(0..4);
+    rig.submit(vec![lone(1, "a")]);
+    assert_eq!(rig.cluster.job_statuses().last().unwrap().id, JobId(524_001));
 }
 
 #[test]

@@ -24,6 +24,8 @@ const RECORD_PIECE: u64 = 1 << 20;
 const LIGHT_RECORD: usize = 256 << 10;
 /// How many copies of a record are held on its way to a shard: its text, its column, a message and a stored chunk.
 const RECORD_COPIES: usize = 4;
+/// Half of a disk's sector of zeros, which is more than a padded field has.
+const HOLE: [u8; 256] = [0; 256];
 
 /// One field of the current record.
 #[derive(Clone, Copy)]
@@ -49,6 +51,8 @@ pub struct Records {
     pub is_malformed: bool,
     /// That of the survey which reads it, if one does.
     pub weight: Weight,
+    /// Whether an error names its line, for which all of the file before it is read.
+    pub counts_lines: bool,
     file: File,
     gzip: bool,
     input: Box<dyn BufRead + Send>,
@@ -68,6 +72,7 @@ impl Records {
             possible_row: None,
             is_malformed: false,
             weight: Weight::any(),
+            counts_lines: true,
             file: file.clone(),
             gzip,
             input,
@@ -78,12 +83,15 @@ impl Records {
 
     /// Passes over the rest of the current line.
     pub fn skip_line(&mut self) -> Result<(), Error> {
-        loop {
+        let limit = self.end.saturating_add(LONGEST_RECORD);
+        while self.end <= limit {
             self.text.clear();
             if self.read_piece().map_err(|error| Error::at(&self.file, error))? {
                 return Ok(());
             }
         }
+        let place = format!("{}, byte {}", self.file, self.start);
+        Err(Error::at(place, format!("a row is longer than {LONGEST_RECORD} bytes")))
     }
 
     /// Moves to the next record, unless it starts at `limit` or later.
@@ -206,9 +214,8 @@ impl Records {
 
     /// An error in the current record. Its line is counted only now: a split does not know where it starts.
     pub fn error(&self, reason: impl std::fmt::Display) -> Error {
-        let line =
-            stream(&self.file, self.gzip, 0).ok().and_then(|all| count_lines(all.take(self.start)).ok());
-        match line {
+        let count = || count_lines(stream(&self.file, self.gzip, 0).ok()?.take(self.start)).ok();
+        match self.counts_lines.then(count).flatten() {
             Some(before) => Error::at(format!("{}, line {}", self.file, before + 1), reason),
             None => Error::at(format!("{}, byte {}", self.file, self.start), reason),
         }
@@ -254,12 +261,16 @@ impl Records {
     /// Adds a line to the current record. Returns false at the end of the file.
     fn read_line(&mut self) -> Result<bool, Error> {
         self.last_line = self.end;
+        let before = self.text.len();
         loop {
             let is_whole = self.read_piece().map_err(|error| self.error(error))?;
             if self.text.len() >= LIGHT_RECORD {
                 self.admit_long_record()?;
             }
             if is_whole {
+                if has_hole(&self.text[before..]) {
+                    return Err(self.malformed("it has a run of zero bytes, so it was not written whole"));
+                }
                 return Ok(self.end > self.last_line);
             }
         }
@@ -296,6 +307,12 @@ impl Records {
         let row = || format!("the row at byte {}, which may have a quote left open,", self.start);
         memory::check(RECORD_COPIES * self.text.len(), &self.file, row)
     }
+}
+
+/// Whether a `line` has zeros where a crash or an unfinished download has left rows out: within it, or up to the file's end.
+#[inline]
+fn has_hole(line: &[u8]) -> bool {
+    line.last() == Some(&0) || (line.len() >= HOLE.len() && memchr::memmem::find(line, &HOLE).is_some())
 }
 
 /// The file's text from `offset` on.
