@@ -11,7 +11,6 @@ from .rigs import SCRATCH, Cluster, require, until, write_file
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="a load that hangs keeps its place for a minute")
 def test_a_sound_load_does_not_wait_for_one_that_hangs():
     shared = SCRATCH / "shared"
     shared.mkdir()

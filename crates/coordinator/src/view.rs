@@ -64,6 +64,14 @@ impl<'a> View<'a> {
         self.runs.attempt_at(&Work::Load(load.key.clone()))
     }
 
+    /// The mount that may keep an attempt at a load from ever ending. Silence before the first rows is enough, since the load
+    /// loses nothing by yielding then. That holds only until it has yielded once, so one whose mount is merely slow gets through.
+    pub fn mount_holding_up(self, attempt: &Attempt) -> Option<&str> {
+        let Work::Load(key) = &attempt.work else { return None };
+        let is_first_turn = self.loads.get(key).is_some_and(|load| !load.was_suspended);
+        attempt.hung_mount().or(attempt.mount_silent_from_start().filter(|_| is_first_turn))
+    }
+
     /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.
     pub fn is_lost(self, snapshot: RunId) -> bool {
         [snapshot.ids(), snapshot.body()]

@@ -68,6 +68,9 @@ async fn store_topology(
     numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let SavedWork { edges, placement: backup, .. } = saved;
+    if edges.rows() > 0 {
+        loader.input.note_rows();
+    }
     copies::compare(loader, rounds).await?;
     let mut string_ids = match loader.source.has_text_ids() {
         true => Some(loader.reading(Table::Both, StringIds::assign_keys(loader, rounds)).await?),
@@ -75,6 +78,8 @@ async fn store_topology(
     };
     loader.reading(Table::Edges, edges.read(loader, rounds, string_ids.as_ref())).await?;
     debug!("the edges are read");
+    // A node that has read none is now sent those of the others.
+    loader.input.note_rows();
     let counts = [edges.rows(), edges.self_loops()];
 
     let tables = VertexTables::new(loader);

@@ -79,6 +79,7 @@ impl Iterator for OpenSplit {
         };
         let (chunk, has_failed) = self.input.call(&self.path, || watching_access(next));
         self.is_inaccessible |= has_failed;
+        self.input.note_rows();
         Some(chunk?.map_err(|error| classify(error, self.is_inaccessible, &self.address)))
     }
 }

@@ -33,6 +33,7 @@ mod filters;
 mod gauges;
 mod health;
 mod holders;
+mod hung_mounts;
 mod inputs;
 mod keeping;
 mod leader;

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -18,15 +17,16 @@ use phantom_format::graph::{Piece, ShardId};
 use phantom_ingest::{Error, NumberedRows, PropertyLoad, Saved, Sink, Source, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, SilentMount, Snapshot};
-use phantom_runtime::mounts::{MountTable, Reader, SILENCE};
+use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, Snapshot};
+use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use tracing::debug;
 
 use crate::build;
+use crate::context::Context;
+use crate::hung_mounts::report_hung_mounts;
 use crate::local_graph::LocalGraph;
 use crate::open_loads::OpenLoad;
 use crate::run::{Channel, Run};
@@ -34,21 +34,31 @@ use crate::run::{Channel, Run};
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
 
-/// A mount that leaves one read unanswered for so long is taken to hang.
-const HANG: Duration = Duration::from_secs(60);
+/// What an attempt reads its input through.
+pub fn reader(node: &Context, order: &Load) -> Reader {
+    let reader = || Reader::new(node.input_turns.clone(), MountTable::read());
+    reads_files(order).then(reader).unwrap_or_default()
+}
+
+fn reads_files(order: &Load) -> bool {
+    !matches!(*order.source, Source::Generated(_))
+}
 
 /// Returns the layout, unless it is left to the jobs that await the load, and on rank 0 the summary.
 pub async fn load(
     run: &Run,
     order: Load,
     open: Arc<OpenLoad>,
+    input: Reader,
 ) -> Result<(Option<LocalGraph>, Option<Summary>), Fault> {
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
-    let reads_files = !matches!(*order.source, Source::Generated(_));
-    let reader = || Reader::new(run.node.input_turns.clone(), MountTable::read());
-    let input = reads_files.then(reader).unwrap_or_default();
+    let hindrances = report_hung_mounts(
+        |time| input.obstacle(time),
+        || input.is_stuck_at_start(),
+        |event| run.report(event),
+    );
     let scratch_failure = run.node.store.scratch().next_failure();
     let mut scratch_fault = pin!(
         scratch_failure.map(|error| Fault::from(Failure { node: run.node.config.address.clone(), error }))
@@ -57,31 +67,12 @@ pub async fn load(
         biased;
         Some(fault) = fault.recv() => Err(fault),
         fault = &mut scratch_fault => Err(fault),
-        never = report_hung_mounts(|time| input.obstacle(time), |event| run.report(event)), if reads_files => never,
+        never = hindrances, if reads_files(&order) => never,
         loaded = Attempt { run, order: &order, open: &open, input: &input, writer }.store_and_lay_out() => {
             loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))
         }
     }?;
     Ok((graph, is_first.then_some(summary)))
-}
-
-/// Tells the leader whenever a mount begins or ceases to hold the attempt up. That one hangs is said again and again, since
-/// it may have come back for the other machines.
-async fn report_hung_mounts(obstacle: impl Fn(Duration) -> Option<String>, report: impl Fn(Event)) -> ! {
-    let mut reported = None;
-    let mut reported_at = Instant::now();
-    loop {
-        tokio::time::sleep(SILENCE / 10).await;
-        let silent = |time| Some(SilentMount { name: obstacle(time)?, hangs: time == HANG });
-        // One that hung before the attempt began is first called silent, so the leader knows by then who else waits for it.
-        let mount = silent(HANG).filter(|_| reported.is_some()).or_else(|| silent(SILENCE));
-        let is_due = mount.as_ref().is_some_and(|mount| mount.hangs) && reported_at.elapsed() >= HANG;
-        if mount != reported || is_due {
-            report(Event::HeldUp(mount.clone()));
-            reported = mount;
-            reported_at = Instant::now();
-        }
-    }
 }
 
 /// One attempt at a load.
@@ -414,22 +405,5 @@ impl Sink for SharedWriter {
         if self.0.percent.as_ref().is_some_and(|reported| reported.fetch_max(percent, Relaxed) < percent) {
             self.0.run.report(Event::Loading(fraction));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_mount_that_hung_before_the_attempt_is_first_said_to_be_silent_and_then_to_hang_every_minute() {
-        let began = Instant::now();
-        let reports = Mutex::new(Vec::new());
-        let report = |event| {
-            let Event::HeldUp(Some(mount)) = event else { panic!() };
-            reports.lock().push((began.elapsed().as_secs(), mount.hangs));
-        };
-        let _ = tokio::time::timeout(3 * HANG, report_hung_mounts(|_| Some("/mnt".into()), report)).await;
-        assert_eq!(reports.into_inner(), [(1, false), (2, true), (62, true), (122, true)]);
     }
 }

@@ -2,18 +2,22 @@
 //!
 //! A run that is stopped goes on computing until its next await. The coordinator has already given its memory to
 //! other runs, so those wait here until the stopped one is gone. Only a load is not waited for without end, since
-//! nothing can interrupt a read of its input from a mount that hangs.
+//! nothing can interrupt a read of its input from a mount that hangs. One that is stuck there before its first rows holds
+//! little, and is not waited for at all.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use phantom_runtime::mounts::Reader;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 /// A load that is still there so long after it was stopped is taken to hang. The memory limit holds beside it all the same.
 const LOAD_PATIENCE: Duration = Duration::from_secs(20);
+/// How often a stopped load is looked at, since its mount may fall silent a moment later here than on another node.
+const LOAD_POLL: Duration = Duration::from_secs(1);
 
 /// Held by everything that holds some of a run's memory.
 pub type Hold = watch::Receiver<()>;
@@ -26,12 +30,13 @@ pub struct RunHandle {
     task: AbortHandle,
     holders: Holders,
     stopped_runs: StoppedRuns,
-    pub is_load: bool,
+    /// Present if it is a load.
+    pub input: Option<Reader>,
 }
 
 impl RunHandle {
     pub fn new(task: AbortHandle, holders: Holders, stopped_runs: StoppedRuns) -> Self {
-        Self { task, holders, stopped_runs, is_load: false }
+        Self { task, holders, stopped_runs, input: None }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -43,8 +48,8 @@ impl Drop for RunHandle {
     fn drop(&mut self) {
         self.task.abort();
         let mut stopped = self.stopped_runs.0.lock();
-        let deadline = self.is_load.then(|| Instant::now() + LOAD_PATIENCE);
-        stopped.push(Stopped { holders: self.holders.clone(), deadline });
+        let load = self.input.take().map(|input| (input, Instant::now() + LOAD_PATIENCE));
+        stopped.push(Stopped { holders: self.holders.clone(), load });
         stopped.retain(|run| !run.holders.is_closed());
     }
 }
@@ -56,19 +61,28 @@ pub struct StoppedRuns(Arc<Mutex<Vec<Stopped>>>);
 #[derive(Clone)]
 struct Stopped {
     holders: Holders,
-    /// When it is no longer waited for, if ever.
-    deadline: Option<Instant>,
+    /// If it is a load: its input, and when it is no longer waited for.
+    load: Option<(Reader, Instant)>,
+}
+
+impl Stopped {
+    async fn wait_until_gone(self) {
+        let Some((input, deadline)) = self.load else { return self.holders.closed().await };
+        while !input.is_stuck_at_start() {
+            let until = deadline.min(Instant::now() + LOAD_POLL);
+            if timeout_at(until, self.holders.closed()).await.is_ok() || until == deadline {
+                return;
+            }
+        }
+    }
 }
 
 impl StoppedRuns {
     /// Waits until every run that has been stopped so far has let go of its memory, or is taken to hang.
     pub async fn wait_until_gone(&self) {
         let stopped = self.0.lock().clone();
-        for Stopped { holders, deadline } in stopped {
-            match deadline {
-                Some(deadline) => timeout_at(deadline, holders.closed()).await.unwrap_or_default(),
-                None => holders.closed().await,
-            }
+        for run in stopped {
+            run.wait_until_gone().await;
         }
     }
 
@@ -77,7 +91,7 @@ impl StoppedRuns {
         let (holders, hold) = watch::channel(());
         let mut stopped = self.0.lock();
         let earlier = Self(Arc::new(Mutex::new(stopped.clone())));
-        stopped.push(Stopped { holders, deadline: None });
+        stopped.push(Stopped { holders, load: None });
         async move {
             earlier.wait_until_gone().await;
             freeing.await;
@@ -103,6 +117,8 @@ impl ComputingRuns {
 
 #[cfg(test)]
 mod tests {
+    use phantom_runtime::Workers;
+    use phantom_runtime::mounts::{MountTable, SILENCE};
     use tokio::time::timeout;
 
     use super::*;
@@ -113,12 +129,41 @@ mod tests {
             let stopped = StoppedRuns::default();
             let (holders, _hold) = watch::channel(());
             let mut run = RunHandle::new(tokio::spawn(async {}).abort_handle(), holders, stopped.clone());
-            run.is_load = is_load;
+            run.input = is_load.then(Reader::default);
             drop(run);
             let ends_within = async |time| timeout(time, stopped.wait_until_gone()).await.is_ok();
             assert!(!ends_within(LOAD_PATIENCE / 2).await);
             assert_eq!(ends_within(LOAD_PATIENCE).await, is_load);
             assert_eq!(ends_within(Duration::from_millis(1)).await, is_load);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stopped_load_is_waited_for_only_until_its_mount_is_silent_unless_it_holds_rows() {
+        for (holds_rows, expected) in [(false, SILENCE), (true, LOAD_PATIENCE)] {
+            let input = Reader::new(Workers::new(1).mount_turns(), MountTable::default());
+            if holds_rows {
+                input.note_rows();
+            }
+            let (_mount, answer) = std::sync::mpsc::channel::<()>();
+            let (begun, has_begun) = std::sync::mpsc::channel();
+            let runtime = tokio::runtime::Handle::current();
+            let own_input = input.clone();
+            std::thread::spawn(move || {
+                let read =
+                    async { own_input.call("s3://lake/edges", || begun.send(()).map(|()| answer.recv())) };
+                runtime.block_on(own_input.in_turns(vec!["s3://lake/edges".into()], read))
+            });
+            has_begun.recv().unwrap();
+
+            let stopped = StoppedRuns::default();
+            let (holders, _hold) = watch::channel(());
+            let mut run = RunHandle::new(tokio::spawn(async {}).abort_handle(), holders, stopped.clone());
+            run.input = Some(input);
+            drop(run);
+            let stopped_at = Instant::now();
+            stopped.wait_until_gone().await;
+            assert_eq!(stopped_at.elapsed().as_secs(), expected.as_secs());
         }
     }
 }

@@ -153,11 +153,13 @@ impl Session {
             Order::Load(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();
                 let open = self.node.open_loads.of(order.load);
+                let input = load::reader(&self.node, &order);
+                let own_input = input.clone();
                 self.start(id, |run| async move {
-                    let (graph, summary) = load::load(&run, order, open).await?;
+                    let (graph, summary) = load::load(&run, order, open, own_input).await?;
                     Ok(Event::Loaded(graph.map(|graph| cell.lock().insert(graph.into()).census), summary))
                 });
-                self.runs.get_mut(&id).expect("it has just started").is_load = true;
+                self.runs.get_mut(&id).expect("it has just started").input = Some(input);
             }
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {

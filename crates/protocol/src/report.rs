@@ -143,6 +143,8 @@ pub struct SilentMount {
     pub name: String,
     /// Whether that has lasted too long for it to be only slow.
     pub hangs: bool,
+    /// Whether the node's part in a load holds no rows yet, so that it takes little memory and has nothing to lose.
+    pub is_at_start: bool,
 }
 
 /// Lanes, each with its answer or the reason that it has none. The reason is empty if only another node knows it.

@@ -66,7 +66,7 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it is running");
         let work = attempt.work.clone();
         let group = attempt.group.clone();
-        let hung_on = attempt.hung_mount().map(|mount| (mount.to_owned(), self.cx.now()));
+        let hung_on = self.view().mount_holding_up(attempt).map(|mount| (mount.to_owned(), self.cx.now()));
         self.runs.stop(run, self.members.roster(), &mut self.cx);
         match work {
             Work::Load(key) => {

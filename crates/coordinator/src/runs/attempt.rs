@@ -190,6 +190,13 @@ impl Attempt {
         self.silent_mount().filter(|(_, mount)| mount.hangs).map(|(_, mount)| mount.name.as_str())
     }
 
+    /// The mount that an attempt at a load waits for, if none of the members that wait for it holds any rows yet.
+    pub fn mount_silent_from_start(&self) -> Option<&str> {
+        let Progress::Load(load) = &self.progress else { return None };
+        let (_, mount) = self.silent_mount()?;
+        load.held_up.values().all(|mount| mount.is_at_start).then_some(&mount.name)
+    }
+
     /// Whether it is an attempt at a load, of which any member has stored some columns ahead of the rest.
     pub fn has_divided_columns(&self) -> bool {
         matches!(&self.progress, Progress::Load(load) if load.with_columns > 0)

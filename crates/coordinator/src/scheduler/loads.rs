@@ -30,7 +30,7 @@ pub fn waiting(view: View<'_>) -> Vec<&Load> {
 
 /// Whether a load is running, and can be expected to end.
 pub fn is_under_way(view: View, load: &Load) -> bool {
-    view.attempt_at_load(load).is_some_and(|attempt| attempt.hung_mount().is_none())
+    view.attempt_at_load(load).is_some_and(|attempt| view.mount_holding_up(attempt).is_none())
 }
 
 /// An attempt at a load whose mount hangs, if an `obstacle` is a lack of memory. Work on a `snapshot` that is the preview
@@ -42,7 +42,7 @@ pub fn hung_in_the_way(view: View, obstacle: &Obstacle, snapshot: Option<RunId>)
     if !lacks_memory || own_load.is_some_and(|load| !is_under_way(view, load)) {
         return None;
     }
-    view.runs.attempts().find(|attempt| attempt.hung_mount().is_some()).map(|attempt| attempt.run)
+    view.runs.attempts().find(|attempt| view.mount_holding_up(attempt).is_some()).map(|attempt| attempt.run)
 }
 
 pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdict> {

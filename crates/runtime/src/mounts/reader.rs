@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use super::call::Call;
-use super::{MountTable, Mounts, Names};
+use super::{MountTable, Mounts, Names, SILENCE};
 
 /// A poll that has had its turn for so long should end if that is wanted.
 const SHORTEST_TURN: Duration = Duration::from_millis(20);
@@ -34,6 +35,7 @@ struct Reading {
     needed: Mutex<Arc<Names>>,
     /// When its present turn began, if it has one.
     turn_began: Mutex<Option<Instant>>,
+    holds_rows: AtomicBool,
 }
 
 impl Reader {
@@ -47,6 +49,7 @@ impl Reader {
             located: Mutex::default(),
             needed: Mutex::default(),
             turn_began: Mutex::default(),
+            holds_rows: AtomicBool::default(),
         };
         Self(Some(reading.into()))
     }
@@ -96,6 +99,19 @@ impl Reader {
         let needed = reading.needed.lock().clone();
         let state = reading.mounts.state.lock();
         state.silent_for(time).into_iter().find(|&mount| needed.contains(mount)).cloned()
+    }
+
+    /// Notes that the attempt may hold rows from now on, which it would keep for as long as a read hangs.
+    pub fn note_rows(&self) {
+        if let Some(reading) = &self.0 {
+            reading.holds_rows.store(true, Relaxed);
+        }
+    }
+
+    /// Whether the attempt waits for a silent mount, and holds no rows yet. Other work can have its memory at once.
+    pub fn is_stuck_at_start(&self) -> bool {
+        let is_at_start = self.0.as_ref().is_some_and(|reading| !reading.holds_rows.load(Relaxed));
+        is_at_start && self.obstacle(SILENCE).is_some()
     }
 }
 

@@ -52,7 +52,7 @@ fn fail_to_read(rig: &mut Rig, node: usize) {
 }
 
 fn hold_up(rig: &mut Rig, node: usize, hangs: bool) {
-    let mount = SilentMount { name: "s3://lake".into(), hangs };
+    let mount = SilentMount { name: "s3://lake".into(), hangs, is_at_start: false };
     rig.tell(node, Report::Run(latest_attempt(rig), Event::HeldUp(Some(mount))));
 }
 

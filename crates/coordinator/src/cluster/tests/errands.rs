@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use phantom_ingest::EDGES_READ;
 use phantom_protocol::{ExportFile, SilentMount};
+use phantom_runtime::mounts::SILENCE;
 
 use super::working::Working;
 use super::*;
@@ -28,6 +29,9 @@ pub struct Errand {
     pub has_ended: bool,
     /// Whether the mount of a load's input hangs.
     pub hangs: bool,
+    /// How many seconds each attempt at a load waits for its first rows, and how long the latest has waited.
+    pub first_read: u64,
+    waited: Option<(RunId, u64)>,
 }
 
 impl Working {
@@ -73,6 +77,8 @@ impl Working {
             attempts: 0,
             has_ended: false,
             hangs: false,
+            first_read: 0,
+            waited: None,
         };
         errand.ask(&mut self.rig);
         self.errands.push(errand);
@@ -108,6 +114,17 @@ impl Errand {
         rig.act(|cluster| cluster.note_export_prepared(key, files));
     }
 
+    /// Each load has a mount of its own.
+    fn waits_for_first_rows(&mut self, rig: &mut Rig, run: RunId) -> bool {
+        let waited = self.waited.filter(|&(other, _)| other == run).map_or(0, |(_, seconds)| seconds) + 1;
+        self.waited = Some((run, waited));
+        let waits = waited <= self.first_read;
+        let mount =
+            SilentMount { name: format!("/mnt/{}", self.name), hangs: waited >= 60, is_at_start: true };
+        rig.tell(0, Report::Run(run, Event::HeldUp((waits && waited >= SILENCE.as_secs()).then_some(mount))));
+        waits
+    }
+
     pub fn take_step(&mut self, rig: &mut Rig) {
         if let Work::Export(key) = &self.work {
             rig.cluster.follow_export(key);
@@ -118,8 +135,11 @@ impl Errand {
         }
         let Some(run) = rig.cluster.runs.attempt_at(&self.work).map(|attempt| attempt.run) else { return };
         if self.hangs {
-            let mount = SilentMount { name: "/mnt".into(), hangs: true };
+            let mount = SilentMount { name: "/mnt".into(), hangs: true, is_at_start: false };
             return rig.tell(0, Report::Run(run, Event::HeldUp(Some(mount))));
+        }
+        if self.first_read > 0 && self.waits_for_first_rows(rig, run) {
+            return;
         }
         let earlier = self.attempt.filter(|&(other, _)| other == run);
         let step = earlier.map_or(self.kept, |(_, step)| step) + 1;

@@ -106,6 +106,39 @@ fn loads_whose_mount_hangs_say_so_and_keep_no_memory_from_jobs_or_from_their_own
 }
 
 #[test]
+fn a_sound_load_waits_only_seconds_for_each_load_that_hangs_before_its_first_rows() {
+    for user in [None, Some("loader")] {
+        for count in [1, 6] {
+            let mut working = with_a_result();
+            for _ in 0..count {
+                let hung = working.begin_load_of(user, 5, 5);
+                working.errands[hung].first_read = u64::MAX;
+            }
+            working.work(2);
+            let sound = working.begin_load_of(user, 5, 5);
+            assert!(ends_within(&mut working, sound, 11 * count + 15), "behind {count} of {user:?}");
+        }
+    }
+}
+
+#[test]
+fn a_load_whose_mount_is_only_slow_ends_although_its_memory_is_always_wanted() {
+    for user in [None, Some("loader")] {
+        let mut working = with_a_result();
+        let slow = [(); 2].map(|()| working.begin_load_of(user, 5, 5));
+        slow.iter().for_each(|&load| working.errands[load].first_read = 40);
+        let mut sound = working.begin_load_of(user, 5, 5);
+        let have_ended = |working: &mut Working| {
+            if working.errands[sound].has_ended {
+                sound = working.begin_load_of(user, 5, 5);
+            }
+            slow.iter().all(|&load| working.errands[load].has_ended)
+        };
+        assert!(working.seconds_until(300, have_ended).is_some(), "{user:?}");
+    }
+}
+
+#[test]
 fn the_operators_load_is_not_protected_while_its_mount_hangs_although_jobs_may_run_on_its_preview() {
     let mut working = with_a_result();
     let load = working.begin_load_of(None, 0, 1000);
