@@ -1,13 +1,31 @@
-"""A load hangs on a mount that only the coordinator can read, and a sound load is asked for after it."""
+"""A mount that the coordinator can use hangs on some nodes."""
 
 import os
 import shlex
 import subprocess
 import time
 
+import pyarrow.parquet as pq
 import pytest
 
 from .rigs import SCRATCH, Cluster, require, until, write_file
+
+
+def hang(shared, cluster: Cluster, nodes: list[dict]):
+    """Has some nodes come back with mounts of their own, of which `shared` never answers."""
+    for node in nodes:
+        cluster.kill(node)
+
+    def down() -> int:
+        return sum(node["state"] != "up" for node in cluster.nodes())
+
+    require(os.path.exists("/dev/fuse"), "there is no FUSE")
+    server = os.open("/dev/fuse", os.O_RDWR)
+    mount = f"mount -i -t fuse -o fd={server},rootmode=40000,user_id=0,group_id=0 dead {shared}"
+    commands = " & ".join(shlex.join(node["command"]) for node in nodes)
+    until("the nodes to be missed", lambda: down() >= len(nodes))
+    subprocess.Popen(["unshare", "--mount", "sh", "-ec", f"{mount}; {commands}"], pass_fds=[server])
+    until("the nodes to return", lambda: down() == 0)
 
 
 @pytest.mark.slow
@@ -16,21 +34,25 @@ def test_a_sound_load_does_not_wait_for_one_that_hangs():
     shared.mkdir()
     (shared / "edges.csv").write_text("src,dst\n1,2\n")
     cluster = Cluster(2, "--memory", "1GiB")
-    nodes = cluster.nodes()
-    for node in nodes:
-        cluster.kill(node)
-
-    # The nodes come back with mounts of their own.
-    require(os.path.exists("/dev/fuse"), "there is no FUSE")
-    server = os.open("/dev/fuse", os.O_RDWR)
-    mount = f"mount -i -t fuse -o fd={server},rootmode=40000,user_id=0,group_id=0 dead {shared}"
-    both = " & ".join(shlex.join(node["command"]) for node in nodes)
-    until("the nodes to be missed", lambda: all(node["state"] != "up" for node in cluster.nodes()))
-    subprocess.Popen(["unshare", "--mount", "sh", "-ec", f"{mount}; {both}"], pass_fds=[server])
-    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    hang(shared, cluster, cluster.nodes())
 
     cluster.start("load", "hung", "--edges", shared / "edges.csv")
     time.sleep(2)
 
     load = cluster.attempt("load", "sound", "--edges", write_file("src,dst\n1,2\n"), seconds=30)
     assert load.returncode == 0, "the sound load had not ended after 30 s"
+
+
+@pytest.mark.slow
+def test_an_export_goes_on_without_a_machine_on_which_alone_the_shared_folder_hangs():
+    shared = SCRATCH / "shared"
+    shared.mkdir()
+    cluster = Cluster(3)
+    hang(shared, cluster, cluster.nodes()[:1])
+    cluster.run("load", "g", "--edges", write_file("".join(f"{vertex},0\n" for vertex in range(100))))
+    cluster.run("submit", "g", cluster.batch({"name": "cc", "algorithm": "cc"}), "--wait")
+
+    export = cluster.attempt("export", cluster.job("cc")["id"], "--to", shared / "night", seconds=150)
+    assert export.returncode == 0, f"the export failed, or had not ended: {export.stderr[-200:]}"
+    ids = pq.read_table(shared / "night/cc")["id"].to_pylist()
+    assert sorted(ids) == list(range(100)), "rows are missing or doubled"

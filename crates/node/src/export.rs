@@ -20,6 +20,7 @@ use phantom_storage::Object;
 use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};
 use crate::directory;
+use crate::hung_mounts::report_hung_mounts;
 use crate::outlet::{Outlet, Pending};
 use crate::run::Run;
 
@@ -48,8 +49,14 @@ pub async fn run(run: &Run, order: Export) -> Result<Event, Fault> {
             Ok::<_, Fault>(())
         })
     };
-    try_join_all((0..order.writers.min(run.node.workers.threads()).max(1)).map(writer)).await?;
-    Ok(Event::Exported)
+    let writers = try_join_all((0..order.writers.min(run.node.workers.threads()).max(1)).map(writer));
+    // All its tables have one destination.
+    let obstacle = |time| run.node.destinations.obstacle(&order.plan.tables.first()?.folder, time);
+    tokio::select! {
+        biased;
+        staged = writers => staged.map(|_| Event::Exported),
+        never = report_hung_mounts(obstacle, || false, |event| run.report(event)) => never,
+    }
 }
 
 /// Files come shard by shard, so a writer keeps the `latest_ids` that it has decoded, with their shard.

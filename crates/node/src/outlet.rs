@@ -17,7 +17,8 @@ use tokio::runtime::Handle;
 /// Bytes are passed on once there are so many.
 const PIECE_BYTES: usize = 1 << 20;
 
-/// A call that takes longer fails its attempt, which gives its memory back to other work.
+/// A call that takes longer fails its attempt, which gives its memory back to other work. The leader stops the attempt sooner
+/// if other machines can write in this one's place.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The calls that all of a node's exports may have under way.
@@ -39,6 +40,12 @@ impl Destinations {
             move || Ok(OpenFile { file: Some(folder.stage(shard, writer)?).into(), caller: own_caller });
         let file = caller.call(stage).await?;
         Ok(Outlet { file: Some(file), pending: Pending::default() })
+    }
+
+    /// The mount or bucket of a `folder`, if it has been silent for at least some `time`.
+    pub fn obstacle(&self, folder: &Folder, time: Duration) -> Option<String> {
+        let mut silent = self.turns.silent_for(time).into_iter();
+        silent.find(|mount| *mount == MountTable::read().mount_of(folder.destination()))
     }
 
     fn caller_of(&self, folder: &str, mounts: &MountTable) -> Caller {

@@ -132,11 +132,11 @@ pub enum Event {
     Exported,
     /// The node has given up its part.
     Failed(Fault),
-    /// The node's part in a load waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
+    /// The node's part in a load or an export waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
     HeldUp(Option<SilentMount>),
 }
 
-/// A mount or a bucket that has left a read unanswered.
+/// A mount or a bucket that has left a call unanswered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SilentMount {
     /// Its mount point or its URL.

@@ -2,7 +2,7 @@
 //!
 //! Preparing and publishing its destination are I/O, which the [exporter](crate::exporter) does before and after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_api::{self as api, Error, ExportRequest, Result};
@@ -145,7 +145,7 @@ impl Cluster {
             // It stores nothing on any node.
             replicas: Arc::new(vec![Vec::new(); assignment.len()]),
             memory,
-            progress: Progress::Export,
+            progress: Progress::Export(BTreeSet::new()),
         };
         let run = self.runs.start(launch, order, &mut self.members, &mut self.cx);
         info!(%run, tables = plan.tables.len(), files = export.unstaged.len(), writers, "an export starts");
@@ -181,6 +181,14 @@ impl Cluster {
                     _ => {}
                 }
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
+            Milestone::Hung => {
+                let held_up = self.runs.get(run).expect("it has just reported").held_up();
+                if export.change_writers(&held_up, &self.members) {
+                    let machines = Vec::from_iter(export.cut_off.machines());
+                    warn!(%run, ?machines, "an export's destination does not answer some machines, so the others will write");
+                    self.runs.stop(run, self.members.roster(), &mut self.cx);
+                }
             }
             _ => self.runs.stop(run, self.members.roster(), &mut self.cx),
         }

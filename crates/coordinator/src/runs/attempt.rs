@@ -64,8 +64,8 @@ pub enum Progress {
     Pass(PassProgress),
     /// A sum has the rows of its pieces, so there is nothing to merge.
     Sum,
-    /// Each file of an export counts by itself, so there is nothing to merge.
-    Export,
+    /// Each file of an export counts by itself. This is only the members that wait for a destination which does not answer.
+    Export(BTreeSet<NodeId>),
 }
 
 #[derive(Default)]
@@ -133,7 +133,7 @@ pub enum Milestone {
     Topology(u64),
     /// Every member of a load has stored its first columns.
     Columns,
-    /// A member of a load has found that a mount hangs.
+    /// A member of a load or an export has found that a mount hangs.
     Hung,
     /// A pass has reached this superstep.
     Superstep(u64),
@@ -179,10 +179,13 @@ impl Attempt {
         load.held_up.iter().map(|(&node, mount)| (node, mount)).min_by_key(|(_, mount)| !mount.hangs)
     }
 
-    /// The members that wait for a mount, if this is an attempt at a load.
+    /// The members that wait for a mount, if this is an attempt at a load or an export.
     pub fn held_up(&self) -> Vec<NodeId> {
-        let Progress::Load(load) = &self.progress else { return Vec::new() };
-        load.held_up.keys().copied().collect()
+        match &self.progress {
+            Progress::Load(load) => load.held_up.keys().copied().collect(),
+            Progress::Export(held_up) => held_up.iter().copied().collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// The mount that hangs, if this is an attempt at a load that waits for one. Such an attempt may never end.
@@ -316,8 +319,14 @@ impl Attempt {
                     return Some(Milestone::Stored);
                 }
             }
-            (Progress::Export, Event::Staged(file)) => return Some(Milestone::Staged(file)),
-            (Progress::Sum, Event::Summed) | (Progress::Export, Event::Exported) => {}
+            (Progress::Export(_), Event::Staged(file)) => return Some(Milestone::Staged(file)),
+            (Progress::Export(held_up), Event::HeldUp(mount)) => {
+                held_up.remove(&node);
+                held_up.extend(mount.is_some().then_some(node));
+                return mount.is_some_and(|mount| mount.hangs).then_some(Milestone::Hung);
+            }
+            (Progress::Export(held_up), Event::Exported) => _ = held_up.remove(&node),
+            (Progress::Sum, Event::Summed) => {}
             _ => return None,
         }
         self.unfinished.remove(&node);

@@ -103,6 +103,20 @@ impl Export {
         }
     }
 
+    /// Returns whether the attempt is to be followed by one in which the machines of the nodes that are `held_up` write nothing.
+    ///
+    /// Nobody is forgiven here, and the attempt does not count towards giving up. So a destination that is slow for all machines
+    /// costs a few attempts, and is then waited for.
+    pub fn change_writers(&mut self, held_up: &[NodeId], members: &Membership) -> bool {
+        let cut_off = self.cut_off.with(held_up, members);
+        if cut_off == self.cut_off || cut_off.is_most_of(members.ring().nodes(), members) {
+            return false;
+        }
+        self.cut_off = cut_off;
+        self.fruitless_attempts = self.fruitless_attempts.saturating_sub(1);
+        true
+    }
+
     /// Whether its latest faults may be those of a few machines, and it has not been long in finding them.
     pub fn is_searching(&self, now: Duration) -> bool {
         !self.has_failed_most && self.faulty_since.is_some_and(|since| now < since + QUICK_SEARCH)

@@ -109,6 +109,11 @@ impl Mounts {
         self.turn(Names::from([place.into()]).into()).await
     }
 
+    /// The mounts that have left a call unanswered for at least some `time`.
+    pub fn silent_for(&self, time: Duration) -> Vec<String> {
+        self.state.lock().silent_for(time).into_iter().cloned().collect()
+    }
+
     async fn turn(&self, names: Arc<Names>) -> Turn {
         let number = self.state.lock().fresh_number();
         self.state.lock().waiting.insert(number, names.clone());

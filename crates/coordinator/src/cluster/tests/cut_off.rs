@@ -238,3 +238,50 @@ fn a_destination_that_is_slow_to_refuse_every_machine_fails_its_export_in_three_
     }
     assert_eq!(rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err().kind, ErrorKind::Invalid);
 }
+
+fn attempt_at_export(rig: &Rig, key: &ExportKey) -> RunId {
+    rig.cluster.runs.attempt_at(&Work::Export(key.clone())).unwrap().run
+}
+
+fn hold_up_writer(rig: &mut Rig, key: &ExportKey, node: usize, hangs: bool) {
+    let mount = SilentMount { name: "/out".into(), hangs, is_at_start: false };
+    rig.tell(node, Report::Run(attempt_at_export(rig, key), Event::HeldUp(Some(mount))));
+    rig.act(|cluster| cluster.follow_export(key));
+    rig.wait(1);
+}
+
+#[test]
+fn the_files_of_a_machine_on_which_alone_the_destination_hangs_are_written_by_the_others() {
+    for recovery in [Event::HeldUp(None), Event::Exported] {
+        let (mut rig, key) = exporting(3);
+        (0..2).for_each(|node| hold_up_writer(&mut rig, &key, node, false));
+        assert_eq!(writers(&rig, &key), [0, 1, 2].into());
+        let first = attempt_at_export(&rig, &key);
+        rig.tell(0, Report::Run(first, recovery));
+        hold_up_writer(&mut rig, &key, 1, true);
+        assert_eq!(writers(&rig, &key), [0, 2].into());
+
+        // The call that hung returns.
+        rig.tell(1, Report::Run(first, Event::Staged(ExportFile { table: 0, shard: 0 })));
+        assert_eq!(rig.cluster.exports.get(&key).unwrap().progress(), 0.0);
+    }
+}
+
+#[test]
+fn a_destination_that_most_machines_wait_for_gets_no_second_attempt() {
+    let (mut rig, key) = exporting(3);
+    let first = attempt_at_export(&rig, &key);
+    for hangs in [false, true] {
+        (0..2).for_each(|node| hold_up_writer(&mut rig, &key, node, hangs));
+    }
+    assert_eq!(attempt_at_export(&rig, &key), first);
+}
+
+#[test]
+fn a_destination_that_is_slow_for_one_machine_after_another_is_waited_for_in_the_end() {
+    let (mut rig, key) = exporting(24);
+    (0..12).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
+    let last = attempt_at_export(&rig, &key);
+    hold_up_writer(&mut rig, &key, 12, true);
+    assert_eq!((attempt_at_export(&rig, &key), writers(&rig, &key)), (last, (12..24).collect()));
+}
