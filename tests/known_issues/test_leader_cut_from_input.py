@@ -2,7 +2,9 @@
 
 import os
 import subprocess
+import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import boto3
 import pytest
@@ -24,8 +26,31 @@ def start_s3(address: str):
     s3.put_object(Bucket="graphs", Key="edges.csv", Body=b"src,dst\n1,2\n")
 
 
+class Refusal(BaseHTTPRequestHandler):
+    """An S3 that knows nobody's credentials."""
+
+    def do_GET(self):
+        body = b"<Error><Code>InvalidAccessKeyId</Code></Error>"
+        self.send_response(403)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body if self.command == "GET" else b"")
+
+    do_HEAD = do_GET
+
+
 def offers(cluster: Machines) -> int:
     return sum((SCRATCH / f"{head.name}.log").read_text().count(GIVES_WAY) for head in cluster.heads)
+
+
+def assert_a_load_succeeds(cluster: Machines):
+    end = time.monotonic() + 150
+    loads: list[subprocess.CompletedProcess] = []
+    while (left := end - time.monotonic()) > 0 and all(load.returncode for load in loads):
+        loads.append(cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=left))
+    assert loads[-1].returncode == 0, f"no load succeeded; the first said: {loads[0].stderr[-200:]}"
+    # A request is let through, and fails, if in one round no standby has an answer within five seconds.
+    require(len(loads) == 1, f"only a later load succeeded; the first said: {loads[0].stderr[-200:]}")
 
 
 def cut_from_s3(heads):
@@ -38,14 +63,25 @@ def test_a_leader_that_alone_cannot_reach_s3_gives_way():
     start_s3(network.CLIENTS)
     cluster = Machines(2)
     until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
-    end = time.monotonic() + 150
-    loads = []
     with cut_from_s3([until("a leader", cluster.leader)]):
-        while (left := end - time.monotonic()) > 0 and all(load.returncode for load in loads):
-            loads.append(cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=left))
-    assert loads[-1].returncode == 0, f"no load succeeded; the first said: {loads[0].stderr[-200:]}"
-    # A request is let through, and fails, if in one round no standby has an answer within five seconds.
-    require(len(loads) == 1, f"only a later load succeeded; the first said: {loads[0].stderr[-200:]}")
+        assert_a_load_succeeds(cluster)
+
+
+@pytest.mark.slow
+@pytest.mark.needs("etcd", "nft")
+def test_a_leader_whose_credentials_alone_are_refused_gives_way():
+    start_s3(network.CLIENTS)
+    cluster = Machines(2)
+    until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
+    threading.Thread(
+        target=ThreadingHTTPServer((network.CLIENTS, 5001), Refusal).serve_forever, daemon=True
+    ).start()
+    leader = until("a leader", cluster.leader)
+    chain = "type nat hook prerouting priority -100;"
+    rule = f"ip saddr {leader.address} tcp dport 5000 dnat to {network.CLIENTS}:5001;"
+    diverted = subprocess.run(["nft", f"table ip refusal {{ chain divert {{ {chain} {rule} }}; }}"])
+    require(diverted.returncode == 0, "connections cannot be diverted")
+    assert_a_load_succeeds(cluster)
 
 
 @pytest.mark.slow

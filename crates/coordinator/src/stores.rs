@@ -2,7 +2,7 @@
 //!
 //! Only the leader surveys input and publishes folders. So while requests name a store, it makes a cheap call there every few
 //! seconds. It is *cut off* if its own call has no answer and a standby's has. Requests then wait, since they might fail, and if
-//! that lasts it offers the lead. Their clients repeat them to the successor.
+//! that lasts it offers the lead. Their clients repeat them to the successor. A refusal of a coordinator's credentials is no answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -77,7 +77,9 @@ impl Stores {
         let deadline = Instant::now() + PAUSE;
         for (store, verdict) in watched {
             if !lets_pass(verdict, deadline).await {
-                return Some(format!("the coordinator waits for {store}, which does not answer it"));
+                return Some(format!(
+                    "the coordinator waits for {store}, which does not answer it or refuses its credentials"
+                ));
             }
         }
         None
@@ -133,7 +135,7 @@ impl Stores {
     }
 
     async fn is_cut_off(&self, leadership: &Leadership, store: &str) -> bool {
-        if self.reach(store).await != Reach::Silent {
+        if !matches!(self.reach(store).await, Reach::Silent | Reach::Refuses) {
             return false;
         }
         let request = Reaches(store.into());

@@ -12,8 +12,10 @@ use crate::tables::s3;
 /// How a call on a bucket or a mount has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
-    /// It answered, if only to refuse.
+    /// It answered, if only that something is missing or forbidden.
     Answers,
+    /// It answered that this process's credentials are not valid, so that no request of it can succeed.
+    Refuses,
     /// There was no connection, or no answer in time.
     Silent,
     /// The call shows neither.

@@ -45,6 +45,16 @@ const PASSING_CODES: [&str; 6] = [
     "ServiceUnavailable",
     "SlowDown",
 ];
+/// The errors with which S3 refuses credentials whatever they are used for. `AccessDenied` is not one: it is also the answer
+/// to valid ones that may use only a part of the bucket.
+const CREDENTIAL_CODES: [&str; 6] = [
+    "ExpiredToken",
+    "InvalidAccessKeyId",
+    "InvalidToken",
+    "RequestTimeTooSkewed",
+    "SignatureDoesNotMatch",
+    "TokenRefreshRequired",
+];
 /// How the library reports answers that have no error's status, and would be the same at every try.
 const LASTING_ANSWERS: [&str; 3] =
     ["redirect without LOCATION", "non-partial response", "header contained non UTF-8 characters"];
@@ -120,7 +130,16 @@ pub(crate) fn reach(bucket: &str) -> Reach {
     let Ok(Object { store, key, .. }) = Object::at(&format!("{bucket}/_phantom_probe")) else {
         return Reach::Unknown;
     };
-    let Err(error) = wait(async move { store.head(&key).await }) else { return Reach::Answers };
+    probe(store, key)
+}
+
+fn probe(store: Arc<dyn ObjectStore>, key: Path) -> Reach {
+    // The errors of HEAD have no body, and so do not say what is wrong.
+    let Err(error) = wait(async move { store.get_range(&key, 0..1).await }) else { return Reach::Answers };
+    let text = error.to_string();
+    if CREDENTIAL_CODES.iter().any(|code| text.contains(&format!("<Code>{code}<"))) {
+        return Reach::Refuses;
+    }
     let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
     match causes.find_map(|cause| cause.downcast_ref::<HttpError>()).map(HttpError::kind) {
         None => Reach::Answers,
@@ -497,6 +516,23 @@ mod tests {
         }
         let half_configured = AmazonS3Builder::new().with_bucket_name("bucket").with_access_key_id("id");
         assert_eq!(Outage::behind(&explain_setup(half_configured.build().unwrap_err())), None);
+    }
+
+    #[test]
+    fn credentials_that_are_not_valid_get_no_answer_that_counts() {
+        for (status, code, expected) in [
+            (403, "InvalidAccessKeyId", Reach::Refuses),
+            (403, "SignatureDoesNotMatch", Reach::Refuses),
+            (400, "ExpiredToken", Reach::Refuses),
+            (403, "AccessDenied", Reach::Answers),
+            (404, "NoSuchKey", Reach::Answers),
+            (503, "SlowDown", Reach::Answers),
+        ] {
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            let store =
+                answered_with(format!("HTTP/1.1 {status} X\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
+            assert_eq!(probe(Arc::new(store), "key".into()), expected, "{code}");
+        }
     }
 
     #[test]
