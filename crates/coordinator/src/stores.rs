@@ -87,14 +87,27 @@ impl Stores {
 
     /// What this process's own call on a store shows.
     pub async fn reach(&self, store: &str) -> Reach {
+        self.reach_by(Reach::of, store, &MountTable::numbers_at(store)).await
+    }
+
+    /// A `call` that hangs is waited for again only by those who name the same mount `numbers`.
+    async fn reach_by(
+        &self,
+        call: impl FnOnce(&str) -> Reach + Send + 'static,
+        store: &str,
+        numbers: &[u64],
+    ) -> Reach {
         let turns = self.turns.clone();
         let place = store.to_owned();
         let call = async move {
             // Other stores may hold every turn, which says nothing of this one.
             let Ok(turn) = turns.turn_within(&place, PAUSE).await else { return Reach::Unknown };
-            turn.call(move || Reach::of(&place)).await
+            turn.call(move || call(&place)).await
         };
-        self.calls.join(store, None, store, CALL, call).await.unwrap_or(Reach::Silent)
+        self.calls
+            .join(&format!("{numbers:?} {store}"), None, store, CALL, call)
+            .await
+            .unwrap_or(Reach::Silent)
     }
 
     fn watch(
@@ -121,8 +134,11 @@ impl Stores {
     ) {
         let rounds = async {
             let mut cut = Cut::default();
+            // A survey or an export that these requests have begun may hang for good in a mount that is replaced meanwhile. Only
+            // a successor can then go on with it, so a call that hangs there counts for as long as they keep coming.
+            let numbers = MountTable::numbers_at(&store);
             while self.watched.lock()[&store].named_at.elapsed() < INTEREST {
-                cut.note(self.is_cut_off(&leadership, &store).await);
+                cut.note(self.is_cut_off(&leadership, &store, &numbers).await);
                 findings.send_replace(Some(cut));
                 if cut.has_lasted() {
                     leadership.note_cut_from(&store);
@@ -134,8 +150,8 @@ impl Stores {
         self.watched.lock().remove(&store);
     }
 
-    async fn is_cut_off(&self, leadership: &Leadership, store: &str) -> bool {
-        if !matches!(self.reach(store).await, Reach::Silent | Reach::Refuses) {
+    async fn is_cut_off(&self, leadership: &Leadership, store: &str, numbers: &[u64]) -> bool {
+        if !matches!(self.reach_by(Reach::of, store, numbers).await, Reach::Silent | Reach::Refuses) {
             return false;
         }
         let request = Reaches(store.into());
@@ -171,7 +187,22 @@ impl Cut {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use phantom_transport::Network;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_hangs_for_good_does_not_count_against_a_fresh_mount() {
+        let stores = Stores::new(Client::new(Network::in_process()), Workers::new(2));
+        let (_mount, answer) = std::sync::mpsc::channel::<()>();
+        let hangs = move |_: &str| answer.recv().map_or(Reach::Unknown, |()| Reach::Answers);
+        assert!(stores.reach_by(hangs, "/mnt", &[7]).now_or_never().is_none());
+        let fresh =
+            async { while stores.reach_by(|_| Reach::Answers, "/mnt", &[9]).await != Reach::Answers {} };
+        assert!(timeout(Duration::from_secs(60), fresh).await.is_ok());
+        assert!(timeout(PAUSE / 10, stores.reach_by(|_| Reach::Answers, "/mnt", &[7])).await.is_err());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_hold_ends_within_a_minute_though_no_round_ends_then() {

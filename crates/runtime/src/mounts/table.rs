@@ -7,6 +7,8 @@ use std::path::{Component, Path, PathBuf};
 
 /// The kernel's list of mounts, which it gives without asking any of them.
 const MOUNTS: &str = "/proc/self/mounts";
+/// The same with the number of each.
+const NUMBERED_MOUNTS: &str = "/proc/self/mountinfo";
 
 const LOCAL_FILE_SYSTEMS: [&str; 6] = ["ext4", "xfs", "btrfs", "zfs", "tmpfs", "overlay"];
 
@@ -34,6 +36,12 @@ impl MountTable {
             Some((point.into(), is_local))
         };
         Self(list.lines().filter_map(mount).collect())
+    }
+
+    /// The kernel's numbers for the mounts at a `point`. They change when it is mounted afresh, since a call that hangs keeps the
+    /// old number in use.
+    pub fn numbers_at(point: &str) -> Vec<u64> {
+        numbers_in(&String::from_utf8_lossy(&fs::read(NUMBERED_MOUNTS).unwrap_or_default()), point)
     }
 
     /// The bucket or the innermost mount that holds a path as it is spelled. Without a list of mounts, that is the path.
@@ -82,11 +90,27 @@ impl MountTable {
     }
 }
 
+fn numbers_in(list: &str, point: &str) -> Vec<u64> {
+    let number = |line: &str| {
+        let mut fields = line.split(' ');
+        let number = fields.next()?.parse().ok()?;
+        (fields.nth(3)?.replace("\\040", " ") == point).then_some(number)
+    };
+    list.lines().filter_map(number).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn a_mount_has_another_number_than_the_one_that_it_covers() {
+        let list = "1 0 8:1 / / rw - ext4 disk rw\n7 1 0:5 / /a\\040b rw - nfs a:/ rw\n9 7 0:6 / /a\\040b rw - nfs a:/ rw";
+        assert_eq!(numbers_in(list, "/a b"), [7, 9]);
+        assert_eq!(numbers_in(list, "s3://lake"), [0; 0]);
+    }
 
     #[test]
     fn a_path_is_not_followed_beyond_what_the_kernel_could_open() {
