@@ -126,6 +126,33 @@ def test_no_leader_gives_way_for_a_bucket_that_is_missing_or_that_no_standby_rea
         keep_loading("s3://graphs/edges.csv")
 
 
+def assert_waits_out_an_outage(cluster: Cluster, *command):
+    """Runs a command on a new coordinator, which alone finds nothing at its endpoint for the first 40 s."""
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5001"
+    cluster.restart_coordinator()
+    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    # All servers of one process have the same buckets.
+    threading.Timer(40, ThreadedMotoServer("127.0.0.1", port=5001, verbose=False).start).start()
+    ran = cluster.attempt(*command, seconds=150)
+    assert ran.returncode == 0, f"it failed, or had not ended: {ran.stderr[-200:]}"
+
+
+@pytest.mark.slow
+def test_a_load_waits_for_the_only_coordinator_to_reach_s3_for_the_first_time():
+    start_s3("127.0.0.1")
+    assert_waits_out_an_outage(Cluster(2), "load", "g", "--edges", "s3://graphs/edges.csv")
+
+
+@pytest.mark.slow
+def test_an_export_waits_for_the_only_coordinator_to_reach_s3_for_the_first_time():
+    start_s3("127.0.0.1")
+    cluster = Cluster(2)
+    cluster.run("load", "g", "--edges", write_file("src,dst\n1,2\n"))
+    cluster.run("submit", "g", cluster.batch({"name": "cc", "algorithm": "cc"}), "--wait")
+    assert_waits_out_an_outage(cluster, "export", cluster.job("cc")["id"], "--to", "s3://graphs/night")
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(reason="only a coordinator surveys a load's input")
 def test_a_load_goes_on_although_the_only_coordinator_cannot_reach_s3():
     start_s3("127.0.0.1")

@@ -21,6 +21,7 @@ use crate::export_plan;
 use crate::ids::ExportKey;
 use crate::leader::Leadership;
 use crate::queries::results;
+use crate::stores::Stores;
 
 /// How many folders are worked on between two proofs that this coordinator still leads.
 const FOLDERS_AT_ONCE: usize = 16;
@@ -33,6 +34,7 @@ pub async fn export(
     leadership: Arc<Leadership>,
     workers: &Workers,
     turns: &Mounts,
+    stores: &Arc<Stores>,
     request: ExportRequest,
     patience: Duration,
 ) -> Result<Export> {
@@ -48,6 +50,7 @@ pub async fn export(
                 let exporter = Exporter {
                     leadership: leadership.clone(),
                     turns: turns.clone(),
+                    stores: stores.clone(),
                     mount: MountTable::read().mount_of(&request.to),
                     key: key.clone(),
                     plan,
@@ -80,6 +83,7 @@ struct Tries {
 struct Exporter {
     leadership: Arc<Leadership>,
     turns: Mounts,
+    stores: Arc<Stores>,
     /// The mount or bucket of the destination.
     mount: String,
     key: ExportKey,
@@ -237,6 +241,9 @@ impl Exporter {
             if !outage.may_pass(tries.count, tries.first_failed_at.get_or_insert_with(Instant::now).elapsed())
             {
                 return Err(ErrorKind::Refused.because(error));
+            }
+            if tries.count == 1 && !outage.has_answered {
+                self.stores.confirm_endpoint(&self.leadership, std::slice::from_ref(&self.mount)).await;
             }
             warn!(error, "an export waits for its destination");
             tokio::time::sleep(Outage::PAUSE).await;

@@ -59,6 +59,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{Command, Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
 use phantom_io::tables::Reach;
+use phantom_protocol::Reaches;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
 use phantom_transport::{Address, Client, Listener, Network, Server};
@@ -68,7 +69,7 @@ use crate::leader::{Experience, Leadership};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
-use crate::stores::{Reaches, Stores};
+use crate::stores::Stores;
 pub use crate::tables::{is_of_another_cluster, prepare_restore};
 
 /// One coordinator's settings.

@@ -11,7 +11,9 @@ use phantom_api::{
     JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange,
     Result, Rows, RowsRequest, Service, Source, Status, Submission, Token, async_trait,
 };
+use phantom_io::tables::Outage;
 use phantom_protocol::PickRows;
+use phantom_runtime::mounts::Turn;
 use serde::Serialize;
 
 use crate::cluster::Cluster;
@@ -67,16 +69,32 @@ impl Coordinator {
             }
             (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
         };
-        let workers = self.workers.clone();
-        let survey = move || source::plan(input);
-        let work = async move {
-            match turn {
-                Some(turn) => turn.call(survey).await,
-                None => workers.blocking(survey).await,
-            }
-        };
+        let work = self.clone().survey(input, turn, mounts.clone());
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
+    }
+
+    /// Surveys an `input`, in a `turn` at its `mounts` if it is files. If that fails on an S3 endpoint which turns out to be no
+    /// wrong one, it is done again with the patience that an outage gets.
+    async fn survey(
+        self,
+        input: Source,
+        turn: Option<Turn>,
+        mounts: String,
+    ) -> Result<source::Planned, String> {
+        let paths = if let Source::Files(files) = &input { files.paths() } else { Vec::new() };
+        let survey = move || source::plan(input);
+        let Some(turn) = turn else { return self.workers.blocking(survey).await };
+        let unanswered = Outage::unanswered_by_a_stranger();
+        let planned = turn.call(survey.clone()).await;
+        if planned.is_err()
+            && Outage::unanswered_by_a_stranger() > unanswered
+            && let Ok(leadership) = self.leadership()
+            && self.stores.confirm_endpoint(&leadership, &paths).await
+        {
+            return self.survey_turns.turn_at(&mounts).await.call(survey).await;
+        }
+        planned
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
@@ -276,7 +294,8 @@ impl Service for Coordinator {
             return leadership.ask(|_| outcome.map(|_| Export::Done)).await;
         }
         let outcome =
-            exporter::export(leadership, &self.workers, &self.export_turns, request, patience).await;
+            exporter::export(leadership, &self.workers, &self.export_turns, &self.stores, request, patience)
+                .await;
         if !matches!(outcome, Ok(Export::Running { .. })) {
             self.settle(ticket, outcome.clone().map(drop)).await?;
         }

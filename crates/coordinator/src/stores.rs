@@ -3,18 +3,22 @@
 //! Only the leader surveys input and publishes folders. So while requests name a store, it makes a cheap call there every few
 //! seconds. It is *cut off* if its own call has no answer and a standby's has. Requests then wait, since they might fail, and if
 //! that lasts it offers the lead. Their clients repeat them to the successor. A refusal of a coordinator's credentials is no answer.
+//!
+//! A leader that S3 has never answered cannot tell an outage from a wrong endpoint, so it asks the nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use phantom_io::tables::Reach;
+use phantom_io::tables::{Outage, Reach, is_s3};
+use phantom_protocol::Reaches;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
-use phantom_transport::{Client, Request};
-use serde::{Deserialize, Serialize};
+use phantom_transport::Client;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -34,22 +38,16 @@ const HANDOVER: Duration = Duration::from_secs(20);
 const INTEREST: Duration = Duration::from_secs(30);
 /// How many stores are watched at once. Each may hold one of the threads that all requests block on.
 const MOST_STORES: usize = 32;
-
-/// Asks a standby whether this store answers it.
-#[derive(Serialize, Deserialize)]
-pub struct Reaches(pub String);
-
-impl Request for Reaches {
-    const NAME: &str = "coordinator.reaches";
-    type Response = bool;
-}
+/// How many nodes are asked whether S3 answers them, and for how long.
+const NODES_ASKED: usize = 3;
+const NODES_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a coordinator knows of the stores.
 pub struct Stores {
     watched: Mutex<BTreeMap<String, Watched>>,
     calls: SingleFlight<Reach>,
     turns: Mounts,
-    standbys: Client,
+    peers: Client,
 }
 
 struct Watched {
@@ -61,9 +59,9 @@ struct Watched {
 type Verdict = Option<Cut>;
 
 impl Stores {
-    pub fn new(standbys: Client, workers: Workers) -> Self {
+    pub fn new(peers: Client, workers: Workers) -> Self {
         let turns = Mounts::new(MOST_STORES, workers);
-        Self { watched: Mutex::default(), calls: SingleFlight::new(), turns, standbys }
+        Self { watched: Mutex::default(), calls: SingleFlight::new(), turns, peers }
     }
 
     /// Watches the stores of these `paths`, and says why a request that names them must wait, if it must.
@@ -83,6 +81,23 @@ impl Stores {
             }
         }
         None
+    }
+
+    /// Whether S3 is known to be there, although it has failed this process on one of these `paths`. If it answers a node,
+    /// its outages are waited out from now on.
+    pub async fn confirm_endpoint(&self, leadership: &Leadership, paths: &[String]) -> bool {
+        let Some(url) = paths.iter().find(|path| is_s3(path)) else { return false };
+        if !Outage::is_endpoint_known() {
+            let request = Reaches(MountTable::default().mount_of(url));
+            let nodes = leadership.peek(|view| view.members.roster().addresses(view.members.ring().nodes()));
+            let chosen = nodes.iter().step_by(nodes.len().div_ceil(NODES_ASKED).max(1));
+            let answers = FuturesUnordered::from_iter(chosen.map(|node| self.peers.call(node, &request)));
+            let any_reaches = answers.any(|answer| std::future::ready(matches!(answer, Ok(true))));
+            if timeout(NODES_PATIENCE, any_reaches).await == Ok(true) {
+                Outage::note_endpoint_known();
+            }
+        }
+        Outage::is_endpoint_known()
     }
 
     /// What this process's own call on a store shows.
@@ -156,7 +171,7 @@ impl Stores {
         }
         let request = Reaches(store.into());
         let standbys = leadership.standbys();
-        let asked = standbys.iter().map(|standby| timeout(CALL, self.standbys.call(standby, &request)));
+        let asked = standbys.iter().map(|standby| timeout(CALL, self.peers.call(standby, &request)));
         join_all(asked).await.iter().any(|answer| matches!(answer, Ok(Ok(true))))
     }
 }

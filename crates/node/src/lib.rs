@@ -89,6 +89,7 @@ pub async fn start(
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
     let server = topology::serve(&node, server);
     let server = rows::serve(&node, directory::serve(&node, server));
+    let server = hung_mounts::serve(&node, server);
     let server = probe::serve(server).known_as(node.config.address.clone());
     let handle = Node(node.clone());
     let work = {

@@ -1,4 +1,4 @@
-//! The one request that a coordinator sends a node outside its session: to pick a few rows of a result.
+//! A request that a coordinator sends a node outside its session: to pick a few rows of a result.
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
 //! Tells a fault of S3 that may pass from a mistake, and says for how long it is waited out.
 
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -14,6 +15,11 @@ const PATIENCE_WITH_A_STRANGER: Duration = Duration::from_secs(10);
 /// A reader waits less long than a writer: a load holds its memory meanwhile, and loses nothing that cannot be read again.
 const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 
+/// Whether the endpoint has served a listing or an upload of this process or has answered a node, and so is not a wrong one.
+static IS_ENDPOINT_KNOWN: AtomicBool = AtomicBool::new(false);
+/// How many requests got no answer before that.
+static UNANSWERED_BY_A_STRANGER: AtomicU64 = AtomicU64::new(0);
+
 /// A request to S3 failed, and not by a known mistake. The request may have been served, or may yet be.
 ///
 /// A publisher that has run out of file descriptors is treated alike.
@@ -21,7 +27,7 @@ const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 #[error("{reason}")]
 pub struct Outage {
     pub(super) reason: String,
-    /// Whether the endpoint has ever answered this process.
+    /// Whether the endpoint has ever answered this process, or a node that it has asked.
     pub has_answered: bool,
 }
 
@@ -30,6 +36,28 @@ impl Outage {
     pub const PATIENCE: Duration = Duration::from_secs(300);
     /// The pause between two tries.
     pub const PAUSE: Duration = Duration::from_secs(1);
+
+    /// One in which the request `was_answered` in part or with an error, or was not.
+    pub(super) fn new(reason: String, was_answered: bool) -> Self {
+        let has_answered = was_answered || Self::is_endpoint_known();
+        UNANSWERED_BY_A_STRANGER.fetch_add(u64::from(!has_answered), Relaxed);
+        Self { reason, has_answered }
+    }
+
+    /// Whether this process waits outages out, because the endpoint is known to be no wrong one.
+    pub fn is_endpoint_known() -> bool {
+        IS_ENDPOINT_KNOWN.load(Relaxed)
+    }
+
+    /// Has it do so from now on.
+    pub fn note_endpoint_known() {
+        IS_ENDPOINT_KNOWN.store(true, Relaxed);
+    }
+
+    /// How many of this process's requests have failed with no answer while the endpoint was not known.
+    pub fn unanswered_by_a_stranger() -> u64 {
+        UNANSWERED_BY_A_STRANGER.load(Relaxed)
+    }
 
     /// The outage that caused `error`, if one did.
     pub fn behind(error: &io::Error) -> Option<&Self> {

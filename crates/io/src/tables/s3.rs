@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -59,9 +58,6 @@ const CREDENTIAL_CODES: [&str; 6] = [
 const LASTING_ANSWERS: [&str; 3] =
     ["redirect without LOCATION", "non-partial response", "header contained non UTF-8 characters"];
 
-/// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
-static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
-
 /// Whether `path` names something in S3.
 pub fn is_s3(path: &str) -> bool {
     path.starts_with(SCHEME)
@@ -75,7 +71,7 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
         let list = || store.list(Some(&key)).try_collect().map_err(explain);
         let below: Vec<_> = Outage::ride_out(false, list).await?;
-        HAS_ANSWERED.store(true, Relaxed);
+        Outage::note_endpoint_known();
         if below.is_empty() && !key.is_root() {
             let object = Outage::ride_out(false, || store.head(&key).map_err(explain)).await?;
             return Ok(vec![(url, object.size, version(&object))]);
@@ -104,7 +100,7 @@ pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
     let Object { store, key, .. } = Object::at(url)?;
     let prefix = key.clone();
     let listing = wait(async move { store.list_with_delimiter(Some(&prefix)).await.map_err(explain) })?;
-    HAS_ANSWERED.store(true, Relaxed);
+    Outage::note_endpoint_known();
     let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
     // Some programs stand an empty object in for the folder itself.
     let objects = listing.objects.iter().filter(|object| object.location != key);
@@ -282,7 +278,7 @@ impl Writer {
         let mut writer = self.0.take().expect("only finishing takes it for good");
         let outcome = wait(async move { writer.shutdown().await });
         outcome.map_err(|error| error.downcast().map_or_else(|other| other, explain))?;
-        HAS_ANSWERED.store(true, Relaxed);
+        Outage::note_endpoint_known();
         Ok(())
     }
 }
@@ -435,7 +431,7 @@ fn explain(error: object_store::Error) -> io::Error {
         return io::Error::other(reason);
     }
     let is_answer_cut = http.is_some() && failed_request.is_none();
-    io::Error::other(Outage { reason, has_answered: is_busy || is_answer_cut || HAS_ANSWERED.load(Relaxed) })
+    io::Error::other(Outage::new(reason, is_busy || is_answer_cut))
 }
 
 /// As [`explain`], for a client that could not be made. Its settings are to blame, unless it was the part that reads the
