@@ -1,15 +1,39 @@
-# A mount that hangs on nodes holds up loads and exports for minutes
+# A mount that hung on nodes held up loads and exports for minutes
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** In the check of the promises (P28, P39). The operator's sound load took 70 s behind one that hung, and 311 s behind six. While a shared folder hung on one machine of three, an export to it
 took 371 s, where the check allows 360. All ended by themselves, and were right.
 
-**Cause.** A load that hangs keeps its place in line and its memory for a minute, which matters if the next does not fit beside it. An export gives a machine up only after five minutes without an answer.
+**Cause.** A load that hung kept its place in line and its memory for a minute, and the nodes then waited 20 s for it to let go. An export gave a machine up only after five minutes without an answer.
 
-**What was tried.** Such work [no longer waits for good](two-hung-mounts-stall-exports.md), and [a machine that alone hangs is left out](node-cut-from-s3-for-good.md). Shorter limits have not been tried.
-They would take a slow mount for one that hangs.
+**Fix.** A slow mount cannot be told from one that hangs, so the early steps are those that do no harm if it is only slow.
 
-**Test.** `tests/known_issues/test_hung_mount_costs_minutes.py`, which is expected to fail, shows the load's wait. The export's has no test.
+- A node says whether the load that waits for a silent mount holds rows yet. If it holds none, it has little memory and nothing to lose. It then yields after 10 s to whatever wants its memory, and the node does not
+  wait for it to let go. It yields so early only once (`View::mount_holding_up`), so one whose mount is slow gets through in its next attempt.
+- A node reports an export's silent destination as it does a load's input. After a minute the other machines write its files, unless those that wait or have been left out are most of the machines. Such an attempt
+  does not count towards giving up, and each leaves out another machine (`Export::change_writers`). So a destination that is slow for all keeps its five minutes.
 
-**Cost.** Only time.
+A call that returns late is like one of [a writer that wakes](node-cut-from-s3-for-good.md): its attempt is no longer heard, and it can only add a hidden file with the right rows.
+
+**Test.** Each of these failed without the mend:
+
+- `a_sound_load_waits_only_seconds_for_each_load_that_hangs_before_its_first_rows` in `crates/coordinator/src/cluster/tests/yielding.rs`.
+- `a_stopped_load_is_waited_for_only_until_its_mount_is_silent_unless_it_holds_rows` in `crates/node/src/running.rs`.
+- `the_files_of_a_machine_on_which_alone_the_destination_hangs_are_written_by_the_others` in `crates/coordinator/src/cluster/tests/cut_off.rs`.
+- Both cases of `tests/known_issues/test_hung_mount_costs_minutes.py`, on real processes.
+
+The tests after the first and the third check that a slow mount fails neither a load nor an export. In the check's own cases the sound load now takes 2 s behind a load that has hung for 8 s, and 53 s behind six, each on another mount.
+The export takes 90 s, of which it waits 30 s for the memory of a load that hangs there too.
+
+One node of three wrote through a FUSE server that was stopped, before the export or while it had a file open, and that went on after the export's end. Both exports took 60 s and had every row once, and the late calls
+changed no file. A load from a server that answered only every 15 s was suspended once for the 12 loads beside it, and ended after 47 s.
+
+**Cost.** `WIRE` is 9. A load whose first read takes over 10 s, while other work wants its memory, starts again 30 s later and with half of the memory. A machine on which one call of an export takes over a minute writes
+no more of that export. Loads get to each of several hung mounts sooner, so a node has [the thread that each of those keeps](hung-mounts-add-threads.md) sooner: with six, one of one thread had 12 after 31 s.
+
+What a mount that hangs still holds up:
+
+- Work behind loads that hang waits 10 s for each further mount, since only a call shows that one hangs.
+- A load that hangs after its first rows keeps its place for a minute, once for each mount, and the next work waits 20 s more. It holds real memory, which a mount that is only slow would give back.
+- An export to a destination that hangs on most machines waits as before.

@@ -16,7 +16,7 @@ name the machines. `status` does not, since they are left out of nothing else.
 **Test.** `coordinator/src/cluster/tests/cut_off.rs`, `a_node_that_cannot_open_a_file_is_named_and_the_others_can_read_its_share` in `ingest/tests/load/resuming.rs`, and on real
 processes `tests/known_issues/test_node_cut_from_s3_for_good.py`, whose three cases failed before.
 
-**Cost.** `WIRE` is 8. While a machine is cut from S3 or its mount hangs, every load from there takes 90 s longer, and every export to a mount that hangs five minutes, or 370 s behind a load that hangs there too.
+**Cost.** `WIRE` is 8. While a machine is cut from S3 or its mount hangs, every load from there takes 90 s longer, and every export to a mount that hangs [a minute](hung-mount-costs-minutes.md).
 With all three machines cut off, a load of text files failed after 246 s, in one attempt. A load of so few splits that most machines read none may take
 three minutes longer to fail when S3 is down. A file that has gone, or credentials that S3 refuses on every node, take up to 30 s and two attempts longer to fail a load, and 30 s longer to
 fail an export. A machine that lacks the shared folder by mistake is no longer shown by a failure.

@@ -216,7 +216,8 @@ mod tests {
         let fresh =
             async { while stores.reach_by(|_| Reach::Answers, "/mnt", &[9]).await != Reach::Answers {} };
         assert!(timeout(Duration::from_secs(60), fresh).await.is_ok());
-        assert!(timeout(PAUSE / 10, stores.reach_by(|_| Reach::Answers, "/mnt", &[7])).await.is_err());
+        let old = timeout(PAUSE / 10, stores.reach_by(|_| Reach::Answers, "/mnt", &[7])).await;
+        assert_ne!(old, Ok(Reach::Answers), "a second call was made in the mount that hangs");
     }
 
     #[tokio::test(start_paused = true)]
