@@ -97,9 +97,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [A mount that hangs on nodes holds up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
-- [A try that arrives after its receipt has been pushed out counts as a new command](bugs/late-try-outlives-receipt.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
@@ -192,6 +190,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One frozen disk hung a job for ever, and nobody was named](bugs/hung-disk-stalls-night.md)
 - [A hung export folder stalled everybody's jobs](bugs/hung-export-folder-stalls-jobs.md)
 - [Many loads from a mount that hangs held up all work on their nodes](bugs/hung-loads-take-every-driver.md)
+- [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A file that was replaced during a load gave properties to the wrong vertices](bugs/input-replaced-mixes-rows.md)
 - [INT96 timestamps outside 1677 to 2262 wrapped around](bugs/int96-dates-wrap.md)
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
@@ -211,6 +210,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Nodes that booted late cost the jobs that use other results](bugs/late-nodes-fail-dependent-jobs.md)
 - [Nodes that booted late cost the night its load](bugs/late-nodes-refuse-load.md)
 - [In S3 a removal that came late could take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
+- [A try that arrived after its receipt had gone counted as a new command](bugs/late-try-outlives-receipt.md)
 - [The lead went round for as long as the whole network reset sessions](bugs/lead-goes-round-under-resets.md)
 - [A leader whose own link reset connections kept the lead](bugs/leader-with-resets-keeps-lead.md)
 - [A leader that had heard no node took writes on a catalogue that had gone back](bugs/leader-without-nodes-forks-catalogue.md)
