@@ -10,7 +10,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Client, fresh_key};
+use crate::Client;
+use crate::leader::Tries;
 
 impl Client {
     /// The cluster's processes and their health.
@@ -28,7 +29,7 @@ impl Client {
     /// Drains a node, and waits until it has left the cluster.
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
         let path = format!("/v1/nodes/{}/drain", escape(node));
-        let key = fresh_key();
+        let mut tries = Tries::of_new_command();
         let is_listed = async || -> Result<bool> {
             Ok(self.status().await?.nodes.iter().any(|listed| listed.process.id == node))
         };
@@ -41,13 +42,13 @@ impl Client {
             _ => error,
         }
         };
-        self.post_as::<()>(&key, &path, &()).await?;
+        self.post_as::<()>(&mut tries, &path, &()).await?;
         loop {
             while is_listed().await? {
                 tokio::time::sleep(Duration::from_millis(250)).await;
             }
             // A catalogue that has forgotten the node does not list it either. Only the one that took the drain has its receipt.
-            self.post_as::<()>(&key, &path, &()).await.map_err(forgotten)?;
+            self.post_as::<()>(&mut tries, &path, &()).await.map_err(forgotten)?;
             if !is_listed().await? {
                 return Ok(());
             }
@@ -66,9 +67,9 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<Graph> {
         self.learn_standbys().await?;
-        let key = fresh_key();
+        let mut tries = Tries::of_new_command();
         loop {
-            match self.post_as(&key, "/v1/graphs?wait=1", request).await? {
+            match self.post_as(&mut tries, "/v1/graphs?wait=1", request).await? {
                 Load::Loading { progress, waiting } => watch(progress, waiting),
                 Load::Done { graph } => return Ok(graph),
             }
@@ -199,9 +200,9 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<()> {
         self.learn_standbys().await?;
-        let key = fresh_key();
+        let mut tries = Tries::of_new_command();
         while let Export::Running { progress, waiting } =
-            self.post_as(&key, "/v1/exports?wait=1", request).await?
+            self.post_as(&mut tries, "/v1/exports?wait=1", request).await?
         {
             watch(progress, waiting);
         }
@@ -253,11 +254,16 @@ impl Client {
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.post_as(&fresh_key(), path, body).await
+        self.post_as(&mut Tries::of_new_command(), path, body).await
     }
 
-    /// As [`Self::post`], for one of the requests of the command with this key.
-    async fn post_as<T: DeserializeOwned>(&self, key: &str, path: &str, body: &impl Serialize) -> Result<T> {
+    /// As [`Self::post`], for one of the requests of a command that takes several.
+    async fn post_as<T: DeserializeOwned>(
+        &self,
+        tries: &mut Tries,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("requests are plain JSON");
         // The server would hang up in the middle of the body, which looks like a failure that is worth a retry.
         if body.len() > MAX_BATCH_BYTES {
@@ -265,11 +271,12 @@ impl Client {
                 format!("the request has {} bytes, and may have {MAX_BATCH_BYTES}; split it", body.len());
             return Err(ErrorKind::Invalid.because(reason));
         }
-        parse(&self.coordinators.call(Method::POST, path, Some(key), body.into()).await?)
+        parse(&self.coordinators.call(Method::POST, path, Some(tries), body.into()).await?)
     }
 
     async fn delete(&self, path: &str) -> Result<()> {
-        parse(&self.coordinators.call(Method::DELETE, path, Some(&fresh_key()), Bytes::new()).await?)
+        let mut tries = Tries::of_new_command();
+        parse(&self.coordinators.call(Method::DELETE, path, Some(&mut tries), Bytes::new()).await?)
     }
 }
 

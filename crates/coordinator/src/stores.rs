@@ -2,19 +2,23 @@
 //!
 //! Only the leader surveys input and publishes folders. So while requests name a store, it makes a cheap call there every few
 //! seconds. It is *cut off* if its own call has no answer and a standby's has. Requests then wait, since they might fail, and if
-//! that lasts it offers the lead. Their clients repeat them to the successor.
+//! that lasts it offers the lead. Their clients repeat them to the successor. A refusal of a coordinator's credentials is no answer.
+//!
+//! A leader that S3 has never answered cannot tell an outage from a wrong endpoint, so it asks the nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use phantom_io::tables::Reach;
+use phantom_io::tables::{Outage, Reach, is_s3};
+use phantom_protocol::Reaches;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
-use phantom_transport::{Client, Request};
-use serde::{Deserialize, Serialize};
+use phantom_transport::Client;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -34,22 +38,16 @@ const HANDOVER: Duration = Duration::from_secs(20);
 const INTEREST: Duration = Duration::from_secs(30);
 /// How many stores are watched at once. Each may hold one of the threads that all requests block on.
 const MOST_STORES: usize = 32;
-
-/// Asks a standby whether this store answers it.
-#[derive(Serialize, Deserialize)]
-pub struct Reaches(pub String);
-
-impl Request for Reaches {
-    const NAME: &str = "coordinator.reaches";
-    type Response = bool;
-}
+/// How many nodes are asked whether S3 answers them, and for how long.
+const NODES_ASKED: usize = 3;
+const NODES_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a coordinator knows of the stores.
 pub struct Stores {
     watched: Mutex<BTreeMap<String, Watched>>,
     calls: SingleFlight<Reach>,
     turns: Mounts,
-    standbys: Client,
+    peers: Client,
 }
 
 struct Watched {
@@ -61,9 +59,9 @@ struct Watched {
 type Verdict = Option<Cut>;
 
 impl Stores {
-    pub fn new(standbys: Client, workers: Workers) -> Self {
+    pub fn new(peers: Client, workers: Workers) -> Self {
         let turns = Mounts::new(MOST_STORES, workers);
-        Self { watched: Mutex::default(), calls: SingleFlight::new(), turns, standbys }
+        Self { watched: Mutex::default(), calls: SingleFlight::new(), turns, peers }
     }
 
     /// Watches the stores of these `paths`, and says why a request that names them must wait, if it must.
@@ -77,22 +75,54 @@ impl Stores {
         let deadline = Instant::now() + PAUSE;
         for (store, verdict) in watched {
             if !lets_pass(verdict, deadline).await {
-                return Some(format!("the coordinator waits for {store}, which does not answer it"));
+                return Some(format!(
+                    "the coordinator waits for {store}, which does not answer it or refuses its credentials"
+                ));
             }
         }
         None
     }
 
+    /// Whether S3 is known to be there, although it has failed this process on one of these `paths`. If it answers a node,
+    /// its outages are waited out from now on.
+    pub async fn confirm_endpoint(&self, leadership: &Leadership, paths: &[String]) -> bool {
+        let Some(url) = paths.iter().find(|path| is_s3(path)) else { return false };
+        if !Outage::is_endpoint_known() {
+            let request = Reaches(MountTable::default().mount_of(url));
+            let nodes = leadership.peek(|view| view.members.roster().addresses(view.members.ring().nodes()));
+            let chosen = nodes.iter().step_by(nodes.len().div_ceil(NODES_ASKED).max(1));
+            let answers = FuturesUnordered::from_iter(chosen.map(|node| self.peers.call(node, &request)));
+            let any_reaches = answers.any(|answer| std::future::ready(matches!(answer, Ok(true))));
+            if timeout(NODES_PATIENCE, any_reaches).await == Ok(true) {
+                Outage::note_endpoint_known();
+            }
+        }
+        Outage::is_endpoint_known()
+    }
+
     /// What this process's own call on a store shows.
     pub async fn reach(&self, store: &str) -> Reach {
+        self.reach_by(Reach::of, store, &MountTable::numbers_at(store)).await
+    }
+
+    /// A `call` that hangs is waited for again only by those who name the same mount `numbers`.
+    async fn reach_by(
+        &self,
+        call: impl FnOnce(&str) -> Reach + Send + 'static,
+        store: &str,
+        numbers: &[u64],
+    ) -> Reach {
         let turns = self.turns.clone();
         let place = store.to_owned();
         let call = async move {
             // Other stores may hold every turn, which says nothing of this one.
             let Ok(turn) = turns.turn_within(&place, PAUSE).await else { return Reach::Unknown };
-            turn.call(move || Reach::of(&place)).await
+            turn.call(move || call(&place)).await
         };
-        self.calls.join(store, None, store, CALL, call).await.unwrap_or(Reach::Silent)
+        self.calls
+            .join(&format!("{numbers:?} {store}"), None, store, CALL, call)
+            .await
+            .unwrap_or(Reach::Silent)
     }
 
     fn watch(
@@ -119,8 +149,11 @@ impl Stores {
     ) {
         let rounds = async {
             let mut cut = Cut::default();
+            // A survey or an export that these requests have begun may hang for good in a mount that is replaced meanwhile. Only
+            // a successor can then go on with it, so a call that hangs there counts for as long as they keep coming.
+            let numbers = MountTable::numbers_at(&store);
             while self.watched.lock()[&store].named_at.elapsed() < INTEREST {
-                cut.note(self.is_cut_off(&leadership, &store).await);
+                cut.note(self.is_cut_off(&leadership, &store, &numbers).await);
                 findings.send_replace(Some(cut));
                 if cut.has_lasted() {
                     leadership.note_cut_from(&store);
@@ -132,13 +165,13 @@ impl Stores {
         self.watched.lock().remove(&store);
     }
 
-    async fn is_cut_off(&self, leadership: &Leadership, store: &str) -> bool {
-        if self.reach(store).await != Reach::Silent {
+    async fn is_cut_off(&self, leadership: &Leadership, store: &str, numbers: &[u64]) -> bool {
+        if !matches!(self.reach_by(Reach::of, store, numbers).await, Reach::Silent | Reach::Refuses) {
             return false;
         }
         let request = Reaches(store.into());
         let standbys = leadership.standbys();
-        let asked = standbys.iter().map(|standby| timeout(CALL, self.standbys.call(standby, &request)));
+        let asked = standbys.iter().map(|standby| timeout(CALL, self.peers.call(standby, &request)));
         join_all(asked).await.iter().any(|answer| matches!(answer, Ok(Ok(true))))
     }
 }
@@ -169,7 +202,23 @@ impl Cut {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use phantom_transport::Network;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_hangs_for_good_does_not_count_against_a_fresh_mount() {
+        let stores = Stores::new(Client::new(Network::in_process()), Workers::new(2));
+        let (_mount, answer) = std::sync::mpsc::channel::<()>();
+        let hangs = move |_: &str| answer.recv().map_or(Reach::Unknown, |()| Reach::Answers);
+        assert!(stores.reach_by(hangs, "/mnt", &[7]).now_or_never().is_none());
+        let fresh =
+            async { while stores.reach_by(|_| Reach::Answers, "/mnt", &[9]).await != Reach::Answers {} };
+        assert!(timeout(Duration::from_secs(60), fresh).await.is_ok());
+        let old = timeout(PAUSE / 10, stores.reach_by(|_| Reach::Answers, "/mnt", &[7])).await;
+        assert_ne!(old, Ok(Reach::Answers), "a second call was made in the mount that hangs");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_hold_ends_within_a_minute_though_no_round_ends_then() {
