@@ -102,7 +102,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
-- [A node with the least memory that is accepted can just pass it](bugs/smallest-node-passes-limit.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -305,6 +304,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A node that could not reach S3 for six seconds failed a load](bugs/short-s3-outage-fails-load.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
+- [A node with the least memory that is accepted could pass it](bugs/smallest-node-passes-limit.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
 - [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)
@@ -344,6 +344,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Work that had to fail waited for a machine that could not help it](bugs/waits-for-useless-machine.md)
 - [Every user was shown every snapshot's warnings](bugs/warnings-shown-to-others.md)
 - [A filter on a wide column took a node past its limit](bugs/wide-filter-passes-memory.md)
+- [A very wide snapshot took a node past `--memory` as it started or repaired](bugs/wide-table-passes-limit.md)
 - [A table of thousands of columns passed `--memory` before its load was refused](bugs/wide-tables-pass-memory-limit.md)
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
