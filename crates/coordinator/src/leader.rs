@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use phantom_api::{ErrorKind, Result, Status};
+use phantom_api::{ErrorKind, Moment, Result, Status};
 use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
 use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
@@ -67,6 +67,8 @@ pub struct Leadership {
     state: Mutex<State>,
     leader: Leader,
     started: Instant,
+    /// When it took over, by this process's clock and by the cluster's.
+    took_over: (Instant, Moment),
     failure_timeout: Duration,
     experience: Arc<Mutex<Experience>>,
     deferred: mpsc::UnboundedSender<Deferred>,
@@ -144,6 +146,7 @@ impl Leadership {
         let failure_timeout = config.failure_timeout;
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        let took_over = (started + now, cluster.view().cx.first_moment());
         let state = Mutex::new(State {
             cluster,
             outboxes: BTreeMap::new(),
@@ -158,6 +161,7 @@ impl Leadership {
             state,
             leader,
             started,
+            took_over,
             failure_timeout,
             experience,
             deferred,
@@ -195,6 +199,12 @@ impl Leadership {
         outcome
     }
 
+    /// The present. No receipt that is made from now on has an earlier uptime. This does not wait for the state.
+    pub fn moment(&self) -> Moment {
+        let (instant, first) = self.took_over;
+        Moment { uptime: first.uptime + instant.elapsed().as_millis() as u64, ..first }
+    }
+
     /// Reads the state as it is, which may not be durable yet.
     pub fn peek<T>(&self, read: impl FnOnce(View) -> T) -> T {
         read(self.state.lock().cluster.view())
@@ -213,6 +223,7 @@ impl Leadership {
     /// This is answered with no node up too, since it says which are down.
     pub async fn status(&self) -> Result<Status> {
         let status = |cluster: &mut Cluster| {
+            cluster.check_not_lost()?;
             let is_trusted = cluster.check_readable().is_ok() && cluster.check_history().is_ok();
             self.has_answered.fetch_or(is_trusted, Relaxed);
             Ok(cluster.status())
@@ -325,6 +336,11 @@ impl Leadership {
         history
     }
 
+    /// Fails while clients had better look for another leader, since this one's catalogue is not that of the nodes.
+    pub fn check_not_lost(&self) -> Result<()> {
+        self.state.lock().cluster.check_not_lost()
+    }
+
     /// Fails while the nodes may yet give back a token that the catalogue lacks.
     pub fn check_no_token_is_forgotten(&self) -> Result<()> {
         self.state.lock().cluster.check_no_token_is_forgotten()
@@ -332,7 +348,7 @@ impl Leadership {
 
     /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
     pub async fn backup(&self) -> Result<Backup> {
-        self.ask(|_| Ok(())).await?;
+        self.ask(|cluster| cluster.check_worth_backing_up()).await?;
         let backup = self.leader.backup().await;
         backup.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))
     }

@@ -39,6 +39,11 @@ impl<'a> View<'a> {
         self.tables.receipts.outcome(ticket?)
     }
 
+    /// Refuses a try that has found no outcome, if that may only have been forgotten.
+    pub fn check_is_new(self, ticket: Option<&Ticket>) -> phantom_api::Result<()> {
+        ticket.map_or(Ok(()), |ticket| self.tables.receipts.check_is_new(ticket, self.cx))
+    }
+
     /// The passes that have an attempt which is not stalled, each with that attempt.
     pub fn running_passes(self) -> impl Iterator<Item = (&'a Pass, &'a Attempt)> + Clone {
         self.runs.attempts().filter_map(move |attempt| Some((&self.passes[attempt.pass()?.0], attempt)))
@@ -62,6 +67,14 @@ impl<'a> View<'a> {
 
     pub fn attempt_at_load(self, load: &Load) -> Option<&'a Attempt> {
         self.runs.attempt_at(&Work::Load(load.key.clone()))
+    }
+
+    /// The mount that may keep an attempt at a load from ever ending. Silence before the first rows is enough, since the load
+    /// loses nothing by yielding then. That holds only until it has yielded once, so one whose mount is merely slow gets through.
+    pub fn mount_holding_up(self, attempt: &Attempt) -> Option<&str> {
+        let Work::Load(key) = &attempt.work else { return None };
+        let is_first_turn = self.loads.get(key).is_some_and(|load| !load.was_suspended);
+        attempt.hung_mount().or(attempt.mount_silent_from_start().filter(|_| is_first_turn))
     }
 
     /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.

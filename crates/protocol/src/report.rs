@@ -132,17 +132,19 @@ pub enum Event {
     Exported,
     /// The node has given up its part.
     Failed(Fault),
-    /// The node's part in a load waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
+    /// The node's part in a load or an export waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
     HeldUp(Option<SilentMount>),
 }
 
-/// A mount or a bucket that has left a read unanswered.
+/// A mount or a bucket that has left a call unanswered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SilentMount {
     /// Its mount point or its URL.
     pub name: String,
     /// Whether that has lasted too long for it to be only slow.
     pub hangs: bool,
+    /// Whether the node's part in a load holds no rows yet, so that it takes little memory and has nothing to lose.
+    pub is_at_start: bool,
 }
 
 /// Lanes, each with its answer or the reason that it has none. The reason is empty if only another node knows it.
@@ -253,6 +255,7 @@ impl From<Failure> for Fault {
             Error::Unreachable(_) | Error::Exhausted(_) => {
                 Self::Network(Some(failure.node.clone()), failure.to_string())
             }
+            Error::OutOfMemory(_) => Self::OutOfMemory(failure.to_string()),
             Error::Fenced { .. } => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {
                 Self::Unreadable(failure.to_string())

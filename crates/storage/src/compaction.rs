@@ -8,7 +8,7 @@ use std::io;
 
 use crate::extent::is_exhaustion;
 use crate::index::Summary;
-use crate::pack::{Draft, PackId};
+use crate::pack::{Draft, PackId, room_for_table};
 use crate::pack_store::PackStore;
 use crate::slices::COPIED_AT_ONCE;
 use crate::{BlobId, Error, Object, Result};
@@ -53,7 +53,9 @@ impl PackStore {
             packs.extend(self.index.lock().packs_of(object).map(|(pack, _)| pack));
         }
         for pack in packs {
-            if let Some(table) = self.table(pack)? {
+            if !self.kill_whole(pack, &keep)
+                && let Some(table) = self.table(pack)?
+            {
                 self.index.lock().kill(pack, &table, |id| !keep(id.object, id.shard));
             }
         }
@@ -61,16 +63,61 @@ impl PackStore {
         self.collect_garbage()
     }
 
+    /// Kills all of a pack if `keep` rejects all of it, and says whether it did. That needs no room for its table.
+    fn kill_whole(&self, pack: PackId, keep: impl Fn(Object, u32) -> bool) -> bool {
+        let mut index = self.index.lock();
+        let is_rejected = index.summary(pack).is_some_and(|summary| {
+            summary.withheld.is_empty() && summary.stock.holdings().all(|held| !keep(held.object, held.shard))
+        });
+        if is_rejected {
+            index.kill_all(pack);
+        }
+        is_rejected
+    }
+
     /// Rewrites each pack whose table has rotted on the disk but is still in the cache. Its blobs can be read for
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
-        for pack in self.packs_where(|_| true) {
-            if pack.check_table(&*self.disk).is_err_and(|error| !is_exhaustion(&error)) {
-                self.index.lock().condemn(pack);
-            }
+        self.packs_where(|_| true).into_iter().for_each(|pack| _ = self.condemn_if_rotten(pack));
+        let _compacting = self.compacting.lock();
+        let collected = self.collect_garbage();
+        // That ends at its first failure, which must not keep the other packs in danger.
+        let condemned = self.packs_where(|pack| pack.is_condemned);
+        condemned.into_iter().map(|pack| self.rescue(pack)).fold(collected, Result::and)
+    }
+
+    /// The same for one pack. After a success, a restart would find all of its blobs that still count.
+    pub fn scrub_table(&self, pack: PackId) -> Result<()> {
+        if !self.condemn_if_rotten(pack)? {
+            return Ok(());
         }
         let _compacting = self.compacting.lock();
-        self.collect_garbage()
+        self.rescue(pack)
+    }
+
+    fn condemn_if_rotten(&self, pack: PackId) -> io::Result<bool> {
+        match pack.check_table(&*self.disk) {
+            Ok(()) => Ok(false),
+            Err(error) if is_exhaustion(&error) => Err(error),
+            Err(_) => {
+                self.index.lock().set_condemned(pack, true);
+                Ok(true)
+            }
+        }
+    }
+
+    /// Rewrites a condemned pack or, if there is no room for that, only its table.
+    fn rescue(&self, pack: PackId) -> Result<()> {
+        match self.reclaim(pack) {
+            Err(Error::Full) => {}
+            outcome => return outcome,
+        }
+        if pack.check_table(&*self.disk).is_err() {
+            let Some(table) = self.table(pack)? else { return Ok(()) };
+            pack.restore_table(&*self.disk, &table.entries)?;
+        }
+        self.index.lock().set_condemned(pack, false);
+        Ok(())
     }
 
     /// Merges the small packs into few, if there are many.
@@ -117,7 +164,10 @@ impl PackStore {
     fn replace(&self, packs: &[PackId]) -> Result<()> {
         let mut draft = None;
         for &pack in packs {
-            for id in self.live_blobs(pack)? {
+            let blobs = self.each_live_blob(pack)?;
+            let count = self.index.lock().summary(pack).map_or(0, |pack| pack.live_blobs);
+            let _room = room_for_table(count)?;
+            for id in blobs {
                 match self.copy(id, &mut draft) {
                     Ok(()) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
                     Err(error) => return Err(error),
@@ -169,13 +219,18 @@ impl PackStore {
     }
 
     pub fn live_blobs(&self, pack: PackId) -> io::Result<Vec<BlobId>> {
-        if !self.index.lock().has_live_blobs(pack) {
-            return Ok(Vec::new());
-        }
-        let Some(table) = self.table(pack)? else { return Ok(Vec::new()) };
-        let index = self.index.lock();
-        let live = table.entries.iter().enumerate().filter(|&(position, _)| index.is_live(pack, position));
-        Ok(live.map(|(_, &(id, _))| id).collect())
+        Ok(self.each_live_blob(pack)?.collect())
+    }
+
+    /// It holds the pack's table, and no list beside it.
+    fn each_live_blob(&self, pack: PackId) -> io::Result<impl Iterator<Item = BlobId>> {
+        let has_any = self.index.lock().has_live_blobs(pack);
+        let table = if has_any { self.table(pack)? } else { None };
+        Ok(table.into_iter().flat_map(move |table| {
+            let live =
+                (0..table.entries.len()).filter(move |&position| self.index.lock().is_live(pack, position));
+            live.map(move |position| table.entries[position].0)
+        }))
     }
 
     pub fn packs_where(&self, is_wanted: impl Fn(&Summary) -> bool) -> Vec<PackId> {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
+use phantom_runtime::memory::{self, Reservation};
 use serde::de::DeserializeOwned;
 
 use crate::disk::{Disk, File};
@@ -31,6 +32,17 @@ const WRITE_BACK_BYTES: u64 = 4 << 20;
 /// Where each of a pack's blobs lies.
 pub(crate) type Table = Vec<Entry>;
 type Entry = (BlobId, Extent);
+
+/// No entry takes fewer bytes on the disk.
+const LEAST_ENTRY_BYTES: u64 = 8;
+/// A table of up to so many entries comes out of the node's slack.
+const SMALL_TABLE: usize = 16_384;
+
+/// Keeps room for a table, unless it is small. The threads that serve the disk are not stopped at the memory limit, so they must ask.
+pub(crate) fn room_for_table(entries: usize) -> io::Result<Option<Reservation>> {
+    let room = (entries > SMALL_TABLE).then(|| memory::room_or_refusal(entries * size_of::<Entry>()));
+    room.transpose().map_err(|refusal| io::Error::new(io::ErrorKind::OutOfMemory, refusal))
+}
 
 /// A pack's number on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +117,7 @@ impl PackId {
         }
         let mut table = Table::new();
         let mut count = None;
+        let mut _room = None;
         let mut checksum = RunningChecksum::default();
         let mut bytes = Vec::new();
         for start in (0..place.size).step_by(CHECKED_AT_ONCE) {
@@ -115,6 +128,9 @@ impl PackId {
             let mut rest = &bytes[..];
             if start == 0 {
                 count = take::<usize>(&mut rest);
+                let entries = count.unwrap_or(0).min((place.size / LEAST_ENTRY_BYTES) as usize);
+                _room = room_for_table(entries)?;
+                table.reserve_exact(entries);
             }
             table.extend(std::iter::from_fn(|| take::<Entry>(&mut rest)));
             bytes = rest.to_vec();
@@ -133,6 +149,20 @@ impl PackId {
         find_table(&*file, MAGIC)?.check(&*file)
     }
 
+    /// Writes the table again where it was, which takes no room. It fails unless that fills the file exactly from its last blob on.
+    /// The entries are in the order of their blobs, as they were, so a table that was only misread comes to no harm.
+    pub fn restore_table(self, disk: &dyn Disk, entries: &[Entry]) -> io::Result<()> {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_unstable_by_key(|(_, extent)| (extent.offset, extent.size));
+        let start = entries.iter().map(|(_, extent)| extent.offset + extent.size).max().unwrap_or(0);
+        let file = disk.open(&self.file())?;
+        if file.size()? != start + encode_table(entries.iter().copied(), |_, _| Ok(()))? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        encode_table(entries.into_iter(), |at, bytes| file.write_at(start + at, bytes))?;
+        file.sync()
+    }
+
     /// Reads a few of the table's entries, from its byte `start` on, and says where the next begin if there are more.
     /// No checksum vouches for them.
     pub fn read_entries(self, disk: &dyn Disk, start: u64) -> io::Result<(Table, Option<u64>)> {
@@ -146,7 +176,10 @@ impl PackId {
         }
         let mut entries = Table::from_iter(std::iter::from_fn(|| take(&mut rest)));
         let next = start + (bytes.len() - rest.len()) as u64;
-        let has_more = next < place.size && !entries.is_empty();
+        let has_more = next < place.size;
+        if has_more && entries.is_empty() {
+            return Err(damaged("the table is malformed"));
+        }
         entries.retain(|(_, extent)| extent.ends_by(place.offset));
         Ok((entries, has_more.then_some(next)))
     }
@@ -201,6 +234,10 @@ impl Draft {
     }
 
     pub fn append(&mut self, id: BlobId, bytes: &[u8]) -> io::Result<()> {
+        // The writer may be on another node, where this one's limit does not stop it.
+        if (self.table.len() + 1).is_multiple_of(SMALL_TABLE) && self.table.len() > SMALL_TABLE {
+            room_for_table(2 * SMALL_TABLE)?;
+        }
         let extent = Extent::write(&*self.file, self.size, bytes)?;
         self.table.push((id, extent));
         self.grow(extent.size);
@@ -247,7 +284,7 @@ impl Draft {
 
     /// Makes the pack durable, under the number `id`. It takes the draft, because a failed fsync must never be tried again.
     pub fn seal(mut self, id: PackId) -> io::Result<Table> {
-        self.write_table()?;
+        encode_table(self.table.iter(), |at, bytes| self.file.write_at(self.size + at, bytes))?;
         self.file.sync()?;
         // Repair would otherwise put a copy back, again and again, on a disk that takes writes and fails every read.
         self.file.read_at(self.size, &mut [0])?;
@@ -259,29 +296,34 @@ impl Draft {
         self.disk.sync().inspect_err(|_| drop(self.disk.remove(&id.file())))?;
         Ok(std::mem::take(&mut self.table))
     }
+}
 
-    /// Writes the table, a little at a time, and the footer.
-    fn write_table(&self) -> io::Result<()> {
-        const ENCODABLE: &str = "a table can be encoded";
-        let mut bytes = postcard::to_stdvec(&self.table.len()).expect(ENCODABLE);
-        let mut written = 0;
-        let mut checksum = RunningChecksum::default();
-        for entry in &self.table {
-            bytes = postcard::to_extend(entry, bytes).expect(ENCODABLE);
-            if bytes.len() >= COPIED_AT_ONCE {
-                self.file.write_at(self.size + written, &bytes)?;
-                checksum.add(&bytes);
-                written += bytes.len() as u64;
-                bytes.clear();
-            }
+/// Encodes a table and its footer, and hands them to `write` a little at a time, with where in them each part begins.
+/// Returns their size.
+fn encode_table<'a>(
+    entries: impl ExactSizeIterator<Item = &'a Entry>,
+    write: impl Fn(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<u64> {
+    const ENCODABLE: &str = "a table can be encoded";
+    let mut bytes = postcard::to_stdvec(&entries.len()).expect(ENCODABLE);
+    let mut written = 0;
+    let mut checksum = RunningChecksum::default();
+    for entry in entries {
+        bytes = postcard::to_extend(entry, bytes).expect(ENCODABLE);
+        if bytes.len() >= COPIED_AT_ONCE {
+            write(written, &bytes)?;
+            checksum.add(&bytes);
+            written += bytes.len() as u64;
+            bytes.clear();
         }
-        checksum.add(&bytes);
-        let size = written + bytes.len() as u64;
-        bytes.extend(size.to_le_bytes());
-        bytes.extend(checksum.value().to_le_bytes());
-        bytes.extend(MAGIC);
-        self.file.write_at(self.size + written, &bytes)
     }
+    checksum.add(&bytes);
+    let size = written + bytes.len() as u64;
+    bytes.extend(size.to_le_bytes());
+    bytes.extend(checksum.value().to_le_bytes());
+    bytes.extend(MAGIC);
+    write(written, &bytes)?;
+    Ok(size + FOOTER_BYTES)
 }
 
 impl Drop for Draft {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
-use phantom_storage::{Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
+use phantom_storage::{Disk, Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
 use phantom_transport::{Address, Client, Network, Secret, Server};
 use tokio::sync::Semaphore;
 
@@ -130,6 +130,17 @@ async fn a_spare_copy_is_kept_while_a_holder_has_rot_that_nobody_has_noticed() {
     assert_whole_after_power_loss(&replica).await;
 }
 
+#[tokio::test]
+async fn a_spare_copy_is_not_dropped_for_one_whose_table_is_sound_only_in_memory() {
+    let spare = node().await;
+    let replica = node().await;
+    upload(&spare, &[&spare, &replica]).await.unwrap();
+    let pack = replica.disk.open("00000000.pack").unwrap();
+    pack.write_at(pack.size().unwrap() - 20, b"rot").and_then(|()| pack.sync()).unwrap();
+    spare.replicas.release(&whole_at(&replica)).await.unwrap();
+    assert_whole_after_power_loss(&replica).await;
+}
+
 fn whole_at(node: &Node) -> [Want; 1] {
     [Want { object: SNAPSHOT, shard: 0, pieces: PIECES, holders: vec![node.address.clone()] }]
 }
@@ -211,4 +222,21 @@ async fn a_disk_that_has_been_given_up_is_read_again_once_a_late_read_has_return
     // The gate is fair, so the late reads have passed it by then.
     drop(hung.gate.acquire().await);
     reader.replicas.repair(0, &whole_at(&hung)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_repair_of_very_many_blobs_writes_several_packs_so_that_no_table_grows_large() {
+    const SHARDS: u32 = 9;
+    const PIECES: u32 = 4000;
+    let a = node().await;
+    let b = node().await;
+    let ids = (0..SHARDS).flat_map(|shard| (0..PIECES).map(move |piece| SNAPSHOT.blob(shard, piece.into())));
+    a.store.write(0, ids.map(|id| (id, Bytes::from_static(b"x"))).collect()).await.unwrap();
+    a.store.sync(0, vec![SNAPSHOT.blob(0, 0)]).await.unwrap();
+
+    let want = |shard| Want { object: SNAPSHOT, shard, pieces: PIECES, holders: vec![a.address.clone()] };
+    b.replicas.repair(0, &Vec::from_iter((0..SHARDS).map(want))).await.unwrap();
+    assert!(b.store.stock().holdings().eq(a.store.stock().holdings()));
+    let files = phantom_storage::Disk::list(&b.disk).unwrap();
+    assert!(files.iter().filter(|name| name.ends_with(".pack")).count() == 2, "{files:?}");
 }

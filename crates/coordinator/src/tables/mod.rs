@@ -6,6 +6,7 @@
 mod jobs;
 mod quotas;
 mod receipts;
+mod receipts_gone;
 pub mod records;
 mod root;
 mod set_aside;
@@ -27,7 +28,7 @@ pub use self::receipts::{Receipts, Subject, Ticket};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
 };
-pub use self::root::{Descent, Root, is_of_another_cluster, prepare_restore};
+pub use self::root::{Descent, Root, has_forgotten, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
@@ -100,7 +101,7 @@ impl Tables {
             snapshots: Snapshots::new(snapshots),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
             tokens: Tokens::new(reader.table()),
-            receipts: Receipts::new(reader.table()),
+            receipts: Receipts::new(reader.table(), cx),
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,
         };

@@ -93,7 +93,12 @@ impl Root {
             }
         };
         cx.inherit_uptime(record.uptime);
-        record.history.closed = record.history.closed.max(abandoned);
+        if abandoned > record.history.closed {
+            record.history.closed = abandoned;
+            // Clients may still hold the ids that are given up.
+            record.jobs = record.jobs.max(id_of_clock(cx.timestamp()));
+            record.batches = record.batches.max(id_of_clock(cx.timestamp()));
+        }
         if let Some(restored) = restored_in {
             record.history.closed = record.history.closed.max(restored);
             record.jobs = record.jobs.max(restored.0 * IDS_PER_TERM);
@@ -221,7 +226,7 @@ impl Root {
     }
 
     fn knows(&self, stamp: RunId) -> bool {
-        stamp.term() <= self.record.history.closed || self.record.history.has_drawn(stamp)
+        self.record.history.knows(stamp)
     }
 
     /// Where these changes would take a catalogue that has gone back, unless that is no later state of it. The node that
@@ -290,7 +295,7 @@ fn table_of(name: &str) -> Option<&str> {
 /// A root in place of one that cannot be read, with counters beyond every id that was given out. Removed jobs leave no
 /// record, so as after a restore it is the clock that keeps their ids from being used again.
 fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
-    let by_clock = term_of_clock(UNIX_EPOCH + Duration::from_millis(timestamp)) * IDS_PER_TERM;
+    let by_clock = id_of_clock(timestamp);
     Some(RootRecord {
         cluster: ClusterId(keys::<RootRecord>(contents).next()?),
         batches: keys::<BatchRecord>(contents).fold(by_clock, u64::max),
@@ -300,6 +305,11 @@ fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
     })
 }
 
+/// A number beyond every id that was given out before this time.
+fn id_of_clock(timestamp: u64) -> u64 {
+    term_of_clock(UNIX_EPOCH + Duration::from_millis(timestamp)) * IDS_PER_TERM
+}
+
 /// The numbers in the names of a table's records, whether or not those can be read.
 fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
     contents.keys().filter_map(|name| name.strip_prefix(R::TABLE)?.strip_prefix('/')?.parse().ok())
@@ -307,8 +317,7 @@ fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
 
 /// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
 pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
-    let root = |contents: &Contents| RootRecord::rows(contents).next()?.1.ok();
-    let (Some(old), Some(new)) = (root(backup), root(stored)) else { return };
+    let (Some(mut old), Some(new)) = (root_of(backup), root_of(stored)) else { return };
     if old.cluster != new.cluster {
         return;
     }
@@ -318,18 +327,21 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
         replaced.map(|past| (past.name(), serde_json::to_vec(&past).expect("a record is JSON").into())),
     );
     if new.history.revocation > old.history.revocation {
-        keep_revocations(backup, old, stored, &new);
+        old.history.revocation = new.history.revocation;
+        keep_tokens(backup, stored);
     }
+    // The clock may have been ahead at an earlier restore, and is then no bound on the ids that were given out.
+    old.jobs = old.jobs.max(new.jobs);
+    old.batches = old.batches.max(new.batches);
+    backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
 }
 
-/// Gives a `backup` with the root `old` the tokens of a catalogue that has revoked one since.
-fn keep_revocations(backup: &mut Contents, mut old: RootRecord, stored: &Contents, new: &RootRecord) {
-    old.history.revocation = new.history.revocation;
+/// Gives a `backup` the tokens of a catalogue that has revoked one since.
+fn keep_tokens(backup: &mut Contents, stored: &Contents) {
     let is_token = |name: &str| table_of(name) == Some(Token::TABLE);
     backup.retain(|name, _| !is_token(name));
     let tokens = stored.iter().filter(|(name, _)| is_token(name));
     backup.extend(tokens.map(|(name, value)| (name.clone(), value.clone())));
-    backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
 }
 
 /// Whether restoring `backup` would destroy another cluster's catalogue. One that no node has joined does not count,
@@ -338,4 +350,15 @@ pub fn is_of_another_cluster(backup: &Contents, stored: &Contents) -> bool {
     let has_nodes = NodeRecord::rows(stored).next().is_some();
     let cluster = |contents| keys::<RootRecord>(contents).next();
     has_nodes && cluster(stored).is_some_and(|own| Some(own) != cluster(backup))
+}
+
+/// Whether an `earlier` backup has writes that a `later` one lacks, and that no restore or operator has given up.
+pub fn has_forgotten(later: &Contents, earlier: &Contents) -> bool {
+    let latest = root_of(earlier).and_then(|root| Some(*root.history.stamps.back()?.end()));
+    let is_known = |stamp| root_of(later).is_some_and(|root| root.history.knows(stamp));
+    is_of_another_cluster(later, earlier) || latest.is_some_and(|stamp| !is_known(stamp))
+}
+
+fn root_of(contents: &Contents) -> Option<RootRecord> {
+    RootRecord::rows(contents).next()?.1.ok()
 }

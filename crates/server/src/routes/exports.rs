@@ -2,7 +2,7 @@
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use phantom_api::{Export, ExportRequest};
+use phantom_api::{Export, ExportRequest, Target};
 
 use super::graphs::check_absolute;
 use super::{Reply, Shared, Wait};
@@ -27,6 +27,9 @@ pub async fn export(
     check_absolute(&request.to)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
+    if service.has_exported(&request).await? {
+        return Ok(Json(Export::Done));
+    }
     let export = async move {
         let named = server.export_roots.spelled_within(&caller, vec![request.to.clone()]);
         if let Some(reason) = server.service.check_reach(named).await? {
@@ -40,7 +43,10 @@ pub async fn export(
             .resolve(&caller, paths, move || crate::roots::destination(&to, roots.as_ref()))
             .await
         {
-            Ok(admitted) => (request.to, request.root) = admitted?,
+            Ok(Ok(admitted)) => (request.to, request.root) = admitted,
+            Ok(Err(refusal)) => {
+                return service.note_refusal(Target::Export(request.key), &refusal).await.and(Err(refusal));
+            }
             Err(reason) => return Ok(Export::Running { progress: 0.0, waiting: Some(reason) }),
         }
         service.export(request, wait.duration()).await

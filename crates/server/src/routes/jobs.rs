@@ -8,7 +8,8 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use phantom_api::ErrorKind::{Forbidden, Invalid};
 use phantom_api::{
-    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest, Submission,
+    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest,
+    Submission, Target,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -31,7 +32,13 @@ impl FromRequestParts<Arc<Server>> for Owned {
         let id = Path::<JobId>::from_request_parts(parts, server).await;
         let Path(id) =
             id.map_err(|_| Invalid.because("a job's id is a number; `phantom jobs` lists them"))?;
-        let job = server.service.job(id).await?;
+        let job = server.service.job(id).await;
+        if let Err(refusal) = &job
+            && let Ok(Once(service)) = Once::from_request_parts(parts, server).await
+        {
+            service.note_refusal(Target::Job(id), refusal).await?;
+        }
+        let job = job?;
         parts.extensions.get::<Caller>().expect("the route is guarded").must_own(&job)?;
         Ok(Self(job))
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow_schema::{DataType, Schema};
 use bytes::Bytes;
 use parquet::arrow::parquet_to_arrow_schema;
+use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
@@ -14,8 +15,8 @@ use parquet::file::metadata::{
 };
 
 use super::contain::{contain, damaged};
-use super::convert;
 use super::outline::Outline;
+use super::{convert, durations};
 use crate::tables::csv::value::Sample;
 use crate::tables::file::{File, Handle};
 use crate::tables::output::LABEL_KEY;
@@ -37,9 +38,19 @@ const LIGHT_BYTES: usize = 2 << 20;
 const LARGEST_FOOTER: usize = 100 << 20;
 /// A survey holds both, and must stay inside the 128 MiB that a load's request may take.
 const LARGEST_FOOTER_WITH_SCHEMA: usize = 108 << 20;
+/// A survey decodes Arrow's schema beside those, if it is no larger than this. That holds as many columns as a file may have.
+const LARGEST_HINTS: usize = 8 << 20;
 
 /// A file begins and ends with this.
 const MAGIC: [u8; 4] = *b"PAR1";
+/// Where two files meet: the length of a footer, and the magic twice.
+const SEAM_BYTES: usize = FOOTER_SIZE + MAGIC.len();
+/// The most that a footer may leave unaccounted for. Java's largest Bloom filter, whose length it may not give, fits in this.
+const LARGEST_GAP: u64 = 129 << 20;
+/// How much of a file is searched for a seam at a time.
+const SEARCH_BYTES: u64 = 256 << 10;
+/// Each place that looks like a seam costs a read, so a file with more of them than this is taken to have one.
+const MOST_LIKENESSES: u32 = 256;
 
 pub struct Footer {
     pub metadata: Arc<ParquetMetaData>,
@@ -84,7 +95,7 @@ impl Footer {
                 first_page.or(Some(chunk.data_page_offset())).zip(Some(chunk.compressed_size())),
                 chunk.column_index_offset().zip(chunk.column_index_length().map(i64::from)),
                 chunk.offset_index_offset().zip(chunk.offset_index_length().map(i64::from)),
-                chunk.bloom_filter_offset().zip(chunk.bloom_filter_length().map(i64::from)),
+                chunk.bloom_filter_offset().zip(Some(chunk.bloom_filter_length().map_or(0, i64::from))),
             ]
         });
         let ends = parts.flatten().map(|(offset, length)| offset.saturating_add(length).max(0) as u64);
@@ -92,23 +103,32 @@ impl Footer {
     }
 }
 
-/// Fails if one file ends and another begins at `seam`, which is how many bytes the footer leaves unaccounted for.
+/// Fails if one file ends and another begins within the first `gap` bytes, which is how many the footer does not account for.
 ///
 /// A footer counts offsets from the start of its own file, so the last of several would describe the first one's rows.
-/// Writers leave such bytes too, as padding or metadata, so their number proves nothing by itself.
-fn refuse_seam(file: &File, handle: &Handle, seam: u64) -> Result<(), Error> {
-    let read = |start, length| handle.read(start..start + length).map_err(|error| Error::at(file, error));
-    let Some(footer_end) = seam.checked_sub(FOOTER_SIZE as u64) else { return Ok(()) };
-    let around = read(footer_end, (FOOTER_SIZE + MAGIC.len()) as u64)?;
-    let ([length, MAGIC, MAGIC], _) = around.as_chunks() else { return Ok(()) };
-    let Some(footer_start) = footer_end.checked_sub(u32::from_le_bytes(*length).into()) else {
-        return Ok(());
-    };
-    // In Thrift, a footer begins with version 1 or 2 and then a list.
-    if matches!(read(footer_start, 3)?[..], [0x15, 2 | 4, 0x19]) {
-        let reason =
-            "it is several files joined into one, which Parquet does not allow; load them as a folder";
-        return Err(Error::at(file, reason));
+/// The gap is then all the earlier files, and whatever padding or metadata the last has. A sound file can have those too.
+fn refuse_seam(file: &File, handle: &Handle, gap: u64) -> Result<(), Error> {
+    let read = |range| handle.read(range).map_err(|error| Error::at(file, error));
+    let first = gap.saturating_sub(LARGEST_GAP);
+    let mut end = gap + MAGIC.len() as u64;
+    let mut likenesses = 0;
+    while end - first >= SEAM_BYTES as u64 {
+        let start = end.saturating_sub(SEARCH_BYTES).max(first);
+        for (offset, bytes) in read(start..end)?.windows(SEAM_BYTES).enumerate().rev() {
+            let ([length, MAGIC, MAGIC], _) = bytes.as_chunks() else { continue };
+            let footer_end = start + offset as u64;
+            let Some(footer) = footer_end.checked_sub(u32::from_le_bytes(*length).into()) else { continue };
+            likenesses += 1;
+            // In Thrift, a footer begins with version 1 or 2 and then a list.
+            if likenesses > MOST_LIKENESSES || matches!(read(footer..footer + 3)?[..], [0x15, 2 | 4, 0x19]) {
+                let reason = "it is several files joined into one, which Parquet does not allow";
+                return Err(Error::at(file, format!("{reason}; load them as a folder")));
+            }
+        }
+        end = start + SEAM_BYTES as u64 - 1;
+    }
+    if gap > LARGEST_GAP {
+        return Err(damaged(file, format!("its footer does not account for {gap} of its bytes")));
     }
     Ok(())
 }
@@ -164,19 +184,6 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
     let leaves = stored.columns().iter();
     let flat: BTreeMap<_, _> =
         leaves.filter(|leaf| leaf.path().parts().len() == 1).map(|leaf| (leaf.name(), leaf)).collect();
-    let columns = schema.fields().iter().map(|field| Found {
-        name: field.name().clone(),
-        null_spelled_in: None,
-        kind: match field.data_type() {
-            // Writers give this type to a column that has nothing in it to judge by.
-            DataType::Null => Evidence::Sampled(Sample::default()),
-            DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
-            other => flat
-                .get(field.name().as_str())
-                .and_then(|leaf| convert::kind_of_column(leaf, other))
-                .map_or(Evidence::Unsupported, Evidence::Declared),
-        },
-    });
     let mut ranges: Vec<Range<u64>> = Vec::new();
     let mut rows = 0u64;
     let mut bytes = 0u64;
@@ -194,7 +201,29 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
         rows = rows.saturating_add(group_rows);
         bytes = bytes.saturating_add(group_bytes);
     };
-    contain(file, || outline.visit_groups(add_group))?;
+    let hints = contain(file, || outline.visit_groups(add_group))?;
+    let units =
+        hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(durations::units).unwrap_or_default();
+    let columns = schema.fields().iter().enumerate().map(|(number, field)| Found {
+        name: field.name().clone(),
+        null_spelled_in: None,
+        kind: match field.data_type() {
+            // Writers give this type to a column that has nothing in it to judge by.
+            DataType::Null => Evidence::Sampled(Sample::default()),
+            DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
+            DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number]),
+            _ if flat
+                .get(field.name().as_str())
+                .is_some_and(|leaf| leaf.logical_type_ref() == Some(&LogicalType::Uuid)) =>
+            {
+                Evidence::Uuid
+            }
+            other => flat
+                .get(field.name().as_str())
+                .and_then(|leaf| convert::kind_of_column(leaf, other))
+                .map_or(Evidence::Unsupported, Evidence::Declared),
+        },
+    });
     Ok(Survey {
         file: file.clone(),
         format: Format::Parquet,
