@@ -101,7 +101,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
-- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -256,6 +255,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
 - [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
+- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
 - [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
 - [A pack with a rotten table was discarded on the strength of old listings](bugs/pack-discarded-on-old-listings.md)
 - [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
@@ -305,6 +305,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
 - [A node with the least memory that is accepted could pass it](bugs/smallest-node-passes-limit.md)
+- [Jobs on several snapshots dropped each other's layouts for ever](bugs/snapshots-drop-each-others-layouts.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
 - [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)
