@@ -97,14 +97,10 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [A mount that hangs on nodes holds up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
-- [A try that arrives after its receipt has been pushed out counts as a new command](bugs/late-try-outlives-receipt.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
-- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
-- [A node with the least memory that is accepted can just pass it](bugs/smallest-node-passes-limit.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -192,6 +188,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One frozen disk hung a job for ever, and nobody was named](bugs/hung-disk-stalls-night.md)
 - [A hung export folder stalled everybody's jobs](bugs/hung-export-folder-stalls-jobs.md)
 - [Many loads from a mount that hangs held up all work on their nodes](bugs/hung-loads-take-every-driver.md)
+- [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A file that was replaced during a load gave properties to the wrong vertices](bugs/input-replaced-mixes-rows.md)
 - [INT96 timestamps outside 1677 to 2262 wrapped around](bugs/int96-dates-wrap.md)
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
@@ -211,6 +208,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Nodes that booted late cost the jobs that use other results](bugs/late-nodes-fail-dependent-jobs.md)
 - [Nodes that booted late cost the night its load](bugs/late-nodes-refuse-load.md)
 - [In S3 a removal that came late could take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
+- [A try that arrived after its receipt had gone counted as a new command](bugs/late-try-outlives-receipt.md)
 - [The lead went round for as long as the whole network reset sessions](bugs/lead-goes-round-under-resets.md)
 - [A leader whose own link reset connections kept the lead](bugs/leader-with-resets-keeps-lead.md)
 - [A leader that had heard no node took writes on a catalogue that had gone back](bugs/leader-without-nodes-forks-catalogue.md)
@@ -257,6 +255,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
 - [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
+- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
 - [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
 - [A pack with a rotten table was discarded on the strength of old listings](bugs/pack-discarded-on-old-listings.md)
 - [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
@@ -305,6 +304,8 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A node that could not reach S3 for six seconds failed a load](bugs/short-s3-outage-fails-load.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
+- [A node with the least memory that is accepted could pass it](bugs/smallest-node-passes-limit.md)
+- [Jobs on several snapshots dropped each other's layouts for ever](bugs/snapshots-drop-each-others-layouts.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
 - [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)
@@ -344,6 +345,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Work that had to fail waited for a machine that could not help it](bugs/waits-for-useless-machine.md)
 - [Every user was shown every snapshot's warnings](bugs/warnings-shown-to-others.md)
 - [A filter on a wide column took a node past its limit](bugs/wide-filter-passes-memory.md)
+- [A very wide snapshot took a node past `--memory` as it started or repaired](bugs/wide-table-passes-limit.md)
 - [A table of thousands of columns passed `--memory` before its load was refused](bugs/wide-tables-pass-memory-limit.md)
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)

@@ -2,7 +2,9 @@
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use phantom_api::{Export, ExportRequest};
+use phantom_api::{Export, ExportRequest, Target};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::graphs::check_absolute;
 use super::{Reply, Shared, Wait};
@@ -10,23 +12,35 @@ use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Submitted {
+    /// The first job's `submitted_at`. If a cluster made anew has given its id to another job, nothing is written.
+    submitted_at: Option<u64>,
+}
+
 /// Has the nodes write results as Parquet.
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may export only their own results, and only
 /// into folders of their own in the roots that the operator allows.
-#[utoipa::path(post, path = "/v1/exports", params(Wait, Once), request_body = ExportRequest,
+#[utoipa::path(post, path = "/v1/exports", params(Wait, Submitted, Once), request_body = ExportRequest,
     responses((status = OK, body = Export)))]
 pub async fn export(
     State(server): Shared,
     Once(service): Once,
     Extension(caller): Extension<Caller>,
     Query(wait): Query<Wait>,
+    Query(submitted): Query<Submitted>,
     body: Parsed<ExportRequest>,
 ) -> Reply<Export> {
     let mut request = body.value;
+    request.submitted_at = submitted.submitted_at;
     check_absolute(&request.to)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
+    if service.has_exported(&request).await? {
+        return Ok(Json(Export::Done));
+    }
     let export = async move {
         let named = server.export_roots.spelled_within(&caller, vec![request.to.clone()]);
         if let Some(reason) = server.service.check_reach(named).await? {
@@ -40,7 +54,10 @@ pub async fn export(
             .resolve(&caller, paths, move || crate::roots::destination(&to, roots.as_ref()))
             .await
         {
-            Ok(admitted) => (request.to, request.root) = admitted?,
+            Ok(Ok(admitted)) => (request.to, request.root) = admitted,
+            Ok(Err(refusal)) => {
+                return service.note_refusal(Target::Export(request.key), &refusal).await.and(Err(refusal));
+            }
             Err(reason) => return Ok(Export::Running { progress: 0.0, waiting: Some(reason) }),
         }
         service.export(request, wait.duration()).await
