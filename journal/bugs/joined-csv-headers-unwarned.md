@@ -14,4 +14,4 @@ part of an id (P61).
 **Cost.** With string ids, each row is searched for the first id's name.
 
 **Attempt to break it.** The first cases are warned of on a cluster. Ordinary files from PyArrow, pandas, Polars, DuckDB and Spark with string ids drew no such
-warning. Among string ids, `sqlcmd`'s line of dashes and `psql`'s count of rows are still read as ids.
+warning. Among string ids, `sqlcmd`'s line of dashes was read as ids in silence, and is now warned of. `psql`'s count of rows fails the load, unless the table has one column.

@@ -17,5 +17,5 @@ beside bare bytes are refused, and ids in text that are spelled otherwise are wa
 
 **Attempt to break it.** The first cases fail or are warned of on a cluster. Two things were found and mended, with cases in `crates/io/tests/filter.rs` that failed
 before. `day <> '0000-00-00'` had begun to fail beside ISO dates; what can be no day is now simply unequal to them. `September 3, 2022` did not equal `'3 Sep 2022'`,
-in silence. Two things are left. A year of two digits is not matched with one of four. And `ref = '2022-01-05-001'` now fails if the column also has a plain date,
-since it cannot be told from a time in an unknown form.
+in silence. Two more were mended after that, in the same way. A year of two digits was not matched with one of four. And `ref = '2022-01-05-001'` had begun to fail if the
+column also had a plain date.

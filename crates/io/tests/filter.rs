@@ -175,6 +175,7 @@ fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
         ("2022/09/03", "day NOT IN ('2022-09-03', 'x')"),
         ("09/03/2022", "day = '9/3/2022'"),
         ("09/03/2022", "day IN ('x', '9.3.2022 0:00')"),
+        ("9/3/22", "day = '9/3/2022'"),
         ("2022/09/01", "day = '09/01/2022'"),
         ("3 Sep 2021", "day >= '2022'"),
         ("Sep 3, 2022", "day = '2022-09-03'"),
@@ -304,4 +305,9 @@ fn a_date_that_stands_for_none_is_certainly_not_equal_to_a_real_one() {
         assert_eq!(select_days(&days, &format!("day IN ('{none}', '')")), Ok(vec![1]));
         assert_eq!(select_days(&days, "day = '2022-09-01' AND day IN ('2022-09-01')"), Ok(vec![0]));
     }
+}
+
+#[test]
+fn a_code_that_begins_with_a_date_may_be_looked_for_among_dates() {
+    assert_eq!(select_days(&["2022-01-05", "2022-01-05-001"], "day = '2022-01-05-001'"), Ok(vec![1]));
 }

@@ -119,6 +119,8 @@ impl Dates {
         for text in strings.into_iter().filter(|text| may_be_a_day(text)) {
             match instant(text) {
                 Some(time) => dates.times.push(time),
+                // It is a code that begins with a date, such as `2022-01-05-001`.
+                None if starts_with_year(text) => {}
                 None => dates.outlines.push(outline(text)),
             }
         }
@@ -143,7 +145,7 @@ impl Dates {
 }
 
 /// A date without its separators, capitals and leading zeros, so that `09/03/2022` is the same as `9.3.2022`. A month's name
-/// is cut to three letters and put after the day.
+/// is cut to three letters and put after the day, and a year of this century to two digits.
 fn outline(date: &[u8]) -> Vec<u8> {
     let mut words = words(date);
     let mut first = Vec::from_iter(words.by_ref().take(2));
@@ -152,7 +154,9 @@ fn outline(date: &[u8]) -> Vec<u8> {
         first.push(&name[..name.len().min(3)]);
     }
     let mut outline = Vec::new();
-    for word in first.into_iter().chain(words) {
+    let year =
+        words.next().map(|year| year.strip_prefix(b"20").filter(|rest| rest.len() == 2).unwrap_or(year));
+    for word in first.into_iter().chain(year).chain(words) {
         outline.extend(word.iter().skip_while(|&&byte| byte == b'0').map(u8::to_ascii_lowercase));
         outline.push(b' ');
     }

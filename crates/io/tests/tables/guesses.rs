@@ -274,7 +274,7 @@ fn the_start_of_a_file_that_was_joined_to_another_is_warned_of() {
 
 #[test]
 fn other_programs_words_for_null_are_warned_of() {
-    for word in ["None", "nan", "NaN", "<NA>", "Null", "#N/A"] {
+    for word in ["None", "nan", "NaN", "<NA>", "Null", "#N/A", "---"] {
         assert_warned(&edges(format!("src,dst\nann,bob\ncy,{word}")).input(), "in `dst` is read as an id");
     }
     for word in ["\\N", "NULL"] {

@@ -48,11 +48,13 @@ pub fn spells_null(text: &[u8]) -> bool {
     matches!(text, b"" | b"NULL" | b"null" | b"NA" | b"N/A" | b"\\N")
 }
 
-/// Whether some program writes `text` for a value that is missing.
+/// Whether some program writes `text` for a value that is missing, or underlines a header with it.
 #[inline]
 pub fn may_mean_null(text: &[u8]) -> bool {
     const WORDS: [&str; 9] = ["null", "(null)", "none", "nan", "nat", "<na>", "n/a", "#n/a", "undefined"];
-    spells_null(text) || WORDS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+    spells_null(text)
+        || text.iter().all(|&byte| byte == b'-')
+        || WORDS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 #[inline]
