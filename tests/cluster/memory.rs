@@ -130,3 +130,35 @@ fn a_table_of_very_many_columns_is_loaded_or_refused_within_the_limit() -> Resul
     }
     ensure_within_limit(&fixture)
 }
+
+/// Runs a job whose filter reads a result under as many aliases as it may, beside an endless job of another snapshot.
+/// Returns how many rows it has.
+fn rows_with_all_aliases(edges: String, algorithm: &str, condition: &str) -> Result<Json> {
+    let fixture =
+        Fixture::start(&format!("--nodes 2 --threads 2 --memory {LIMIT_MIB}MiB --failure-timeout 60s"))?;
+    fixture.command("load wide").path("--edges", fixture.write("edges.csv", edges)?).succeed()?;
+    fixture.submit("wide", &[json!({"algorithm": algorithm})])?.arg("--wait").succeed()?;
+    fixture.command("load g --model rmat --edges 200000").succeed()?;
+    let endless = json!({"name": "endless", "algorithm": "pagerank", "iterations": 1_000_000_000});
+    fixture.submit("g", &[endless])?.succeed()?;
+    fixture.await_job("endless", |job| job.superstep > 0)?;
+
+    let aliases = Vec::from_iter((0..16).map(|number| format!("u{number}")));
+    let uses = Json::from_iter(aliases.iter().map(|alias| (alias, 1)));
+    let filter = Vec::from_iter(aliases.iter().map(|alias| condition.replace('@', alias))).join(" AND ");
+    let job = json!({"algorithm": "degree", "uses": uses, "where": filter});
+    let batch: Json = fixture.submit("wide", &[job])?.arg("--wait").json()?;
+    let endless = fixture.job("endless")?;
+    ensure!(endless.state != "failed", "{endless:?}");
+    ensure_within_limit(&fixture)?;
+    Ok(batch["jobs"][0]["rows"].clone())
+}
+
+#[test]
+fn a_filter_on_a_result_whose_rows_all_name_a_long_id_stays_within_the_limit() -> Result<()> {
+    let star: String = (1..20_000).map(|v| format!("v0,v{v}\n")).collect();
+    let edges = format!("src,dst\n{},v0\nx,y\n{star}", "a".repeat(10_000));
+    let rows = rows_with_all_aliases(edges, "cc", "@.component < 'b' AND @.component <> id")?;
+    ensure!(rows == 20_000, "{rows}");
+    Ok(())
+}

@@ -177,3 +177,43 @@ fn a_filter_of_the_greatest_length_may_read_a_result_beside_other_jobs() -> Resu
     ensure!(fixture.cluster.jobs()?.iter().all(|job| job.state == "done"));
     Ok(())
 }
+
+#[test]
+fn a_filter_on_more_of_some_results_than_is_read_at_once_equals_the_reference() -> Result<()> {
+    let fixture = Fixture::start("--nodes 1 --threads 2")?;
+    let sample = Sample::skewed(120_000, 150_000).renamed(|id| Id::Text(format!("v{id}")));
+    fixture.load("g", &sample, "")?;
+    let mut uses = json!({"p": "paths", "c": "parts"});
+    let mut filter = "(p.parent < id OR c.component > 'v3' OR p.id IS NULL) AND risk < 0.9".to_owned();
+    for number in 0..14 {
+        uses[format!("d{number}")] = "degrees".into();
+        let condition =
+            " AND @.id = id AND @.in_degree <> 2 AND @.out_degree <= @.out_rows AND @.in_rows < 9";
+        filter += &condition.replace('@', &format!("d{number}"));
+    }
+    let jobs = [
+        json!({"name": "degrees", "algorithm": "degree", "where": "risk > 0.1"}),
+        json!({"name": "parts", "algorithm": "cc", "where": "risk > 0.5"}),
+        json!({"name": "paths", "algorithm": "bfs", "sources_where": "risk > 0.5", "paths": true}),
+        json!({"algorithm": "degree", "uses": uses, "where": filter}),
+    ];
+    fixture.check("g", &sample.reference(), &jobs, "")
+}
+
+#[test]
+fn a_filter_on_components_whose_ids_are_too_long_to_look_up_together_equals_the_reference() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 2")?;
+    // Ten stars, each with one long id that names it.
+    let edges = (10..400).map(|v| (10 + v % 10, if v < 20 { v - 10 } else { v }));
+    let name = |id: i64| if id < 10 { format!("a{id}{}", "x".repeat(1 << 20)) } else { format!("v{id}") };
+    let sample = Sample::new(10..400, edges).renamed(|id| Id::Text(name(id)));
+    fixture.load("g", &sample, "")?;
+    fixture.submit("g", &[json!({"algorithm": "cc"})])?.arg("--wait").succeed()?;
+    let filter = "c.component BETWEEN 'a3' AND 'a7' AND id > 'b'";
+    let job = json!({"name": "some", "algorithm": "degree", "uses": {"c": 1}, "where": filter});
+    fixture.submit("g", &[job])?.arg("--wait").succeed()?;
+    let members = Vec::from_iter((10..400).filter(|v| (3..7).contains(&(v % 10))).map(|v| format!("'v{v}'")));
+    let same =
+        json!({"name": "some", "algorithm": "degree", "where": format!("id IN ({})", members.join(","))});
+    fixture.check_result("some", &sample.reference(), &same)
+}

@@ -17,6 +17,10 @@ impl Allowance {
     /// For work that only the memory limit bounds.
     pub const UNLIMITED: Self = Self(usize::MAX);
 
+    pub fn of(bytes: usize) -> Self {
+        Self(bytes)
+    }
+
     /// For the string ids that an export shows at once, of a row group of so many rows. Its grant has room for these.
     pub fn of_exported_ids(rows: usize) -> Self {
         Self(MAX_ROWS_BYTES + 256 * rows)

@@ -35,6 +35,51 @@ impl Request for NameKeys {
 /// Some keys, and the string id of each.
 type Named = (Vec<i64>, Column);
 
+/// The string ids of some keys, each once.
+pub struct Names {
+    /// The keys in ascending order, each with its row.
+    rows: Vec<(i64, u32)>,
+    ids: Column,
+}
+
+impl Names {
+    pub fn none() -> Self {
+        Self { rows: Vec::new(), ids: Column::new(Kind::Text) }
+    }
+
+    /// Names all these keys, which are sought first in the `shard`. What each holder sends must be within the `allowance`.
+    pub async fn find(
+        shard: &ShardColumns<'_>,
+        directory: &Directory,
+        mut keys: Vec<i64>,
+        allowance: Allowance,
+    ) -> Result<Self, Fault> {
+        keys.sort_unstable();
+        keys.dedup();
+        keys.shrink_to_fit();
+        let count = keys.len();
+        let (found, ids): (Vec<_>, Vec<_>) =
+            name(shard, directory, keys, allowance).await?.into_iter().unzip();
+        let mut rows: Vec<(i64, u32)> = found.into_iter().flatten().zip(0..).collect();
+        rows.sort_unstable();
+        rows.dedup_by_key(|&mut (key, _)| key);
+        if rows.len() != count {
+            return Err(Fault::Unreadable("a result names an unknown vertex".into()));
+        }
+        let bytes = ids.iter().map(Column::memory).sum();
+        Ok(Self { rows, ids: memory::with_room(bytes, || Column::concat(Kind::Text, &ids)) })
+    }
+
+    pub fn ids(&self) -> &Column {
+        &self.ids
+    }
+
+    /// Which of those is a key's.
+    pub fn row_of(&self, key: i64) -> Option<u32> {
+        Some(self.rows[self.rows.binary_search_by_key(&key, |&(key, _)| key).ok()?].1)
+    }
+}
+
 /// Adds the handler through which other nodes ask this one.
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
     holders::serve(
@@ -64,22 +109,9 @@ pub async fn show(
 ) -> Result<Column, Fault> {
     match result.column {
         Column::Int(keys) if result.holds_keys && shard.snapshot.text_ids => {
-            let mut wanted: Vec<_> = keys.iter().flatten().collect();
-            wanted.sort_unstable();
-            wanted.dedup();
-            let (found, ids): (Vec<_>, Vec<_>) =
-                name(shard, directory, wanted, allowance).await?.into_iter().unzip();
-            let mut rows: Vec<(i64, u32)> = found.into_iter().flatten().zip(0..).collect();
-            rows.sort_unstable();
-            let row_of = |key| Some(rows[rows.binary_search_by_key(&key, |&(key, _)| key).ok()?].1);
-            let ids =
-                memory::with_room(ids.iter().map(Column::memory).sum(), || Column::concat(Kind::Text, &ids));
-            let rows = Vec::from_iter(keys.iter().map(|key| key.and_then(row_of)));
-            let shown = allowance.take(&ids, rows.iter().copied())?;
-            let is_complete = shown.null_count() == Column::Int(keys).null_count();
-            is_complete
-                .then_some(shown)
-                .ok_or_else(|| Fault::Unreadable("a result names an unknown vertex".into()))
+            let names = Names::find(shard, directory, keys.iter().flatten().collect(), allowance).await?;
+            let rows = Vec::from_iter(keys.iter().map(|key| names.row_of(key?)));
+            allowance.take(names.ids(), rows.iter().copied())
         }
         column => Ok(column),
     }

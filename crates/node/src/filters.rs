@@ -2,23 +2,22 @@
 //!
 //! Filters run on a few chunks of properties at a time as they are stored, and only their verdicts, a bit each, are
 //! moved into the order of the vertices. Those that read only the snapshot share one reading of it. One that also
-//! reads other jobs' results runs by itself, so that the node holds those of just one job at a time.
+//! reads other jobs' results runs by itself, on as many rows of those as are [read](crate::used) at a time.
 //!
 //! Whatever is wrong with a filter is among its verdicts, and fails only its own jobs. A [`Fault`] would fail the pass.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use phantom_format::columns::{Bitmap, Column, Field};
+use phantom_format::columns::{Bitmap, Column};
 use phantom_format::jobs::{UsedResult, as_written};
 use phantom_io::filter::{self, Filter, Predicate};
 use phantom_protocol::memory::FILTER_WINDOW;
-use phantom_protocol::{Directory, Fault, Snapshot, used_output};
+use phantom_protocol::{Directory, Fault, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
-use crate::directory;
+use crate::used::UsedColumns;
 
 /// At most so many chunks of columns are read together before the filters run on them.
 const MOST_CHUNKS: usize = 8;
@@ -53,9 +52,6 @@ enum Prepared {
     Refused(String),
 }
 
-/// Whole columns of a shard by name, with a row for each vertex in index order.
-type WholeColumns = BTreeMap<String, Arc<Column>>;
-
 /// Some vertices of one shard, and the columns that the filters name.
 struct Rows<'a> {
     indices: &'a [u32],
@@ -88,7 +84,7 @@ impl Filters {
             _ => None,
         });
         let unknown: Vec<_> = unknown.collect();
-        let mut evaluated = evaluate(shard, &unknown, &self.columns, WholeColumns::new()).await?.into_iter();
+        let mut evaluated = evaluate(shard, &unknown, &self.columns).await?.into_iter();
 
         let mut all = Vec::new();
         for ((condition, prepared), cached) in self.conditions.iter().zip(&self.prepared).zip(cached) {
@@ -115,46 +111,45 @@ impl Filters {
         used: &[UsedResult],
     ) -> Result<Verdicts, Fault> {
         let names = filter.columns_in(&shard.snapshot.fields);
-        let mut whole = WholeColumns::new();
-        for result in used {
-            whole.extend(self.read_result(shard, result, &names).await?);
-        }
+        let chunks = shard.chunks().await?;
+        let order = chunks.concat();
+        let mut used = UsedColumns::open(shard, &self.directory, used, &names, &order).await?;
         let mut fields = shard.snapshot.filterable();
-        fields.extend(whole.iter().map(|(name, column)| Field::new(name, column.kind())));
-        match filter.bind(&fields) {
-            Ok(predicate) => Ok(evaluate(shard, &[&predicate], &names, whole).await?.remove(0)),
-            Err(error) => Ok(Err(reason_of(&error))),
+        fields.extend(used.fields());
+        let predicate = match filter.bind(&fields) {
+            Ok(predicate) => predicate,
+            Err(error) => return Ok(Err(reason_of(&error))),
+        };
+        let (properties, fields) = properties_among(&names, shard.snapshot);
+        let mut words = vec![0; shard.vertices().div_ceil(64)];
+        for (chunk, indices) in chunks.iter().enumerate() {
+            let of_chunk = shard.properties(&fields, &chunks, chunk..chunk + 1).await?;
+            let mut done = 0;
+            while done < indices.len() {
+                let (count, columns) = used.next(indices.len() - done).await?;
+                let mut columns = BTreeMap::from_iter(columns);
+                let cut = |column: &Arc<Column>| match count == indices.len() {
+                    true => column.clone(),
+                    false => column.take((done as u32..).take(count).map(Some)).into(),
+                };
+                columns.extend(properties.iter().copied().zip(of_chunk.iter().map(cut)));
+                let rows = Rows { indices: &indices[done..done + count], columns };
+                if let Err(error) = rows.mark(&predicate, &mut words) {
+                    return Ok(Err(reason_of(&error)));
+                }
+                done += count;
+                // Nothing else here need wait, and a run that has been stopped ends only where it does.
+                tokio::task::yield_now().await;
+            }
         }
+        Ok(Ok(Bitmap::from_words(words, shard.vertices())))
     }
+}
 
-    /// Those of a result's columns that are `wanted`. They are NULL for a vertex that has no row.
-    async fn read_result(
-        &self,
-        shard: &ShardColumns<'_>,
-        used: &UsedResult,
-        wanted: &BTreeSet<String>,
-    ) -> Result<WholeColumns, Fault> {
-        let name_if_wanted = |column: &str| wanted.get(&format!("{}.{column}", used.alias)).cloned();
-        let id_name = name_if_wanted("id");
-        let names: Vec<_> = used.columns.iter().map(|column| name_if_wanted(column)).collect();
-        let mut whole = WholeColumns::new();
-        if id_name.is_none() && names.iter().all(Option::is_none) {
-            return Ok(whole);
-        }
-        // Its verdicts are kept, so the result itself need not be.
-        let result = ShardColumns { sharing: false, ..*shard }.result(used_output(used)).await?;
-        let rows = &result.has_row;
-        if let Some(name) = id_name {
-            let indices = (0..rows.len()).map(|index| rows.get(index).then_some(index as u32));
-            whole.insert(name, shard.ids().await?.take(indices).into());
-        }
-        for (name, column) in names.into_iter().zip(result.columns.iter().cloned()) {
-            let Some(name) = name else { continue };
-            let column = directory::show(shard, &self.directory, column, Allowance::UNLIMITED).await?;
-            whole.insert(name, column.take((0..rows.len() as u32).map(|index| result.row_of(index))).into());
-        }
-        Ok(whole)
-    }
+/// Those of the `names` that are properties, and their positions among the snapshot's fields.
+fn properties_among<'n>(names: &'n BTreeSet<String>, snapshot: &Snapshot) -> (Vec<&'n str>, Vec<usize>) {
+    let field_of = |name: &str| snapshot.fields.iter().position(|field| field.name == name && name != "id");
+    names.iter().filter_map(|name| Some((name.as_str(), field_of(name)?))).unzip()
 }
 
 /// An error may quote much of a long filter, and is repeated for every shard in answers and checkpoints.
@@ -162,33 +157,27 @@ fn reason_of(error: &filter::Error) -> String {
     error.to_string().chars().take(LONGEST_REASON).collect()
 }
 
-/// The predicates read only the columns with these `names`: properties, `id`, and those that are `whole`.
+/// The predicates read only the columns with these `names`: properties and `id`.
 async fn evaluate(
     shard: &ShardColumns<'_>,
     predicates: &[&Predicate],
     names: &BTreeSet<String>,
-    mut whole: WholeColumns,
 ) -> Result<Vec<Verdicts>, Fault> {
     if predicates.is_empty() {
         return Ok(Vec::new());
     }
-    if names.contains("id") {
-        whole.insert("id".into(), shard.ids().await?);
-    }
+    let ids = if names.contains("id") { Some(shard.ids().await?) } else { None };
     let chunks = shard.chunks().await?;
     let mut verdicts = vec![Ok(vec![0; shard.vertices().div_ceil(64)]); predicates.len()];
-    let field_of =
-        |name: &str| shard.snapshot.fields.iter().position(|field| field.name == name && name != "id");
-    let (properties, fields): (Vec<&str>, Vec<usize>) =
-        names.iter().filter_map(|name| Some((name.as_str(), field_of(name)?))).unzip();
+    let (properties, fields) = properties_among(names, shard.snapshot);
     let mut window = 0..1;
     while !window.is_empty() {
         let mut read = shard.properties(&fields, &chunks, window.clone()).await?.into_iter();
         let mut rows = Vec::new();
         for indices in &chunks[window.clone()] {
             let mut columns = BTreeMap::from_iter(properties.iter().copied().zip(&mut read));
-            for name in names.iter().filter(|name| field_of(name).is_none()) {
-                columns.insert(name, whole[name].take(indices.iter().copied().map(Some)).into());
+            if let Some(ids) = &ids {
+                columns.insert("id", ids.take(indices.iter().copied().map(Some)).into());
             }
             rows.push(Rows { indices, columns });
         }

@@ -54,6 +54,7 @@ mod session;
 mod sum;
 mod topology;
 mod upkeep;
+mod used;
 mod watchdog;
 
 use std::sync::Arc;

@@ -1,0 +1,238 @@
+//! Reads the columns that a filter names of other jobs' results, for some of a shard's vertices at a time.
+//!
+//! A filter may name eighty such columns, and each row of each may show a long string id. No footprint has room for
+//! that, so it is taken in three steps, each of which is bounded by itself:
+//!
+//! 1. A stored result can only be decoded whole. So results are decoded one at a time, and the numbers of a stretch of
+//!    the vertices are copied out. The more columns there are, the shorter the stretch.
+//! 2. The string ids that a part of that stretch names are looked up, each once.
+//! 3. They are spelled out for as many rows as fill a [`FILTER_WINDOW`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::jobs::UsedResult;
+use phantom_protocol::memory::FILTER_WINDOW;
+use phantom_protocol::{Directory, Fault, used_output};
+use phantom_runtime::memory::with_room;
+use phantom_storage::Object;
+
+use crate::allowance::Allowance;
+use crate::columns::ShardColumns;
+use crate::directory::Names;
+
+/// A stretch holds as many numbers as so many whole columns have, or a window's worth if that is more.
+const WHOLE_COLUMNS: usize = 2;
+
+/// The columns of used results, and the vertices' own `id`, read from front to back.
+pub struct UsedColumns<'a> {
+    shard: &'a ShardColumns<'a>,
+    directory: &'a Directory,
+    /// The indices of the shard's vertices, in the order in which they are read. The ranges below are positions in it.
+    order: &'a [u32],
+    wanted: BTreeMap<Object, Vec<(&'a str, Wanted)>>,
+    /// Empty unless some column is `id`, or names vertices.
+    ids: Arc<Column>,
+    reads_own_id: bool,
+    stretch: Range<usize>,
+    numbers: Vec<Numbers<'a>>,
+    /// The part of the stretch whose keys are in `names`.
+    named: Range<usize>,
+    names: Names,
+    next: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Wanted {
+    Id,
+    /// By its position in the result.
+    Column(usize),
+}
+
+/// One column, with a row for each vertex of the stretch. It is NULL for a vertex that has no row in the result.
+struct Numbers<'a> {
+    name: &'a str,
+    column: Column,
+    meaning: Meaning,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Meaning {
+    Themselves,
+    /// Indices in this shard, which stand for ids.
+    Indices,
+    /// Keys, which stand for string ids.
+    Keys,
+}
+
+impl<'a> UsedColumns<'a> {
+    /// Reads those of the columns that have these `names`.
+    pub async fn open(
+        shard: &'a ShardColumns<'a>,
+        directory: &'a Directory,
+        used: &[UsedResult],
+        names: &'a BTreeSet<String>,
+        order: &'a [u32],
+    ) -> Result<Self, Fault> {
+        let mut wanted = BTreeMap::<_, Vec<_>>::new();
+        for result in used {
+            let computed = result.columns.iter().enumerate().map(|(at, name)| (&**name, Wanted::Column(at)));
+            for (column, what) in [("id", Wanted::Id)].into_iter().chain(computed) {
+                if let Some(name) = names.get(&format!("{}.{column}", result.alias)) {
+                    wanted.entry(used_output(result)).or_default().push((name.as_str(), what));
+                }
+            }
+        }
+        let mut columns = Self {
+            shard,
+            directory,
+            order,
+            wanted,
+            ids: Column::new(Kind::Int).into(),
+            reads_own_id: names.contains("id"),
+            stretch: 0..0,
+            numbers: Vec::new(),
+            named: 0..0,
+            names: Names::none(),
+            next: 0,
+        };
+        columns.read_stretch().await?;
+        if columns.numbers.iter().any(|numbers| numbers.meaning != Meaning::Themselves) {
+            columns.ids = shard.ids().await?;
+        }
+        Ok(columns)
+    }
+
+    /// Those of the results. Only a stored part says what kinds they have.
+    pub fn fields(&self) -> impl Iterator<Item = Field> {
+        let of_results = self.numbers.iter().filter(|numbers| numbers.name != "id");
+        of_results.map(|numbers| Field::new(numbers.name, self.source(numbers).kind()))
+    }
+
+    /// The next rows, from one to `most` of them, and how many they are.
+    pub async fn next(&mut self, most: usize) -> Result<(usize, Vec<(&'a str, Arc<Column>)>), Fault> {
+        if self.next == self.stretch.end {
+            self.read_stretch().await?;
+        }
+        if self.next == self.named.end {
+            self.name_keys().await?;
+        }
+        let positions = self.one_window(self.next..self.named.end.min(self.next + most));
+        let mut allowance = Allowance::UNLIMITED;
+        let mut columns = Vec::new();
+        for numbers in &self.numbers {
+            let rows = positions.clone().map(|position| self.row(numbers, position));
+            columns.push((numbers.name, allowance.take(self.source(numbers), rows)?.into()));
+        }
+        self.next = positions.end;
+        Ok((positions.len(), columns))
+    }
+
+    async fn read_stretch(&mut self) -> Result<(), Fault> {
+        let count = self.wanted.values().map(Vec::len).sum::<usize>().max(1);
+        let cells = (FILTER_WINDOW / size_of::<u64>()).max(WHOLE_COLUMNS * self.order.len());
+        self.stretch = self.next..self.order.len().min(self.next + cells.div_ceil(count));
+        self.numbers.clear();
+        let indices = &self.order[self.stretch.clone()];
+        let mut add = |name, meaning, copy: &dyn Fn() -> Column| {
+            let column = with_room(2 * size_of::<u64>() * indices.len(), copy);
+            self.numbers.push(Numbers { name, column, meaning });
+        };
+        let as_numbers = |is_kept: &dyn Fn(u32) -> bool| {
+            Column::Int(indices.iter().map(|&index| is_kept(index).then_some(i64::from(index))).collect())
+        };
+        if self.reads_own_id {
+            add("id", Meaning::Indices, &|| as_numbers(&|_| true));
+        }
+        for (&output, wanted) in &self.wanted {
+            // Its verdicts are kept, so the result itself need not be.
+            let result = ShardColumns { sharing: false, ..*self.shard }.result(output).await?;
+            for &(name, what) in wanted {
+                let Wanted::Column(at) = what else {
+                    add(name, Meaning::Indices, &|| as_numbers(&|index| result.has_row.get(index as usize)));
+                    continue;
+                };
+                let Some(stored) = result.columns.get(at) else { continue };
+                let names_strings = stored.holds_keys && self.shard.snapshot.text_ids;
+                let meaning = if names_strings { Meaning::Keys } else { Meaning::Themselves };
+                add(name, meaning, &|| stored.column.take(indices.iter().map(|&index| result.row_of(index))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks up the keys of the next rows. Their ids may take about as much as the shard's own, and if they take more
+    /// it looks up those of fewer rows.
+    async fn name_keys(&mut self) -> Result<(), Fault> {
+        self.names = Names::none();
+        let with_keys = Vec::from_iter(self.numbers.iter().filter(|it| it.meaning == Meaning::Keys));
+        let left = self.stretch.end - self.next;
+        if with_keys.is_empty() {
+            self.named = self.next..self.stretch.end;
+            return Ok(());
+        }
+        let mut rows = if self.named.is_empty() { left } else { left.min(2 * self.named.len()) };
+        loop {
+            let first = self.next - self.stretch.start;
+            let key_at = |numbers: &Numbers, row| match numbers.column.get(row) {
+                Value::Int(key) => Some(key),
+                _ => None,
+            };
+            let keys = with_room(2 * size_of::<i64>() * rows * with_keys.len(), || {
+                let of_column = |&numbers| (first..first + rows).filter_map(move |row| key_at(numbers, row));
+                with_keys.iter().flat_map(of_column).collect()
+            });
+            let allowance = match rows {
+                1 => Allowance::UNLIMITED,
+                _ => Allowance::of(FILTER_WINDOW + self.ids.memory()),
+            };
+            match Names::find(self.shard, self.directory, keys, allowance).await {
+                Err(Fault::Input(_)) if rows > 1 => rows /= 2,
+                names => {
+                    self.names = names?;
+                    self.named = self.next..self.next + rows;
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// The first of these positions, up to the one whose row fills the window.
+    fn one_window(&self, positions: Range<usize>) -> Range<usize> {
+        let with_strings = Vec::from_iter(self.numbers.iter().filter_map(|numbers| {
+            let (offsets, _) = self.source(numbers).string_parts()?;
+            Some((numbers, offsets))
+        }));
+        let mut bytes = 0;
+        let fills_it = |&position: &usize| {
+            bytes += size_of::<u64>() * self.numbers.len();
+            for &(numbers, offsets) in &with_strings {
+                let row = self.row(numbers, position);
+                bytes += row.map_or(0, |row| offsets[row as usize + 1] - offsets[row as usize]) as usize;
+            }
+            bytes >= FILTER_WINDOW
+        };
+        positions.start..positions.clone().find(fills_it).map_or(positions.end, |last| last + 1)
+    }
+
+    /// The column that has the values which these numbers stand for.
+    fn source<'s>(&'s self, numbers: &'s Numbers) -> &'s Column {
+        match numbers.meaning {
+            Meaning::Themselves => &numbers.column,
+            Meaning::Indices => &self.ids,
+            Meaning::Keys => self.names.ids(),
+        }
+    }
+
+    /// The row of the [`source`](Self::source) for the vertex at a position.
+    fn row(&self, numbers: &Numbers, position: usize) -> Option<u32> {
+        let row = position - self.stretch.start;
+        if numbers.meaning == Meaning::Themselves {
+            return Some(row as u32);
+        }
+        let Value::Int(number) = numbers.column.get(row) else { return None };
+        if numbers.meaning == Meaning::Keys { self.names.row_of(number) } else { Some(number as u32) }
+    }
+}
