@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use phantom_runtime::memory;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
@@ -20,6 +21,15 @@ pub type Hold = watch::Receiver<()>;
 
 /// Closes once the last [`Hold`] of a run has been dropped.
 pub type Holders = watch::Sender<()>;
+
+/// Has all the drivers that a run's `work` starts count among its holders. Each frees its memory only at its own next await.
+pub fn with_its_drivers<F: Future>(holders: &Holders, work: F) -> impl Future<Output = F::Output> + use<F> {
+    let hold: Hold = holders.subscribe();
+    async move {
+        memory::keep_until_freed(hold);
+        work.await
+    }
+}
 
 /// A run that was started. Dropping the handle stops it.
 pub struct RunHandle {
@@ -103,9 +113,33 @@ impl ComputingRuns {
 
 #[cfg(test)]
 mod tests {
+    use phantom_runtime::Workers;
+    use tokio::sync::oneshot;
     use tokio::time::timeout;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_stopped_run_is_waited_for_until_the_drivers_that_it_started_have_ended() {
+        let workers = Workers::new(1);
+        let (computing, is_computing) = oneshot::channel();
+        let (let_go, is_let_go) = std::sync::mpsc::channel::<()>();
+        let child = async move {
+            computing.send(()).unwrap();
+            is_let_go.recv().unwrap_err();
+        };
+        let (holders, _) = watch::channel(());
+        let same = workers.clone();
+        let work = with_its_drivers(&holders, async move { same.drive(child).await });
+        let task = tokio::spawn(async move { workers.drive_within_budget(work).await });
+        is_computing.await.unwrap();
+
+        let stopped = StoppedRuns::default();
+        drop(RunHandle::new(task.abort_handle(), holders, stopped.clone()));
+        assert!(timeout(Duration::from_millis(500), stopped.wait_until_gone()).await.is_err());
+        drop(let_go);
+        stopped.wait_until_gone().await;
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_stopped_load_that_hangs_is_waited_for_only_once_and_not_for_ever() {

@@ -28,7 +28,7 @@ use crate::probe::{self, probe};
 use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
 use crate::run::Run;
-use crate::running::RunHandle;
+use crate::running::{RunHandle, with_its_drivers};
 use crate::{export, load, memory, pass, sum, upkeep};
 
 /// How a session ended.
@@ -302,7 +302,7 @@ impl Session {
         reports.report_processor_time();
         let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
         // Each layer below would hold another copy of it, and all of those would be on the stack at once.
-        let work = Box::pin(work(run));
+        let work = with_its_drivers(&holders, Box::pin(work(run)));
         let task = self.tasks.spawn(async move {
             let fault = match memory::run_within_budget(&node, precedence, work).await {
                 Ok(event) => return reports.send(Report::Run(id, event)),

@@ -212,7 +212,7 @@ impl Workers {
         signal: StopSignal,
         driver: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, OutOfMemory> {
-        let mut stopped = signal.subscribe();
+        let mut stopped = signal.stop.subscribe();
         tokio::select! {
             biased;
             outcome = self.on_driver_thread(Some(signal.clone()), driver) => outcome,

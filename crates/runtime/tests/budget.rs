@@ -217,6 +217,46 @@ fn work_in_spare_memory_is_stopped_in_place_of_work_that_fits_without_it() {
 }
 
 #[test]
+fn a_request_that_takes_the_place_of_a_stopped_one_gives_way_too() {
+    let _turn = take_turn();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let workers = Workers::new(2);
+    let (holding, is_holding) = tokio::sync::oneshot::channel();
+    let (queued, has_begun) = std::sync::mpsc::channel::<()>();
+    let memory_in_use = Arc::new(black_box(vec![1u8; LIMIT / 2]));
+
+    // The first is not gone until the second has begun, so the memory is never free in between.
+    struct UntilNextBegins(std::sync::mpsc::Receiver<()>);
+    impl Drop for UntilNextBegins {
+        fn drop(&mut self) {
+            _ = self.0.recv();
+        }
+    }
+    let held = (UntilNextBegins(has_begun), memory_in_use.clone());
+    let requests = async {
+        let first = async move {
+            let _held = held;
+            holding.send(()).unwrap();
+            std::future::pending::<()>().await;
+        };
+        workers.drive_in_spare_memory(memory::Precedence::ForRun, first).await.unwrap_err();
+        let second = async move {
+            let _held = memory_in_use;
+            drop(queued);
+            std::future::pending::<()>().await;
+        };
+        workers.drive_in_spare_memory(memory::Precedence::ForRun, second).await.unwrap_err();
+    };
+    let pass = workers.drive_within_budget(async move {
+        is_holding.await.unwrap();
+        memory::with_room(LIMIT / 2, || {});
+    });
+    let pass = async { pass.await.unwrap() };
+    runtime.block_on(async { tokio::join!(requests, pass) });
+    workers.release_memory();
+}
+
+#[test]
 fn work_in_spare_memory_gives_way_although_more_passes_wait_for_it_than_there_are_threads() {
     const PASSES: usize = 12;
     let _turn = take_turn();

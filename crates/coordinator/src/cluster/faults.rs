@@ -159,7 +159,7 @@ impl Cluster {
 
     /// A node stopped a pass at its memory limit, so some estimate was too low. Each of its jobs runs again with
     /// nothing beside it, from the checkpoint if there is one, and one that reaches the limit even then fails. Repair is no
-    /// attempt, but counts as beside it.
+    /// attempt, but counts as beside it, and so does work that has only just been stopped.
     fn narrow_pass(&mut self, run: RunId, id: PassId, reason: &str) {
         let pass = &self.passes[id];
         let lanes = pass.record.lanes_at_work(self.algorithms);
@@ -168,7 +168,14 @@ impl Cluster {
             was_narrowed |= self.members.crashes_mut().note_over_memory(job);
         }
         let attempt = self.runs.get(run).expect("it has just reported");
-        if lanes == 1 && was_narrowed && attempt.has_run_alone && !self.replication.is_copying() {
+        let mut is_to_blame =
+            lanes == 1 && was_narrowed && attempt.has_run_alone && !self.replication.is_copying();
+        if is_to_blame && attempt.follows_stopped_work {
+            for job in pass.jobs() {
+                is_to_blame &= !self.members.crashes_mut().excuse_over_memory(job);
+            }
+        }
+        if is_to_blame {
             if !attempt.group.spans_ring() {
                 return self.enlarge_groups(run, pass.record.snapshot);
             }

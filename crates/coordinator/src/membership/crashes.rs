@@ -21,6 +21,10 @@ const CRASHES_TO_BLAME: usize = 3;
 /// with the pass running alone, none of them at a later superstep than the first.
 const CRASHES_TO_SPLIT: usize = 8;
 
+/// So often, with no checkpoint in between, a job may reach the memory limit just after other work was stopped. Without a
+/// bound, two jobs that do not fit would excuse each other for ever.
+const MOST_EXCUSES: u32 = 8;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Suspect {
     Job(JobId),
@@ -73,6 +77,8 @@ struct Evidence {
     with_its_pass: Series,
     /// The latest superstep that its pass had reached at any of those.
     furthest: u64,
+    /// How often it has reached the memory limit just after other work was stopped.
+    excuses: u32,
 }
 
 /// Crashes under the same work.
@@ -174,6 +180,13 @@ impl CrashLog {
     /// Notes that a job's pass reached a node's memory limit, and says whether it had done so before.
     pub fn note_over_memory(&mut self, job: JobId) -> bool {
         !self.over_memory.insert(job)
+    }
+
+    /// Notes that a job may have reached the limit for memory that stopped work still held. Says whether to try it again.
+    pub fn excuse_over_memory(&mut self, job: JobId) -> bool {
+        let evidence = self.evidence.entry(Suspect::Job(job)).or_default();
+        evidence.excuses += 1;
+        evidence.excuses <= MOST_EXCUSES
     }
 
     /// Whether a job may run only with no other pass beside it.

@@ -39,6 +39,9 @@ use crate::placement::ByShard;
 /// After so many faults that may pass, with no progress between them, work is given up.
 const FAULT_LIMIT: u32 = 8;
 
+/// What a stopped attempt had asked of its nodes may still hold their memory for so long.
+const LINGERING: Duration = Duration::from_secs(30);
+
 /// Passes are charged for their groups' time no more often than this.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -62,6 +65,8 @@ pub struct Runs {
     /// The faults that each piece of work has met since it last made progress, and when the last was counted.
     faults: BTreeMap<Work, (u32, Duration)>,
     setbacks: BTreeMap<Work, Setbacks>,
+    /// Where and when the latest attempt at each piece of work was stopped, while its memory may not be free.
+    stops: BTreeMap<Work, (Arc<Group>, Duration)>,
     /// By snapshot, what forming groups has sent and no report has counted yet.
     forming_bytes: BTreeMap<RunId, u64>,
     /// By snapshot, the members and the summed census of its latest layout on several nodes, even if that is gone.
@@ -146,6 +151,9 @@ impl Runs {
             other.has_run_alone = false;
             has_run_alone = false;
         }
+        self.stops.retain(|_, (_, at)| cx.now() < *at + LINGERING);
+        let follows_stopped_work =
+            self.stops.iter().any(|(other, (its, _))| *other != work && its.overlaps(group.nodes()));
         let attempt = Attempt {
             run,
             work,
@@ -158,6 +166,7 @@ impl Runs {
             started_at: cx.now(),
             progress,
             has_run_alone,
+            follows_stopped_work,
             deferred: None,
         };
         members.engage(&attempt.nodes());
@@ -212,6 +221,12 @@ impl Runs {
     /// Takes out an attempt that is complete, and keeps the layout that it built.
     pub fn finish(&mut self, run: RunId, roster: &Roster, cx: &mut Context) -> Attempt {
         let attempt = self.remove(run, cx);
+        // A pass has had the nodes to itself from start to end, so what was stopped before it is gone.
+        if attempt.has_run_alone && attempt.pass().is_some() {
+            self.stops.retain(|_, (group, _)| {
+                !group.nodes().iter().all(|node| attempt.group.nodes().contains(node))
+            });
+        }
         let built = attempt.built_layout(cx.now());
         match (&attempt.work, &attempt.progress) {
             (Work::Pass(_) | Work::Load(_), _) if built.is_none() => {
@@ -237,6 +252,7 @@ impl Runs {
     /// Stops one attempt, and no other.
     pub fn stop(&mut self, run: RunId, roster: &Roster, cx: &mut Context) {
         let attempt = self.remove(run, cx);
+        self.stops.insert(attempt.work.clone(), (attempt.group.clone(), cx.now()));
         for &node in attempt.group.nodes() {
             roster.send(node, Order::Stop(run), cx);
             // What a load has stored is too large to wait for the next sweep of garbage.
@@ -267,7 +283,7 @@ impl Runs {
         match fault {
             Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::Inaccessible(..) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
-            Fault::OutOfMemory(_) if attempt.has_run_alone => true,
+            Fault::OutOfMemory(_) if attempt.has_run_alone && !attempt.follows_stopped_work => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
                 let (count, counted_at) = self.faults.entry(attempt.work.clone()).or_default();
                 // Of many disks that fill at one moment, each attempt may meet another, with no rest in between.

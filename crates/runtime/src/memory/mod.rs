@@ -29,4 +29,4 @@ pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
 pub use spare::Precedence;
-pub use stop::{is_abandoned, is_overdue, room_for_task, safe_point, with_room};
+pub use stop::{is_abandoned, is_overdue, keep_until_freed, room_for_task, safe_point, with_room};

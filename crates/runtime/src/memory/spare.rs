@@ -8,10 +8,9 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use super::budget::{self, OutOfMemory, Reservation};
-use super::stop::StopSignal;
+use super::stop::{Signal, StopSignal};
 
 /// Stopped work may need a lock that a waiting thread holds before it can free its memory. So the wait has an end.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -30,8 +29,7 @@ pub enum Precedence {
     Promised,
 }
 
-/// Every driver of some work holds its signal until it has freed all else.
-type Work = Weak<watch::Sender<Option<OutOfMemory>>>;
+type Work = Weak<Signal>;
 
 static SPARE: Mutex<Spare> = Mutex::new(Spare { work: Vec::new(), waiting: Vec::new() });
 
@@ -70,21 +68,33 @@ pub(super) fn reclaim(
     if own == Precedence::ForClient {
         return Err(error);
     }
-    let lower = spare.work.iter().filter(|&&(_, precedence)| precedence < own);
-    let stopped = Vec::from_iter(lower.map(|(work, _)| work.clone()));
     spare.waiting.push(error);
     drop(spare);
 
-    stopped.iter().filter_map(Weak::upgrade).for_each(|work| _ = work.send_replace(Some(error)));
+    let giving_way = || {
+        let spare = SPARE.lock();
+        let lower =
+            spare.work.iter().filter(|(work, precedence)| *precedence < own && work.strong_count() > 0);
+        Vec::from_iter(lower.map(|(work, _)| work.clone()))
+    };
     let deadline = Instant::now() + PATIENCE;
     // Memory is counted twice from when it is touched until its reservation is dropped.
-    let is_uncertain = || budget::has_reservations() && signal.borrow().is_none();
-    while (stopped.iter().any(|work| work.strong_count() > 0) || is_uncertain()) && Instant::now() < deadline
-    {
-        std::thread::sleep(POLL);
-    }
-    // Even if there was none, some may have ended since the refusal.
-    let room = budget::reserve(bytes);
+    let is_uncertain = || budget::has_reservations() && signal.stop.borrow().is_none();
+    let room = loop {
+        let stopped = giving_way();
+        stopped.iter().filter_map(Weak::upgrade).for_each(|work| _ = work.stop.send_replace(Some(error)));
+        while (stopped.iter().any(|work| work.strong_count() > 0) || is_uncertain())
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(POLL);
+        }
+        // Even if there was none, some may have ended since the refusal.
+        let room = budget::reserve(bytes);
+        // Requests that were queued behind the stopped ones may have taken their memory.
+        if room.is_ok() || Instant::now() >= deadline || giving_way().is_empty() {
+            break room;
+        }
+    };
     SPARE.lock().waiting.pop();
     room
 }

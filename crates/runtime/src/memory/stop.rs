@@ -11,13 +11,21 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::budget::{self, OutOfMemory, Reservation};
 use super::spare;
 
 /// Tells whoever started some work that it is being stopped. All the threads that do the work share one.
-pub type StopSignal = Arc<watch::Sender<Option<OutOfMemory>>>;
+pub type StopSignal = Arc<Signal>;
+
+/// Every driver of some work holds its signal until it has freed all else.
+#[derive(Default)]
+pub struct Signal {
+    pub stop: watch::Sender<Option<OutOfMemory>>,
+    kept: Mutex<Vec<Box<dyn Send>>>,
+}
 
 /// How long abandoned work may take to finish the task that it is in, so that a later attempt can go on from there.
 const GRACE: Duration = Duration::from_secs(2);
@@ -33,9 +41,17 @@ pub fn signal() -> Option<StopSignal> {
     SIGNAL.with_borrow(Clone::clone)
 }
 
+/// Drops `token` once this thread's work has freed all its memory. The drivers that the work has started may do so
+/// well after the work itself has been dropped. Work that cannot be stopped keeps nothing.
+pub fn keep_until_freed(token: impl Send + 'static) {
+    if let Some(signal) = signal() {
+        signal.kept.lock().push(Box::new(token));
+    }
+}
+
 /// Whether nobody waits for this thread's work any more, so that it will be dropped at its next await.
 pub fn is_abandoned() -> bool {
-    SIGNAL.with_borrow(|signal| signal.as_ref().is_some_and(|signal| signal.is_closed()))
+    SIGNAL.with_borrow(|signal| signal.as_ref().is_some_and(|signal| signal.stop.is_closed()))
 }
 
 /// Whether this thread's work is [abandoned](is_abandoned), and has had its time to finish a task. A task that may wait
@@ -61,7 +77,7 @@ pub fn catching<T>(signal: Option<StopSignal>, work: impl FnOnce() -> T) -> Resu
 
 /// Stops the work on this thread, which must have a signal.
 pub fn raise(error: OutOfMemory) -> ! {
-    signal().expect("only stoppable work is stopped").send_replace(Some(error));
+    signal().expect("only stoppable work is stopped").stop.send_replace(Some(error));
     resume_unwind(Box::new(error))
 }
 

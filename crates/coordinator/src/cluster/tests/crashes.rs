@@ -193,6 +193,36 @@ fn a_job_does_not_fail_for_reaching_the_memory_limit_while_repair_is_copying() {
 }
 
 #[test]
+fn a_job_does_not_fail_for_reaching_the_memory_limit_just_after_another_was_stopped() {
+    let too_much = || Fault::OutOfMemory("too much".into());
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1), lone(0, "a")]);
+    assert_eq!(rig.running(), [1, 2]);
+    rig.fail(0, too_much());
+    rig.fail(0, too_much());
+    let [first] = rig.running()[..] else { panic!("one job runs alone") };
+    rig.fail(1, too_much());
+    assert_eq!(rig.job(first).error, None);
+    rig.finish();
+    rig.finish();
+    assert_eq!(rig.states(), [JobState::Done, JobState::Done]);
+}
+
+#[test]
+fn jobs_that_do_not_fit_cannot_excuse_each_other_for_ever() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1), lone(0, "a"), lone(1, "b")]);
+    for _ in 0..40 {
+        if !rig.passes.is_empty() {
+            rig.fail(0, Fault::OutOfMemory("too much".into()));
+        }
+    }
+    for job in 1..=3 {
+        assert_eq!(rig.job(job).error.unwrap(), "the job does not fit: too much");
+    }
+}
+
+#[test]
 fn a_load_that_reaches_the_memory_limit_is_refused_only_if_it_ran_alone() {
     let mut rig = Rig::new(2, None);
     rig.submit(vec![bfs(1)]);
