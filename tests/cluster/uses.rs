@@ -181,7 +181,7 @@ fn a_filter_of_the_greatest_length_may_read_a_result_beside_other_jobs() -> Resu
 #[test]
 fn a_filter_on_more_of_some_results_than_is_read_at_once_equals_the_reference() -> Result<()> {
     let fixture = Fixture::start("--nodes 1 --threads 2")?;
-    let sample = Sample::skewed(120_000, 150_000).renamed(|id| Id::Text(format!("v{id}")));
+    let sample = Sample::skewed(150_000, 150_000).renamed(|id| Id::Text(format!("v{id}")));
     fixture.load("g", &sample, "")?;
     let mut uses = json!({"p": "paths", "c": "parts"});
     let mut filter = "(p.parent < id OR c.component > 'v3' OR p.id IS NULL) AND risk < 0.9".to_owned();
