@@ -44,7 +44,7 @@ pub use error::{Error, Failure, Result};
 pub use extent::Extent;
 pub use id::{BlobId, Holding, Kind, Object};
 pub use replicas::{Replicas, Want};
-pub use scratch::{Scratch, Spill};
+pub use scratch::{PROBE_FILE, Scratch, Spill};
 pub use sending::Room;
 pub use slices::Slice;
 pub use stock::{ShardCopy, Stock};

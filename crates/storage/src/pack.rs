@@ -51,6 +51,12 @@ impl PackId {
         format!("{:08}.draft", self.0)
     }
 
+    /// Whether this is exactly the name of some pack's draft.
+    pub fn is_draft_file(name: &str) -> bool {
+        let number = name.strip_suffix(".draft").and_then(|number| number.parse().ok());
+        number.is_some_and(|number| Self(number).draft_file() == name)
+    }
+
     /// Whether a file has its name.
     pub fn exists(self, disk: &dyn Disk) -> io::Result<bool> {
         match disk.open_to_read(&self.file()) {

@@ -15,6 +15,7 @@ use tracing::warn;
 use crate::extent::{is_damage, is_exhaustion, is_out_of_reach};
 use crate::index::Index;
 use crate::pack::{Draft, Leftovers, PackId};
+use crate::scratch::{self, PROBE_FILE};
 use crate::table::{SortedTable, TableCache};
 use crate::{BlobId, Disk, Error, Extent, Kind, Object, Result, Slice};
 
@@ -59,11 +60,16 @@ fn group_of(id: BlobId) -> Object {
     if id.object.kind == Kind::Output { Object { number: 0, ..id.object } } else { id.object }
 }
 
+/// Whether a file is one that a node may leave unfinished. The folder may hold other drafts, which are not ours to delete.
+fn is_own_draft(name: &str) -> bool {
+    name == PROBE_FILE || PackId::is_draft_file(name) || scratch::is_spill_file(name)
+}
+
 impl PackStore {
     /// Indexes the packs on the disk, and deletes unfinished drafts.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let names = disk.list()?;
-        for leftover in names.iter().filter(|name| name.ends_with(".draft")) {
+        for leftover in names.iter().filter(|name| is_own_draft(name)) {
             disk.remove(leftover)?;
         }
         let mut packs: Vec<_> = names.iter().filter_map(|name| PackId::of_file(name)).collect();

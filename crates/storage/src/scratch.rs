@@ -10,6 +10,19 @@ use tokio::sync::watch;
 use crate::disk::File;
 use crate::{Disk, Error, Extent};
 
+/// The file with which a node times its disk. The store deletes it when it opens, in case the node has not.
+pub const PROBE_FILE: &str = "speed.draft";
+
+fn spill_file(number: u64) -> String {
+    format!("scratch-{number}.draft")
+}
+
+/// Whether this is exactly a name that a [`Spill`] has for a moment.
+pub(crate) fn is_spill_file(name: &str) -> bool {
+    let number = name.strip_prefix("scratch-").and_then(|rest| rest.strip_suffix(".draft")?.parse().ok());
+    number.is_some_and(|number| spill_file(number) == name)
+}
+
 /// Makes temporary files. Its calls and theirs block.
 #[derive(Clone)]
 pub struct Scratch {
@@ -52,7 +65,7 @@ impl Scratch {
 
     /// Makes an empty file.
     pub fn create(&self) -> io::Result<Spill> {
-        let name = format!("scratch-{}.draft", self.next.fetch_add(1, Relaxed));
+        let name = spill_file(self.next.fetch_add(1, Relaxed));
         let file = self.failures.note(self.disk.create(&name))?;
         // Without a name, its space is freed however the process ends.
         self.failures.note(self.disk.remove(&name))?;

@@ -109,3 +109,14 @@ async fn a_flipped_bit_in_the_values_is_not_taken_for_another_format() {
         assert!(open(&disk).await.unwrap().get(blob(0)).await.is_ok(), "bit {bit}");
     }
 }
+
+#[tokio::test]
+async fn a_start_deletes_only_the_drafts_that_a_node_makes() {
+    let others = ["2026.draft", "scratch-+1.draft", "scratch-notes.draft", "thesis.draft"];
+    let disk = used_disk().await;
+    for name in others.iter().chain(&["scratch-12.draft", "speed.draft"]) {
+        disk.create(name).unwrap();
+    }
+    open(&disk).await.unwrap();
+    assert_eq!(Vec::from_iter(files(&disk).into_keys().filter(|name| name.ends_with(".draft"))), others);
+}

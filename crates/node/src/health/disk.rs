@@ -12,14 +12,12 @@ use std::time::Duration;
 
 use phantom_protocol::Speed;
 use phantom_runtime::Workers;
-use phantom_storage::Disk;
 use phantom_storage::disk::File;
+use phantom_storage::{Disk, PROBE_FILE};
 use tokio::time::timeout;
 
 use crate::meter::{Mark, MeteredDisk};
 
-/// The store deletes files with this ending when it opens, in case the node stops before this one is removed.
-const NAME: &str = "speed.draft";
 const BLOCK_BYTES: usize = 64 << 10;
 const STEP_BYTES: u64 = 2 << 20;
 const MOST_STEPS: usize = 8;
@@ -69,8 +67,8 @@ pub async fn measure(disk: &Arc<MeteredDisk>, workers: &Workers, enough: f64) ->
 
 async fn create(disk: Arc<MeteredDisk>, workers: &Workers) -> io::Result<Arc<dyn File>> {
     let create = move || {
-        let file = disk.create(NAME)?;
-        disk.remove(NAME)?;
+        let file = disk.create(PROBE_FILE)?;
+        disk.remove(PROBE_FILE)?;
         Ok(file.into())
     };
     workers.blocking(create).await

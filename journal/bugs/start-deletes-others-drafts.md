@@ -1,0 +1,13 @@
+# A node deleted every `*.draft` in its data folder
+
+**State:** mended.
+
+**How it showed.** A node was started with a `--dir` whose `data` folder also held a user's `thesis.draft`. The file was gone afterwards.
+
+**Cause.** `PackStore::open` took every name that ends in `.draft` for an unfinished file of its own.
+
+**Fix.** It deletes only the names that a node gives: a pack's number in eight digits or more, `scratch-N.draft` and `speed.draft`.
+
+**Test.** `crates/storage/tests/versions.rs`, `a_start_deletes_only_the_drafts_that_a_node_makes`.
+
+**Cost.** None. A user's file with exactly one of those names, such as `20270102.draft`, still cannot be told from a node's.
