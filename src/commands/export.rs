@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus};
+use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus, ON_SEVERAL_SNAPSHOTS};
 use phantom_client::{Client, fresh_key};
 use serde_json::json;
 
@@ -76,10 +76,17 @@ impl Args {
         for (batch, mut pending) in by_batch {
             while !pending.is_empty() {
                 let jobs = next_to_end(client, batch, &mut pending).await?;
-                if !self.join {
-                    export(jobs.iter().map(|job| job.id).collect(), ended.len()).await?;
+                // After a rerun, the jobs of a batch may be on several snapshots. Only the leader knows which are where.
+                let mut parts = vec![jobs];
+                while let Some(mut jobs) = parts.pop() {
+                    let ids = jobs.iter().map(|job| job.id).collect();
+                    match if self.join { Ok(()) } else { export(ids, ended.len()).await.map(drop) } {
+                        Err(error) if error.message == ON_SEVERAL_SNAPSHOTS && jobs.len() > 1 => {
+                            parts.extend([jobs.split_off(jobs.len() / 2), jobs]);
+                        }
+                        outcome => outcome.map(|()| ended.extend(jobs))?,
+                    }
                 }
-                ended.extend(jobs);
             }
         }
         if self.join {

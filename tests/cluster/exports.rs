@@ -252,3 +252,33 @@ fn a_failed_jobs_earlier_table_goes_even_if_the_export_is_refused_another_folder
     ensure!(files_under(&fixture.path("out/parts"))?.is_empty());
     Ok(())
 }
+
+#[test]
+fn a_batch_that_was_finished_on_a_reloaded_snapshot_is_exported() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1 --failure-timeout 60s")?;
+    let load = || fixture.command("load g --model rmat --edges 1000").succeed();
+    load()?;
+    let jobs = [
+        json!({"name": "early", "algorithm": "cc"}),
+        json!({"name": "late", "algorithm": "degree"}),
+        json!({"name": "reader", "algorithm": "cc", "uses": {"e": "early"}, "where": "e.id > 3"}),
+    ];
+    // No job can be done while one of the two nodes is frozen.
+    let nodes = fixture.cluster.status()?.nodes;
+    nodes[0].signal("STOP")?;
+    fixture.submit("g", &jobs)?.succeed()?;
+    fixture.command("cancel --batch 1").succeed()?;
+    nodes[0].signal("CONT")?;
+    fixture.command("rerun 1").succeed()?;
+    fixture.await_job("early", |job| job.state == "done")?;
+
+    fixture.command("rm --graph g").succeed()?;
+    load()?;
+    fixture.command("rerun --batch 1").succeed()?;
+    fixture.await_job("late", |job| job.state == "done")?;
+    export(&fixture, "--batch 1").fail(&["2 results were exported", "submit both again"])?;
+    for name in ["early", "late"] {
+        ensure!(fixture.path("out").join(name).join("_SUCCESS").exists(), "{name} has no table");
+    }
+    Ok(())
+}

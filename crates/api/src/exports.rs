@@ -5,6 +5,10 @@ use utoipa::ToSchema;
 
 use crate::JobId;
 
+/// The message that refuses an export whose results are on more than one snapshot, as those of one batch may be after a
+/// rerun. Nothing has been written then, and they can be exported apart.
+pub const ON_SEVERAL_SNAPSHOTS: &str = "the jobs of one export must be on one snapshot";
+
 /// Asks for results to be written as Parquet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
-    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, Result,
+    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Result,
 };
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};
@@ -131,7 +131,7 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
         jobs.push(EndedJob { id, line: job.line.clone(), submitted_at, output });
     }
     if snapshots.len() > 1 {
-        return invalid("the jobs of one export must be on one snapshot");
+        return invalid(ON_SEVERAL_SNAPSHOTS);
     }
     // Jobs that have no result may have outlived their snapshot.
     let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);

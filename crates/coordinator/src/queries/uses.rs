@@ -66,7 +66,9 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
 fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use) -> Result<Object, Cause> {
     let job = view.tables.jobs.job(used.job).or(Err(Cause::Permanent("which has been removed")))?;
     match job.end {
-        _ if job.snapshot != dependant.snapshot => Err(Cause::Permanent("which is on another snapshot")),
+        _ if job.snapshot != dependant.snapshot => Err(Cause::Permanent(
+            "which is on another snapshot; `rerun` does not move a job that has its result, so submit both again",
+        )),
         None => Err(Cause::Unfinished),
         Some((_, End::Failed(_))) => Err(Cause::Permanent("which failed")),
         Some((_, End::Cancelled)) => Err(Cause::Permanent("which was cancelled")),
