@@ -170,9 +170,11 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it has just reported");
         let mut is_to_blame =
             lanes == 1 && was_narrowed && attempt.has_run_alone && !self.replication.is_copying();
-        if is_to_blame && attempt.follows_stopped_work {
-            for job in pass.jobs() {
-                is_to_blame &= !self.members.crashes_mut().excuse_over_memory(job);
+        for job in pass.jobs().filter(|_| lanes == 1) {
+            let crashes = self.members.crashes_mut();
+            let own = crashes.replace_own_pass(job, id).map(Work::Pass);
+            if is_to_blame && attempt.follows.iter().any(|work| Some(work) != own.as_ref()) {
+                is_to_blame = !crashes.excuse_over_memory(job);
             }
         }
         if is_to_blame {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 
-use crate::ids::{LoadKey, NodeId};
+use crate::ids::{LoadKey, NodeId, PassId};
 
 /// After crashes on this many occasions, with no checkpoint between them, a job runs alone.
 const CRASHES_TO_ISOLATE: usize = 2;
@@ -79,6 +79,8 @@ struct Evidence {
     furthest: u64,
     /// How often it has reached the memory limit just after other work was stopped.
     excuses: u32,
+    /// The latest pass in whose only lane it has reached the limit. It may run again as another pass.
+    own_pass: Option<PassId>,
 }
 
 /// Crashes under the same work.
@@ -180,6 +182,11 @@ impl CrashLog {
     /// Notes that a job's pass reached a node's memory limit, and says whether it had done so before.
     pub fn note_over_memory(&mut self, job: JobId) -> bool {
         !self.over_memory.insert(job)
+    }
+
+    /// Notes that a job has reached the limit in the only lane of a pass. Returns the last pass in which it did so.
+    pub fn replace_own_pass(&mut self, job: JobId, pass: PassId) -> Option<PassId> {
+        self.evidence.entry(Suspect::Job(job)).or_default().own_pass.replace(pass)
     }
 
     /// Notes that a job may have reached the limit for memory that stopped work still held. Says whether to try it again.

@@ -51,9 +51,9 @@ pub struct Attempt {
     pub progress: Progress,
     /// Whether no other attempt has shared a node with it, so that it alone is to blame if one runs out of memory.
     pub has_run_alone: bool,
-    /// Whether other work was stopped on its nodes just before it began. A node waits for a stopped run, but cannot
+    /// The other work that was stopped on its nodes just before it began. A node waits for a stopped run, but cannot
     /// tell which requests from other nodes were that run's, so some of its memory may not be free yet.
-    pub follows_stopped_work: bool,
+    pub follows: Vec<Work>,
     /// The members that have yet to report their part complete.
     pub(super) unfinished: BTreeSet<NodeId>,
     /// While a member is silent and the attempt is stalled: what the others have reported meanwhile.

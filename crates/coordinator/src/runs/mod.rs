@@ -152,8 +152,9 @@ impl Runs {
             has_run_alone = false;
         }
         self.stops.retain(|_, (_, at)| cx.now() < *at + LINGERING);
-        let follows_stopped_work =
-            self.stops.iter().any(|(other, (its, _))| *other != work && its.overlaps(group.nodes()));
+        let follows =
+            self.stops.iter().filter(|&(other, (its, _))| *other != work && its.overlaps(group.nodes()));
+        let follows = follows.map(|(other, _)| other.clone()).collect();
         let attempt = Attempt {
             run,
             work,
@@ -166,7 +167,7 @@ impl Runs {
             started_at: cx.now(),
             progress,
             has_run_alone,
-            follows_stopped_work,
+            follows,
             deferred: None,
         };
         members.engage(&attempt.nodes());
@@ -283,7 +284,7 @@ impl Runs {
         match fault {
             Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::Inaccessible(..) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
-            Fault::OutOfMemory(_) if attempt.has_run_alone && !attempt.follows_stopped_work => true,
+            Fault::OutOfMemory(_) if attempt.has_run_alone && attempt.follows.is_empty() => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
                 let (count, counted_at) = self.faults.entry(attempt.work.clone()).or_default();
                 // Of many disks that fill at one moment, each attempt may meet another, with no rest in between.

@@ -202,7 +202,7 @@ fn a_job_does_not_fail_for_reaching_the_memory_limit_just_after_another_was_stop
     rig.fail(0, too_much());
     let [first] = rig.running()[..] else { panic!("one job runs alone") };
     rig.fail(1, too_much());
-    assert_eq!(rig.job(first).error, None);
+    assert_ne!(rig.job(first).state, JobState::Failed);
     rig.finish();
     rig.finish();
     assert_eq!(rig.states(), [JobState::Done, JobState::Done]);
