@@ -146,7 +146,7 @@ fn rows_with_all_aliases(edges: String, algorithm: &str, condition: &str) -> Res
     let aliases = Vec::from_iter((0..16).map(|number| format!("u{number}")));
     let uses = Json::from_iter(aliases.iter().map(|alias| (alias, 1)));
     let filter = Vec::from_iter(aliases.iter().map(|alias| condition.replace('@', alias))).join(" AND ");
-    let job = json!({"algorithm": "degree", "uses": uses, "where": filter});
+    let job = json!({"user": "reader", "algorithm": "degree", "uses": uses, "where": filter});
     let batch: Json = fixture.submit("wide", &[job])?.arg("--wait").json()?;
     let endless = fixture.job("endless")?;
     ensure!(endless.state != "failed", "{endless:?}");
