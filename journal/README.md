@@ -263,6 +263,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
 - [A checkpoint was resumed at another width, and jobs got each other's answers](bugs/pause-then-crash-swaps-searches.md)
 - [A power cut undid a download, or the removal of a stale one](bugs/power-cut-undoes-download.md)
+- [Warnings about the values of vertex properties were nearly always lost](bugs/property-warnings-lost.md)
 - [Python took a frame for its labels, and a removed graph for its successor](bugs/python-frames-and-stale-graph.md)
 - [`ids=[None]` returned every row](bugs/python-null-id-gives-all.md)
 - [Dropping a Python object stopped or deleted its cluster](bugs/python-restart-stops-cluster.md)
@@ -283,6 +284,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A rerun that waited for its snapshot's load failed when the leader changed](bugs/rerun-during-load-and-new-leader.md)
 - [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
 - [A rerun of a batch during its load left a dependent job failed](bugs/rerun-leaves-dependant-failed.md)
+- [A batch that was finished on a reloaded snapshot could not be exported](bugs/rerun-on-reloaded-snapshot-splits-batch.md)
 - [`submit --out` succeeded without the table of a job that had been rerun](bugs/rerun-under-submit-out.md)
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
@@ -313,6 +315,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Passes on many groups took every slot](bugs/stacked-groups-take-every-slot.md)
 - [A stale host name put both copies of an output on one machine](bugs/stale-name-stores-one-copy.md)
 - [A standby refused Prometheus, so the alert for no leader could not fire](bugs/standby-refuses-metrics.md)
+- [A node deleted every `*.draft` in its data folder](bugs/start-deletes-others-drafts.md)
 - [A starved host made a sound disk seem slow](bugs/starved-host-slows-disks.md)
 - [`values` and the tail were written over if the device gave the same wrong bytes three times](bugs/steady-misread-overwrites-values.md)
 - [Nodes that were stopped before their disks were mounted left their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
@@ -338,6 +341,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
 - [One user's short jobs made the nightly load, or a long job, take many times as long](bugs/users-delay-nightly-load.md)
 - [Two users within their quotas filled etcd, and nobody could lead](bugs/users-fill-etcd.md)
+- [A filter on used results took nodes past their limit, and failed another user's job](bugs/uses-fails-others-jobs.md)
 - [A UUID column equalled no literal](bugs/uuid-never-equal.md)
 - [`verify --subgraph` called a right answer wrong](bugs/verify-subgraph-refuses-samples.md)
 - [A waiting client took another batch's results for its own](bugs/waiting-client-takes-another-batch.md)

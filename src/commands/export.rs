@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus};
+use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus, ON_SEVERAL_SNAPSHOTS};
 use phantom_client::{Client, fresh_key};
 use serde_json::json;
 
@@ -77,10 +77,16 @@ impl Args {
         for mut pending in by_batch.into_values() {
             while !pending.is_empty() {
                 let jobs = next_to_end(client, &mut pending).await?;
-                if !self.join {
-                    export(&jobs, ended.len()).await?;
+                // After a rerun, the jobs of a batch may be on several snapshots. Only the leader knows which are where.
+                let mut parts = vec![jobs];
+                while let Some(mut jobs) = parts.pop() {
+                    match if self.join { Ok(()) } else { export(&jobs, ended.len()).await } {
+                        Err(error) if error.message == ON_SEVERAL_SNAPSHOTS && jobs.len() > 1 => {
+                            parts.extend([jobs.split_off(jobs.len() / 2), jobs]);
+                        }
+                        outcome => outcome.map(|()| ended.extend(jobs))?,
+                    }
                 }
-                ended.extend(jobs);
             }
         }
         if self.join {

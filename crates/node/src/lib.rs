@@ -55,6 +55,7 @@ mod session;
 mod sum;
 mod topology;
 mod upkeep;
+mod used;
 mod watchdog;
 
 use std::sync::Arc;
