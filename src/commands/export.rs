@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus};
+use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus, ON_SEVERAL_SNAPSHOTS};
 use phantom_client::{Client, fresh_key};
 use serde_json::json;
 
@@ -64,26 +64,29 @@ impl Args {
                 to: to.clone(),
                 with: with.clone(),
                 join: *join,
+                submitted_at: jobs.first().map(|job| job.submitted_at),
                 ..Default::default()
             };
             let watch = |progress: f64, waiting: Option<String>| {
                 bar.set_position((1000.0 * (before as f64 + progress * share) / wanted.len() as f64) as u64);
                 bar.set_message(waiting.unwrap_or_default());
             };
-            client.export(&request, watch).await?;
-            match jobs.first() {
-                Some(job) => client.check_identity(job).await,
-                None => Ok(()),
-            }
+            client.export(&request, watch).await
         };
         let mut ended = Vec::new();
         for mut pending in by_batch.into_values() {
             while !pending.is_empty() {
                 let jobs = next_to_end(client, &mut pending).await?;
-                if !self.join {
-                    export(&jobs, ended.len()).await?;
+                // After a rerun, the jobs of a batch may be on several snapshots. Only the leader knows which are where.
+                let mut parts = vec![jobs];
+                while let Some(mut jobs) = parts.pop() {
+                    match if self.join { Ok(()) } else { export(&jobs, ended.len()).await } {
+                        Err(error) if error.message == ON_SEVERAL_SNAPSHOTS && jobs.len() > 1 => {
+                            parts.extend([jobs.split_off(jobs.len() / 2), jobs]);
+                        }
+                        outcome => outcome.map(|()| ended.extend(jobs))?,
+                    }
                 }
-                ended.extend(jobs);
             }
         }
         if self.join {

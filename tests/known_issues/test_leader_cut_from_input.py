@@ -2,7 +2,9 @@
 
 import os
 import subprocess
+import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import boto3
 import pytest
@@ -24,8 +26,31 @@ def start_s3(address: str):
     s3.put_object(Bucket="graphs", Key="edges.csv", Body=b"src,dst\n1,2\n")
 
 
+class Refusal(BaseHTTPRequestHandler):
+    """An S3 that knows nobody's credentials."""
+
+    def do_GET(self):
+        body = b"<Error><Code>InvalidAccessKeyId</Code></Error>"
+        self.send_response(403)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body if self.command == "GET" else b"")
+
+    do_HEAD = do_GET
+
+
 def offers(cluster: Machines) -> int:
     return sum((SCRATCH / f"{head.name}.log").read_text().count(GIVES_WAY) for head in cluster.heads)
+
+
+def assert_a_load_succeeds(cluster: Machines):
+    end = time.monotonic() + 150
+    loads: list[subprocess.CompletedProcess] = []
+    while (left := end - time.monotonic()) > 0 and all(load.returncode for load in loads):
+        loads.append(cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=left))
+    assert loads[-1].returncode == 0, f"no load succeeded; the first said: {loads[0].stderr[-200:]}"
+    # A request is let through, and fails, if in one round no standby has an answer within five seconds.
+    require(len(loads) == 1, f"only a later load succeeded; the first said: {loads[0].stderr[-200:]}")
 
 
 def cut_from_s3(heads):
@@ -38,14 +63,25 @@ def test_a_leader_that_alone_cannot_reach_s3_gives_way():
     start_s3(network.CLIENTS)
     cluster = Machines(2)
     until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
-    end = time.monotonic() + 150
-    loads = []
     with cut_from_s3([until("a leader", cluster.leader)]):
-        while (left := end - time.monotonic()) > 0 and all(load.returncode for load in loads):
-            loads.append(cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=left))
-    assert loads[-1].returncode == 0, f"no load succeeded; the first said: {loads[0].stderr[-200:]}"
-    # A request is let through, and fails, if in one round no standby has an answer within five seconds.
-    require(len(loads) == 1, f"only a later load succeeded; the first said: {loads[0].stderr[-200:]}")
+        assert_a_load_succeeds(cluster)
+
+
+@pytest.mark.slow
+@pytest.mark.needs("etcd", "nft")
+def test_a_leader_whose_credentials_alone_are_refused_gives_way():
+    start_s3(network.CLIENTS)
+    cluster = Machines(2)
+    until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
+    threading.Thread(
+        target=ThreadingHTTPServer((network.CLIENTS, 5001), Refusal).serve_forever, daemon=True
+    ).start()
+    leader = until("a leader", cluster.leader)
+    chain = "type nat hook prerouting priority -100;"
+    rule = f"ip saddr {leader.address} tcp dport 5000 dnat to {network.CLIENTS}:5001;"
+    diverted = subprocess.run(["nft", f"table ip refusal {{ chain divert {{ {chain} {rule} }}; }}"])
+    require(diverted.returncode == 0, "connections cannot be diverted")
+    assert_a_load_succeeds(cluster)
 
 
 @pytest.mark.slow
@@ -90,6 +126,33 @@ def test_no_leader_gives_way_for_a_bucket_that_is_missing_or_that_no_standby_rea
         keep_loading("s3://graphs/edges.csv")
 
 
+def assert_waits_out_an_outage(cluster: Cluster, *command):
+    """Runs a command on a new coordinator, which alone finds nothing at its endpoint for the first 25 s."""
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5001"
+    cluster.restart_coordinator()
+    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    # All servers of one process have the same buckets.
+    threading.Timer(25, ThreadedMotoServer("127.0.0.1", port=5001, verbose=False).start).start()
+    ran = cluster.attempt(*command, seconds=150)
+    assert ran.returncode == 0, f"it failed, or had not ended: {ran.stderr[-200:]}"
+
+
+@pytest.mark.slow
+def test_a_load_waits_for_the_only_coordinator_to_reach_s3_for_the_first_time():
+    start_s3("127.0.0.1")
+    assert_waits_out_an_outage(Cluster(2), "load", "g", "--edges", "s3://graphs/edges.csv")
+
+
+@pytest.mark.slow
+def test_an_export_waits_for_the_only_coordinator_to_reach_s3_for_the_first_time():
+    start_s3("127.0.0.1")
+    cluster = Cluster(2)
+    cluster.run("load", "g", "--edges", write_file("src,dst\n1,2\n"))
+    cluster.run("submit", "g", cluster.batch({"name": "cc", "algorithm": "cc"}), "--wait")
+    assert_waits_out_an_outage(cluster, "export", cluster.job("cc")["id"], "--to", "s3://graphs/night")
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(reason="only a coordinator surveys a load's input")
 def test_a_load_goes_on_although_the_only_coordinator_cannot_reach_s3():
     start_s3("127.0.0.1")

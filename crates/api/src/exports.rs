@@ -5,6 +5,10 @@ use utoipa::ToSchema;
 
 use crate::JobId;
 
+/// The message that refuses an export whose results are on more than one snapshot, as those of one batch may be after a
+/// rerun. Nothing has been written then, and they can be exported apart.
+pub const ON_SEVERAL_SNAPSHOTS: &str = "the jobs of one export must be on one snapshot";
+
 /// Asks for results to be written as Parquet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +25,9 @@ pub struct ExportRequest {
     /// Writes one table with a row for every vertex, instead of one for each job in a folder of its name.
     #[serde(default)]
     pub join: bool,
+    /// When the first of the jobs was submitted, if the caller knows. It travels in the query.
+    #[serde(skip)]
+    pub submitted_at: Option<u64>,
     /// The user whose token came with it. The server sets it, and leaves it empty for the operator.
     #[serde(skip)]
     pub user: Option<String>,

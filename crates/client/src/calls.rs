@@ -10,7 +10,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Client, fresh_key};
+use crate::Client;
+use crate::leader::Tries;
 
 impl Client {
     /// The cluster's processes and their health.
@@ -28,27 +29,34 @@ impl Client {
     /// Drains a node, and waits until it has left the cluster.
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
         let path = format!("/v1/nodes/{}/drain", escape(node));
-        let key = fresh_key();
-        let is_listed = async || -> Result<bool> {
-            Ok(self.status().await?.nodes.iter().any(|listed| listed.process.id == node))
-        };
-        let forgotten = |error: Error| {
-            match error.kind {
-            ErrorKind::NotFound => ErrorKind::Conflict.because(format!(
-                "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
-                 its disk until `phantom status` shows the other nodes with no copy missing"
-            )),
-            _ => error,
-        }
-        };
-        self.post_as::<()>(&key, &path, &()).await?;
+        let mut tries = Tries::of_new_command();
+        let lists_node = |status: &Status| status.nodes.iter().any(|listed| listed.process.id == node);
+        self.post_as::<()>(&mut tries, &path, &()).await?;
+        let mut listed_in = None;
         loop {
-            while is_listed().await? {
+            let status = self.status().await?;
+            if lists_node(&status) {
+                listed_in = Some(status.term_id).filter(|id| !id.is_empty());
                 tokio::time::sleep(Duration::from_millis(250)).await;
+                continue;
             }
             // A catalogue that has forgotten the node does not list it either. Only the one that took the drain has its receipt.
-            self.post_as::<()>(&key, &path, &()).await.map_err(forgotten)?;
-            if !is_listed().await? {
+            let repeated = self.post_as::<()>(&mut tries, &path, &()).await;
+            let status = self.status().await?;
+            match repeated {
+                Ok(()) => {}
+                Err(error) if error.kind.is_passing() => return Err(error),
+                // A drain may outlast its receipt. Within one term, nothing else takes a node off the list.
+                Err(_) if listed_in.as_ref() == Some(&status.term_id) && !lists_node(&status) => {}
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    return Err(ErrorKind::Conflict.because(format!(
+                        "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
+                         its disk until `phantom status` shows the other nodes with no copy missing"
+                    )));
+                }
+                Err(error) => return Err(error),
+            }
+            if !lists_node(&status) {
                 return Ok(());
             }
         }
@@ -66,9 +74,9 @@ impl Client {
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<Graph> {
         self.learn_standbys().await?;
-        let key = fresh_key();
+        let mut tries = Tries::of_new_command();
         loop {
-            match self.post_as(&key, "/v1/graphs?wait=1", request).await? {
+            match self.post_as(&mut tries, "/v1/graphs?wait=1", request).await? {
                 Load::Loading { progress, waiting } => watch(progress, waiting),
                 Load::Done { graph } => return Ok(graph),
             }
@@ -198,11 +206,11 @@ impl Client {
         request: &ExportRequest,
         mut watch: impl FnMut(f64, Option<String>),
     ) -> Result<()> {
+        let condition = request.submitted_at.map(|time| format!("&submitted_at={time}")).unwrap_or_default();
+        let path = format!("/v1/exports?wait=1{condition}");
         self.learn_standbys().await?;
-        let key = fresh_key();
-        while let Export::Running { progress, waiting } =
-            self.post_as(&key, "/v1/exports?wait=1", request).await?
-        {
+        let mut tries = Tries::of_new_command();
+        while let Export::Running { progress, waiting } = self.post_as(&mut tries, &path, request).await? {
             watch(progress, waiting);
         }
         Ok(())
@@ -253,11 +261,16 @@ impl Client {
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.post_as(&fresh_key(), path, body).await
+        self.post_as(&mut Tries::of_new_command(), path, body).await
     }
 
-    /// As [`Self::post`], for one of the requests of the command with this key.
-    async fn post_as<T: DeserializeOwned>(&self, key: &str, path: &str, body: &impl Serialize) -> Result<T> {
+    /// As [`Self::post`], for one of the requests of a command that takes several.
+    async fn post_as<T: DeserializeOwned>(
+        &self,
+        tries: &mut Tries,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
         let body = serde_json::to_vec(body).expect("requests are plain JSON");
         // The server would hang up in the middle of the body, which looks like a failure that is worth a retry.
         if body.len() > MAX_BATCH_BYTES {
@@ -265,11 +278,12 @@ impl Client {
                 format!("the request has {} bytes, and may have {MAX_BATCH_BYTES}; split it", body.len());
             return Err(ErrorKind::Invalid.because(reason));
         }
-        parse(&self.coordinators.call(Method::POST, path, Some(key), body.into()).await?)
+        parse(&self.coordinators.call(Method::POST, path, Some(tries), body.into()).await?)
     }
 
     async fn delete(&self, path: &str) -> Result<()> {
-        parse(&self.coordinators.call(Method::DELETE, path, Some(&fresh_key()), Bytes::new()).await?)
+        let mut tries = Tries::of_new_command();
+        parse(&self.coordinators.call(Method::DELETE, path, Some(&mut tries), Bytes::new()).await?)
     }
 }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use phantom_api::{ErrorKind, Result, Status};
+use phantom_api::{ErrorKind, Moment, Result, Status};
 use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
 use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
@@ -32,6 +32,7 @@ use self::recall::{LONG_RECALLS, Recalled};
 use crate::Config;
 use crate::cluster::Cluster;
 use crate::context::Effects;
+use crate::fingerprint::Fingerprint;
 use crate::ids::SessionId;
 use crate::keepers::{Content, Keepers, Part};
 use crate::scheduler::Scheduler;
@@ -66,7 +67,11 @@ pub struct Experience {
 pub struct Leadership {
     state: Mutex<State>,
     leader: Leader,
+    /// See [`Status::term_id`].
+    term_id: String,
     started: Instant,
+    /// When it took over, by this process's clock and by the cluster's.
+    took_over: (Instant, Moment),
     failure_timeout: Duration,
     experience: Arc<Mutex<Experience>>,
     deferred: mpsc::UnboundedSender<Deferred>,
@@ -142,8 +147,11 @@ impl Leadership {
         let term = Term(leader.term());
         let now = started.elapsed();
         let failure_timeout = config.failure_timeout;
+        // A store that has gone back may give one process the same term twice.
+        let term_id = Fingerprint::of(&(config.seed, term.0, now)).as_str()[..16].to_owned();
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        let took_over = (started + now, cluster.view().cx.first_moment());
         let state = Mutex::new(State {
             cluster,
             outboxes: BTreeMap::new(),
@@ -157,7 +165,9 @@ impl Leadership {
         let leadership = Arc::new(Self {
             state,
             leader,
+            term_id,
             started,
+            took_over,
             failure_timeout,
             experience,
             deferred,
@@ -195,6 +205,12 @@ impl Leadership {
         outcome
     }
 
+    /// The present. No receipt that is made from now on has an earlier uptime. This does not wait for the state.
+    pub fn moment(&self) -> Moment {
+        let (instant, first) = self.took_over;
+        Moment { uptime: first.uptime + instant.elapsed().as_millis() as u64, ..first }
+    }
+
     /// Reads the state as it is, which may not be durable yet.
     pub fn peek<T>(&self, read: impl FnOnce(View) -> T) -> T {
         read(self.state.lock().cluster.view())
@@ -216,7 +232,7 @@ impl Leadership {
             cluster.check_not_lost()?;
             let is_trusted = cluster.check_readable().is_ok() && cluster.check_history().is_ok();
             self.has_answered.fetch_or(is_trusted, Relaxed);
-            Ok(cluster.status())
+            Ok(Status { term_id: self.term_id.clone(), ..cluster.status() })
         };
         self.answer(status).await
     }

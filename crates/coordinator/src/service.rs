@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, Command, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph,
-    JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange,
-    Result, Rows, RowsRequest, Service, Source, Status, Submission, Token, async_trait,
+    Batch, BatchId, BatchReport, Command, Error, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest,
+    Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
+    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
 };
+use phantom_io::tables::Outage;
 use phantom_protocol::PickRows;
+use phantom_runtime::mounts::Turn;
 use serde::Serialize;
 
 use crate::cluster::Cluster;
@@ -30,6 +32,11 @@ impl Coordinator {
     /// What names the receipt of this call, if it is a try of a command.
     fn ticket(&self, subject: Subject, arguments: &impl Serialize) -> Option<Ticket> {
         self.command.as_ref().map(|command| Ticket::new(command, subject, arguments))
+    }
+
+    /// Whether this call is a try that quotes a leader's clock.
+    fn is_timed(&self) -> bool {
+        self.command.as_ref().is_some_and(|command| command.timing.is_some())
     }
 
     /// Makes a change that has no answer, once for each command.
@@ -53,6 +60,15 @@ impl Coordinator {
         self.leadership()?.ask(settle).await
     }
 
+    /// The durable `outcome` of a command whose tries are timed, if it has one. Finding none costs no write.
+    async fn ended<T>(&self, outcome: impl Fn(View) -> Option<Result<T>>) -> Result<Option<T>> {
+        let leadership = self.leadership()?;
+        if !self.is_timed() || leadership.peek(&outcome).is_none() {
+            return Ok(None);
+        }
+        leadership.query(|view, _| outcome(view).transpose()).await
+    }
+
     /// Plans a load, or follows the plan that an earlier request with this `key` began. Says why, if it is not ready yet.
     async fn plan(
         &self,
@@ -67,16 +83,32 @@ impl Coordinator {
             }
             (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
         };
-        let workers = self.workers.clone();
-        let survey = move || source::plan(input);
-        let work = async move {
-            match turn {
-                Some(turn) => turn.call(survey).await,
-                None => workers.blocking(survey).await,
-            }
-        };
+        let work = self.clone().survey(input, turn, mounts.clone());
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
+    }
+
+    /// Surveys an `input`, in a `turn` at its `mounts` if it is files. If that fails on an S3 endpoint which turns out to be no
+    /// wrong one, it is done again with the patience that an outage gets.
+    async fn survey(
+        self,
+        input: Source,
+        turn: Option<Turn>,
+        mounts: String,
+    ) -> Result<source::Planned, String> {
+        let paths = if let Source::Files(files) = &input { files.paths() } else { Vec::new() };
+        let survey = move || source::plan(input);
+        let Some(turn) = turn else { return self.workers.blocking(survey).await };
+        let unanswered = Outage::unanswered_by_a_stranger();
+        let planned = turn.call(survey.clone()).await;
+        if planned.is_err()
+            && Outage::unanswered_by_a_stranger() > unanswered
+            && let Ok(leadership) = self.leadership()
+            && self.stores.confirm_endpoint(&leadership, &paths).await
+        {
+            return self.survey_turns.turn_at(&mounts).await.call(survey).await;
+        }
+        planned
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
@@ -159,6 +191,36 @@ impl Service for Coordinator {
             self.settle(ticket, Err(refusal.clone())).await?;
         }
         outcome
+    }
+
+    async fn ended_load(&self, request: &LoadRequest) -> Result<Option<Graph>> {
+        let Some(ticket) = self.ticket(Subject::Load, &request.key) else { return Ok(None) };
+        self.ended(|view| snapshots::ended_load(view, request, &ticket)).await
+    }
+
+    async fn has_exported(&self, request: &ExportRequest) -> Result<bool> {
+        let ticket = self.ticket(Subject::Export, &request.key);
+        let outcome = |view: View| {
+            view.outcome_of(ticket.as_ref()).or_else(|| view.check_is_new(ticket.as_ref()).err().map(Err))
+        };
+        Ok(self.ended(outcome).await?.is_some())
+    }
+
+    async fn note_refusal(&self, target: Target, refusal: &Error) -> Result<()> {
+        if !self.is_timed() || refusal.kind.is_passing() {
+            return Ok(());
+        }
+        match target {
+            Target::Load(key) => self.settle(self.ticket(Subject::Load, &key), Err(refusal.clone())).await,
+            Target::Export(key) => {
+                self.settle(self.ticket(Subject::Export, &key), Err(refusal.clone())).await
+            }
+            Target::Job(id) => {
+                let ticket = self.ticket(Subject::Job(id), &()).expect("it is a command");
+                self.leadership()?.act(|cluster| cluster.close_command(&ticket));
+                Ok(())
+            }
+        }
     }
 
     async fn loads(&self) -> Result<Vec<LoadStatus>> {
@@ -275,8 +337,16 @@ impl Service for Coordinator {
         if let Some(outcome) = leadership.peek(|view| view.outcome_of(ticket.as_ref())) {
             return leadership.ask(|_| outcome.map(|_| Export::Done)).await;
         }
-        let outcome =
-            exporter::export(leadership, &self.workers, &self.export_turns, request, patience).await;
+        let outcome = exporter::export(
+            leadership,
+            &self.workers,
+            &self.export_turns,
+            &self.stores,
+            request,
+            ticket.clone(),
+            patience,
+        )
+        .await;
         if !matches!(outcome, Ok(Export::Running { .. })) {
             self.settle(ticket, outcome.clone().map(drop)).await?;
         }
@@ -315,8 +385,10 @@ impl Service for Coordinator {
         Ok(self.stores.hold(&self.leadership()?, paths).await)
     }
 
-    async fn check_lead(&self) -> Result<()> {
-        self.leadership()?.check_not_lost()
+    async fn check_lead(&self) -> Result<Moment> {
+        let leadership = self.leadership()?;
+        leadership.check_not_lost()?;
+        Ok(leadership.moment())
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {

@@ -28,7 +28,7 @@ use crate::probe::{self, probe};
 use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
 use crate::run::Run;
-use crate::running::RunHandle;
+use crate::running::{RunHandle, with_its_drivers};
 use crate::{export, load, memory, pass, sum, upkeep};
 
 /// How a session ended.
@@ -153,11 +153,13 @@ impl Session {
             Order::Load(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();
                 let open = self.node.open_loads.of(order.load);
+                let input = load::reader(&self.node, &order);
+                let own_input = input.clone();
                 self.start(id, |run| async move {
-                    let (graph, summary) = load::load(&run, order, open).await?;
+                    let (graph, summary) = load::load(&run, order, open, own_input).await?;
                     Ok(Event::Loaded(graph.map(|graph| cell.lock().insert(graph.into()).census), summary))
                 });
-                self.runs.get_mut(&id).expect("it has just started").is_load = true;
+                self.runs.get_mut(&id).expect("it has just started").input = Some(input);
             }
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {
@@ -302,7 +304,7 @@ impl Session {
         reports.report_processor_time();
         let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
         // Each layer below would hold another copy of it, and all of those would be on the stack at once.
-        let work = Box::pin(work(run));
+        let work = with_its_drivers(&holders, Box::pin(work(run)));
         let task = self.tasks.spawn(async move {
             let fault = match memory::run_within_budget(&node, precedence, work).await {
                 Ok(event) => return reports.send(Report::Run(id, event)),

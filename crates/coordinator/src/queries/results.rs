@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
-    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, Result,
+    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Result,
 };
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};
@@ -119,6 +119,12 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
         if request.user.is_some() && job.line.user != request.user {
             return Err(ErrorKind::Forbidden.because(format!("job {id} is another user's")));
         }
+        let submitted_at = view.tables.jobs.batch_of(job).submitted_at;
+        if jobs.is_empty() && request.submitted_at.is_some_and(|expected| expected != submitted_at) {
+            return Err(ErrorKind::NotFound.because(format!(
+                "the cluster has forgotten job {id}, and has given its id to another; submit it again"
+            )));
+        }
         let output = match output_of(job) {
             Err(error) if request.join || job.end.is_none() => return Err(error),
             outcome => outcome.ok().map(|(output, _)| output),
@@ -127,11 +133,10 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             return Err(ErrorKind::Lost.because(format!("job {id}: {LOST}")));
         }
         snapshots.extend(output.map(|_| job.snapshot));
-        let submitted_at = view.tables.jobs.batch_of(job).submitted_at;
         jobs.push(EndedJob { id, line: job.line.clone(), submitted_at, output });
     }
     if snapshots.len() > 1 {
-        return invalid("the jobs of one export must be on one snapshot");
+        return invalid(ON_SEVERAL_SNAPSHOTS);
     }
     // Jobs that have no result may have outlived their snapshot.
     let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -45,15 +44,22 @@ const PASSING_CODES: [&str; 6] = [
     "ServiceUnavailable",
     "SlowDown",
 ];
+/// The errors with which S3 refuses credentials whatever they are used for. `AccessDenied` is not one: it is also the answer
+/// to valid ones that may use only a part of the bucket.
+const CREDENTIAL_CODES: [&str; 6] = [
+    "ExpiredToken",
+    "InvalidAccessKeyId",
+    "InvalidToken",
+    "RequestTimeTooSkewed",
+    "SignatureDoesNotMatch",
+    "TokenRefreshRequired",
+];
 /// How the library reports answers that have no error's status, and would be the same at every try.
 const LASTING_ANSWERS: [&str; 3] =
     ["redirect without LOCATION", "non-partial response", "header contained non UTF-8 characters"];
 
 /// How many keys are looked at for one that starts in some way. One request lists more.
 const NEAR_NAMES: usize = 100;
-
-/// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
-static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
 
 /// Whether `path` names something in S3.
 pub fn is_s3(path: &str) -> bool {
@@ -69,7 +75,7 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
         let list = || store.list(Some(&key)).try_collect().map_err(explain);
         let below: Vec<_> = Outage::ride_out(false, list).await?;
-        HAS_ANSWERED.store(true, Relaxed);
+        Outage::note_endpoint_known();
         if below.is_empty() && !key.is_root() {
             let object = Outage::ride_out(false, || store.head(&key).map_err(explain)).await?;
             return Ok(vec![(url, object.size, version(&object))]);
@@ -103,7 +109,7 @@ pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
     let Object { store, key, .. } = Object::at(url)?;
     let prefix = key.clone();
     let listing = wait(async move { store.list_with_delimiter(Some(&prefix)).await.map_err(explain) })?;
-    HAS_ANSWERED.store(true, Relaxed);
+    Outage::note_endpoint_known();
     let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
     // Some programs stand an empty object in for the folder itself.
     let objects = listing.objects.iter().filter(|object| object.location != key);
@@ -145,7 +151,16 @@ pub(crate) fn reach(bucket: &str) -> Reach {
     let Ok(Object { store, key, .. }) = Object::at(&format!("{bucket}/_phantom_probe")) else {
         return Reach::Unknown;
     };
-    let Err(error) = wait(async move { store.head(&key).await }) else { return Reach::Answers };
+    probe(store, key)
+}
+
+fn probe(store: Arc<dyn ObjectStore>, key: Path) -> Reach {
+    // The errors of HEAD have no body, and so do not say what is wrong.
+    let Err(error) = wait(async move { store.get_range(&key, 0..1).await }) else { return Reach::Answers };
+    let text = error.to_string();
+    if CREDENTIAL_CODES.iter().any(|code| text.contains(&format!("<Code>{code}<"))) {
+        return Reach::Refuses;
+    }
     let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
     match causes.find_map(|cause| cause.downcast_ref::<HttpError>()).map(HttpError::kind) {
         None => Reach::Answers,
@@ -288,7 +303,7 @@ impl Writer {
         let mut writer = self.0.take().expect("only finishing takes it for good");
         let outcome = wait(async move { writer.shutdown().await });
         outcome.map_err(|error| error.downcast().map_or_else(|other| other, explain))?;
-        HAS_ANSWERED.store(true, Relaxed);
+        Outage::note_endpoint_known();
         Ok(())
     }
 }
@@ -441,7 +456,7 @@ fn explain(error: object_store::Error) -> io::Error {
         return io::Error::other(reason);
     }
     let is_answer_cut = http.is_some() && failed_request.is_none();
-    io::Error::other(Outage { reason, has_answered: is_busy || is_answer_cut || HAS_ANSWERED.load(Relaxed) })
+    io::Error::other(Outage::new(reason, is_busy || is_answer_cut))
 }
 
 /// As [`explain`], for a client that could not be made. Its settings are to blame, unless it was the part that reads the
@@ -522,6 +537,23 @@ mod tests {
         }
         let half_configured = AmazonS3Builder::new().with_bucket_name("bucket").with_access_key_id("id");
         assert_eq!(Outage::behind(&explain_setup(half_configured.build().unwrap_err())), None);
+    }
+
+    #[test]
+    fn credentials_that_are_not_valid_get_no_answer_that_counts() {
+        for (status, code, expected) in [
+            (403, "InvalidAccessKeyId", Reach::Refuses),
+            (403, "SignatureDoesNotMatch", Reach::Refuses),
+            (400, "ExpiredToken", Reach::Refuses),
+            (403, "AccessDenied", Reach::Answers),
+            (404, "NoSuchKey", Reach::Answers),
+            (503, "SlowDown", Reach::Answers),
+        ] {
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            let store =
+                answered_with(format!("HTTP/1.1 {status} X\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
+            assert_eq!(probe(Arc::new(store), "key".into()), expected, "{code}");
+        }
     }
 
     #[test]
