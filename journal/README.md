@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 **Mended**
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
 - [A backup of a blank or old catalogue replaced the good one](bugs/backup-of-blank-catalogue.md)
+- [`catalogue backup` and `generate` replaced files of the user's](bugs/backup-overwrites-any-file.md)
 - [One read-only disk and one stale address failed twelve jobs](bugs/bad-disk-and-cut-fail-jobs.md)
 - [One wrong read deleted a blob for good, even its last copy](bugs/bad-read-deletes-last-copy.md)
 - [A keeper's base was not tried if its writes had eight gaps](bugs/base-behind-many-gaps.md)
@@ -164,6 +165,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [An export waited for ever for memory](bugs/export-waits-behind-endless-jobs.md)
 - [A `result` that failed deleted the earlier copy](bugs/failed-result-deletes-copy.md)
 - [A failure during a drain stopped two sound machines](bugs/failure-during-drain-stops-cluster.md)
+- [One user's failed jobs filled the catalogue](bugs/failure-reasons-escape-job-bytes.md)
 - [A passing fault let a folder of a Delta table be loaded as plain files](bugs/fault-hides-enclosing-table.md)
 - [One job's filter of exactly 1 MiB failed every job in its pass](bugs/filter-at-limit-fails-pass.md)
 - [A filter read two things otherwise than SQL does](bugs/filter-differs-from-sql.md)
@@ -311,6 +313,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
 - [A node with the least memory that is accepted could pass it](bugs/smallest-node-passes-limit.md)
+- [The names of one user's columns filled the catalogue](bugs/snapshot-records-fill-catalogue.md)
 - [Jobs on several snapshots dropped each other's layouts for ever](bugs/snapshots-drop-each-others-layouts.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)

@@ -30,7 +30,7 @@ pub const KEY: &str = "key.pem";
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write; copy it to every machine
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = crate::commands::download::local_destination)]
     out: PathBuf,
     /// Names or addresses at which browsers and Prometheus will reach the coordinators
     #[arg(long = "host", value_name = "NAME", value_delimiter = ',')]

@@ -59,15 +59,18 @@ async fn back_up(file: &Path, target: &Target, console: &Console) -> Result<()> 
     Ok(())
 }
 
-/// Fails if `file` is a backup that may be the only record of what the `new` one lacks.
+/// Fails if `file` is no backup, or one that may be the only record of what the `new` one lacks.
 fn check_replaceable(file: &Path, new: &Backup) -> Result<()> {
     if !file.is_file() {
         return Ok(());
     }
     let stays = || format!("{} stays as it is", file.display());
-    let earlier = match Backup::decode(&fs::read(file).with_context(stays)?) {
+    let bytes = fs::read(file).with_context(stays)?;
+    let earlier = match Backup::decode(&bytes) {
         Ok(earlier) => earlier,
-        Err(error) if error.is_unsupported() => return Err(error).with_context(stays),
+        Err(error) if error.is_unsupported() || !Backup::resembles(&bytes) => {
+            return Err(error).with_context(stays);
+        }
         Err(_) => return Ok(()),
     };
     ensure!(

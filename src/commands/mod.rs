@@ -9,7 +9,7 @@ pub mod bench;
 pub mod catalogue;
 pub mod cluster;
 pub mod demo;
-mod download;
+pub mod download;
 pub mod estimate;
 pub mod export;
 pub mod generate;

@@ -39,7 +39,7 @@ const LISTENS_WHILE_ENDING: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 pub struct Up {
     /// The cluster's folder. If it holds a cluster already, that one is started again, data intact
-    #[arg(long)]
+    #[arg(long, value_parser = crate::commands::download::local_destination)]
     dir: PathBuf,
     #[command(flatten)]
     shape: Shape,

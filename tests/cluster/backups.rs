@@ -202,11 +202,14 @@ fn a_term_that_is_still_to_come_cannot_be_abandoned() -> Result<()> {
 }
 
 #[test]
-fn a_backup_takes_the_place_of_a_plain_file_and_of_nothing_else() -> Result<()> {
+fn a_backup_takes_the_place_of_an_empty_file_but_not_of_a_users_own_or_a_socket() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let back_up = |name| fixture.command("catalogue backup").arg(fixture.path(name));
     let _socket = std::os::unix::net::UnixListener::bind(fixture.path("socket"))?;
     back_up("socket").fail(&["not a plain file"])?;
+    let mine = fixture.write("jobs.jsonl", "mine")?;
+    back_up("jobs.jsonl").fail(&["stays as it is"])?;
+    ensure!(fs::read(mine)? == b"mine");
 
     std::os::unix::fs::symlink(fixture.write("monday", "")?, fixture.path("latest"))?;
     back_up("latest").succeed()?;

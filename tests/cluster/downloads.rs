@@ -290,6 +290,7 @@ fn no_url_is_taken_for_a_local_folder() -> Result<()> {
         fixture.command(&format!("export 1 --to {url}")).fail(&["such a URL"])?;
         fixture.submit("monday", &[json!({"algorithm": "cc"})])?.path("--out", url).fail(&["such a URL"])?;
     }
+    fixture.command("credentials --out gs://lake/keys").fail(&["on a disk"])?;
     fixture.command("generate --model rmat --edges 10 --out s3://lake/data").fail(&["on a disk"]).map(drop)
 }
 

@@ -70,6 +70,11 @@ impl Backup {
         Ok(Self { term, contents })
     }
 
+    /// Whether a `file` that cannot be decoded may be a backup that is damaged or was cut short.
+    pub fn resembles(file: &[u8]) -> bool {
+        file.starts_with(MAGIC) || MAGIC.starts_with(file)
+    }
+
     /// A term that no leader of this catalogue can have passed by the time `now`.
     pub(crate) fn spent_term(&self, now: SystemTime) -> u64 {
         self.term.max(term_of_clock(now))

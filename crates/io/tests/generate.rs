@@ -254,3 +254,15 @@ fn a_batch_file_that_the_user_writes_while_the_graph_is_generated_is_not_replace
     assert!(Spec::new(Model::Payments, 5000).write(folder.path(), write_own).is_err());
     assert_eq!(std::fs::read_to_string(&path).unwrap(), "own");
 }
+
+#[test]
+fn a_part_that_another_program_has_rewritten_is_not_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let spec = Spec::new(Model::Rmat, 1000);
+    spec.write(folder.path(), |_, _| {}).unwrap();
+    let part = folder.path().join("edges/generated-000.parquet");
+    let own = include_bytes!("tables/fastparquet-int96.parquet");
+    std::fs::write(&part, own).unwrap();
+    assert!(spec.write(folder.path(), |_, _| {}).is_err());
+    assert_eq!(std::fs::read(&part).unwrap(), own);
+}

@@ -224,7 +224,13 @@ impl Cluster {
 
     /// Ends a job that is neither queued nor in a pass any more.
     pub(super) fn end_job(&mut self, id: JobId, end: End) {
-        let end = if let End::Failed(reason) = end { End::Failed(shorten(reason)) } else { end };
+        let jobs = &self.tables.jobs;
+        let end = match end {
+            End::Failed(reason) => {
+                End::Failed(jobs.quotas().fit_reason(&jobs[id], shorten(reason), self.tables.room))
+            }
+            other => other,
+        };
         self.tables.jobs.end(id, end, &mut self.cx);
         self.members.crashes_mut().forget_job(id);
         self.parsed.forget(id);
@@ -270,6 +276,7 @@ impl Cluster {
         }
         if let Some(user) = &request.load.user {
             users::allow_load(self.view(), user, planned.source.bytes())?;
+            users::allow_columns(self.view(), user, planned.source.fields())?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
         if request.load.user.is_none() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use phantom_api::{Quota, Resource, Result};
+use phantom_format::columns::Field;
 use phantom_protocol::Allowance;
 
 use crate::job_line::JobLine;
@@ -11,6 +12,8 @@ use crate::view::View;
 
 /// What a row of a result counts as. Parts are packed and hold no ids, so most take less.
 const ROW_BYTES: u64 = 8;
+/// About what a record takes to list a column, apart from its name.
+const COLUMN_BYTES: u64 = 32;
 
 /// One user's quota, or with `None` that of every user who has no limits of their own.
 pub fn quota(view: View, user: Option<&str>) -> Quota {
@@ -34,6 +37,21 @@ pub fn allow_load(view: View, user: &str, bytes: u64) -> Result<()> {
     quotas.allow(user, Resource::Snapshots, snapshots_of(view, user) + 1)?;
     quotas.allow(user, Resource::LoadBytes, bytes)?;
     allow_storage(view, user, bytes)
+}
+
+/// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other
+/// snapshots. One that has been removed keeps its record for as long as it has results.
+pub fn allow_columns(view: View, user: &str, fields: &[Field]) -> Result<()> {
+    // A record lists each column twice.
+    let bytes = |fields: &[Field]| {
+        fields.iter().map(|field| 2 * (field.name.len() as u64 + COLUMN_BYTES)).sum::<u64>()
+    };
+    let own = view.tables.snapshots.iter().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
+    let loaded = own.map(|snapshot| {
+        bytes(&snapshot.shape.fields) + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
+    });
+    let loading = view.loads.of_user(user).map(|load| bytes(load.source.fields()));
+    view.tables.jobs.quotas().allow_text(user, loaded.chain(loading).sum(), bytes(fields), view.tables.room)
 }
 
 /// What a load may really store, which was accepted on an `estimate` and counts at that.

@@ -11,7 +11,7 @@ use phantom_catalogue::Room;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Answer, check_sampled_ids};
 
-use super::records::{JobRecord, QuotaRecord, Record};
+use super::records::{End, JobRecord, QuotaRecord, Record};
 use crate::context::Context;
 use crate::job_line::JobLine;
 
@@ -24,6 +24,8 @@ const MOST_JOB_BYTES: u64 = 4 << 30;
 
 /// About what the catalogue keeps for a job besides its text.
 const RECORD_BYTES: u64 = 256;
+/// So many bytes of the reason why a job has failed are kept for any user.
+const SHORT_REASON: usize = 256;
 
 /// The refusal of new work by a catalogue whose store is nearly full.
 pub fn no_room() -> Error {
@@ -67,7 +69,8 @@ fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
 }
 
 fn bytes_of(job: &JobRecord) -> u64 {
-    job.line.bytes() + job.answers().map(long_id_bytes).sum::<u64>()
+    let reason = if let Some((_, End::Failed(reason))) = &job.end { reason.len() as u64 } else { 0 };
+    job.line.bytes() + reason + job.answers().map(long_id_bytes).sum::<u64>()
 }
 
 /// What an answer's sampled ids take beyond what their job was charged for them when it was accepted.
@@ -170,13 +173,37 @@ impl Quotas {
         for line in lines {
             *added.entry(line.user.as_deref()).or_default() += line.bytes() + RECORD_BYTES;
         }
-        let held =
-            |user| self.used(user, Resource::JobBytes) + self.used(user, Resource::KeptJobs) * RECORD_BYTES;
-        let largest = added.iter().filter_map(|(&user, bytes)| Some(held(user?) + bytes)).max().unwrap_or(0);
+        let largest =
+            added.iter().filter_map(|(&user, bytes)| Some(self.held(user?) + bytes)).max().unwrap_or(0);
         if added.values().sum::<u64>() + largest > room.bytes {
             return Err(no_room());
         }
         Ok(())
+    }
+
+    /// Refuses to keep `added` bytes more for a user who keeps `other` bytes beside their jobs, by the same rule and by their
+    /// limit on the text of those.
+    pub fn allow_text(&self, user: &str, other: u64, added: u64, room: Room) -> Result<()> {
+        self.allow(user, Resource::JobBytes, self.used(user, Resource::JobBytes) + other + added)?;
+        if self.held(user) + other + 2 * added > room.bytes { Err(no_room()) } else { Ok(()) }
+    }
+
+    /// What the catalogue keeps for a user's jobs.
+    fn held(&self, user: &str) -> u64 {
+        self.used(user, Resource::JobBytes) + self.used(user, Resource::KeptJobs) * RECORD_BYTES
+    }
+
+    /// Cuts the `reason` why a job has failed to its start, if its user has no room for all of it.
+    pub fn fit_reason(&self, job: &JobRecord, reason: String, room: Room) -> String {
+        let Some(user) = job.line.user.as_deref().filter(|_| reason.len() > SHORT_REASON) else {
+            return reason;
+        };
+        // Thousands may fail before the room is measured again, so it is taken to have shrunk by all that the user holds.
+        let room = Room { bytes: room.bytes.saturating_sub(self.held(user)), ..room };
+        match self.allow_text(user, 0, reason.len() as u64, room) {
+            Ok(()) => reason,
+            Err(_) => format!("{}…", &reason[..reason.floor_char_boundary(SHORT_REASON)]),
+        }
     }
 
     /// Refuses an answer to a job or to one of its pieces, if there is no room to keep the ids that it sampled.

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
 
+use parquet::file::metadata::ParquetMetaDataReader;
 use phantom_format::columns::{Field, Kind};
 use rayon::prelude::*;
 
@@ -80,17 +81,28 @@ fn write_part(path: &Path, fields: &[Field], splits: &[Split], count_one: &impl 
 fn remove_old(mut tables: Vec<PathBuf>) -> Result<(), Error> {
     tables.retain(|table| table.exists());
     let is_ours = |entry: io::Result<fs::DirEntry>| {
-        entry.is_ok_and(|entry| (0..MOST_FILES).any(|number| entry.file_name() == *part_name(number)))
+        let is_named =
+            |entry: &fs::DirEntry| (0..MOST_FILES).any(|number| entry.file_name() == *part_name(number));
+        entry.is_ok_and(|entry| is_named(&entry) && !has_other_writer(&entry.path()))
     };
     if let Some(table) =
         tables.iter().find(|table| !fs::read_dir(table).is_ok_and(|mut all| all.all(is_ours)))
     {
         return Err(Error::at(
             table.display(),
-            "it holds files that were not generated; choose another --out",
+            "it holds files that were not generated, or have been changed; choose another --out",
         ));
     }
     tables
         .iter()
         .try_for_each(|table| fs::remove_dir_all(table).map_err(|error| Error::at(table.display(), error)))
+}
+
+/// Whether another program has written a part anew. One without a footer was being generated, and holds nothing that can be read.
+fn has_other_writer(part: &Path) -> bool {
+    let footer =
+        fs::File::open(part).ok().and_then(|file| ParquetMetaDataReader::new().parse_and_finish(&file).ok());
+    footer.is_some_and(|footer| {
+        !footer.file_metadata().created_by().is_some_and(|writer| writer.starts_with("parquet-rs "))
+    })
 }

@@ -346,3 +346,66 @@ fn the_timelines_that_jobs_keep_count_against_their_user_until_the_last_is_remov
     (2..=20).step_by(2).for_each(|id| remove(&mut rig, id));
     assert_eq!(charged(&rig), 0);
 }
+
+/// Tells the leader how much of a store of `size` bytes is free, and returns that.
+fn measure_room(rig: &mut Rig, size: u64) -> u64 {
+    let stored: usize = rig.catalogue.iter().map(|(name, value)| name.len() + value.len()).sum();
+    let bytes = size.saturating_sub(stored as u64);
+    rig.cluster.note_room(Room { bytes, is_exhausted: false });
+    bytes
+}
+
+#[test]
+fn the_reasons_why_a_users_jobs_fail_count_and_do_not_fill_the_catalogue() {
+    let mut rig = Rig::new(2, None);
+    let table = table_with_columns((0..30).map(|number| format!("{number}{}", "n".repeat(99))));
+    load_for_eve(&mut rig, "wide", &table).unwrap();
+    measure_room(&mut rig, 1 << 20);
+    let job = |number| json!({"name": format!("j{number}"), "user": "eve", "algorithm": "cc", "where": "x"});
+    let submission = rig.submission((0..600).map(job).collect());
+    let submission = Submission { graph: "wide".into(), user: Some("eve".into()), ..submission };
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    let length = |id| rig.job(id).error.unwrap().len();
+    assert!(length(1) > 2000 && length(600) < 300, "{} and {}", length(1), length(600));
+    assert!(rig.cluster.quota(Some("eve")).used[&Resource::JobBytes] > 600 * 256);
+    assert!(measure_room(&mut rig, 1 << 20) > 1 << 18);
+}
+
+/// A file that is both tables of a graph, with properties of these `names`.
+fn table_with_columns(names: impl Iterator<Item = String>) -> tempfile::NamedTempFile {
+    let names = Vec::from_iter(names);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("id,src,dst,{}\n1,1,2{}\n", names.join(","), ",1".repeat(names.len())))
+        .unwrap();
+    file
+}
+
+fn load_for_eve(rig: &mut Rig, name: &str, table: &tempfile::NamedTempFile) -> api::Result<()> {
+    let source = json!({"files": {"edges": [table.path()], "vertices": [table.path()]}});
+    let request = serde_json::from_value(json!({"key": name, "name": name, "source": source})).unwrap();
+    rig.begin(&Request::new(LoadRequest { user: Some("eve".into()), ..request }))
+}
+
+#[test]
+fn the_names_of_a_users_columns_do_not_fill_the_catalogue_though_their_snapshots_are_removed() {
+    let table = table_with_columns((0..10).map(|number| format!("{number}{}", "n".repeat(2000))));
+    for removes in [false, true] {
+        let mut rig = Rig::new(2, None);
+        let refusal = (0..40).find_map(|number| {
+            assert!(measure_room(&mut rig, 1 << 20) > 1 << 18, "the store is nearly full");
+            let name = format!("own{number}");
+            if let Err(refusal) = load_for_eve(&mut rig, &name, &table) {
+                return Some(refusal.kind);
+            }
+            if removes {
+                let submission = rig.submission(vec![json!({"name": "a", "user": "eve", "algorithm": "cc"})]);
+                let submission = Submission { graph: name.clone(), user: Some("eve".into()), ..submission };
+                rig.act(|cluster| cluster.submit(submission)).unwrap();
+                rig.finish();
+                rig.act(|cluster| cluster.remove_graph(&name, Some("eve"))).unwrap();
+            }
+            None
+        });
+        assert_eq!(refusal, Some(ErrorKind::OverQuota));
+    }
+}
