@@ -290,3 +290,13 @@ fn a_load_or_an_export_that_was_refused_for_its_path_stays_refused() -> Result<(
     ensure!(answers.iter().all(|answer| (400..=404).contains(&answer.status)), "{answers:?}");
     Ok(())
 }
+
+#[test]
+fn no_proxy_may_keep_a_moment_since_later_leaders_refuse_it() -> Result<()> {
+    let site = Site::start("")?;
+    let mut leader = TcpStream::connect(site.url.trim_start_matches("http://"))?;
+    leader.write_all(b"GET /readyz HTTP/1.0\r\n\r\n")?;
+    let answer = io::read_to_string(leader)?;
+    ensure!(answer.contains("phantom-moment: ") && answer.contains("cache-control: no-store"), "{answer}");
+    Ok(())
+}

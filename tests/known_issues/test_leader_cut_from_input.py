@@ -127,12 +127,12 @@ def test_no_leader_gives_way_for_a_bucket_that_is_missing_or_that_no_standby_rea
 
 
 def assert_waits_out_an_outage(cluster: Cluster, *command):
-    """Runs a command on a new coordinator, which alone finds nothing at its endpoint for the first 25 s."""
+    """Runs a command on a new coordinator, which alone finds nothing at its endpoint for the first 40 s."""
     os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5001"
     cluster.restart_coordinator()
     until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
     # All servers of one process have the same buckets.
-    threading.Timer(25, ThreadedMotoServer("127.0.0.1", port=5001, verbose=False).start).start()
+    threading.Timer(40, ThreadedMotoServer("127.0.0.1", port=5001, verbose=False).start).start()
     ran = cluster.attempt(*command, seconds=150)
     assert ran.returncode == 0, f"it failed, or had not ended: {ran.stderr[-200:]}"
 

@@ -35,7 +35,7 @@ impl Client {
         };
         let forgotten = |error: Error| {
             match error.kind {
-            ErrorKind::NotFound => ErrorKind::Conflict.because(format!(
+            ErrorKind::NotFound | ErrorKind::Conflict => ErrorKind::Conflict.because(format!(
                 "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
                  its disk until `phantom status` shows the other nodes with no copy missing"
             )),

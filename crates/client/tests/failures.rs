@@ -293,6 +293,18 @@ async fn a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node
 }
 
 #[tokio::test]
+async fn a_drain_whose_receipt_has_gone_says_to_keep_the_disk() {
+    let leader = peer(|request| match request.contains(DOUBT_HEADER) {
+        true => Act::Refuse(ErrorKind::Conflict),
+        false if request.starts_with("POST") => Act::Answer("null".into()),
+        false if request.starts_with("GET /readyz") => Act::Ready("1-10"),
+        false => healthy(),
+    });
+    let error = client(&[&leader.await]).drain_and_wait("node-0").await.unwrap_err();
+    assert!(error.message.contains("keep node-0 and its disk"), "{error}");
+}
+
+#[tokio::test]
 async fn a_wait_does_not_take_another_batch_with_the_same_ids_for_its_own() {
     let job = |state: &str, submitted_at: u64| {
         serde_json::json!({

@@ -78,6 +78,8 @@ pub struct Leadership {
     testimony: Notify,
     /// Whether a client may have been answered in this term. It changes only under the state's lock.
     has_answered: AtomicBool,
+    /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
+    not_lost: Mutex<Result<()>>,
     /// A mount or a bucket that has long answered only a standby, until the next tick takes note of it.
     cut_from: Mutex<Option<String>>,
     /// It is held while a tail is used, and is absent once it is too late for that.
@@ -168,6 +170,7 @@ impl Leadership {
             news: Notify::new(),
             testimony: Notify::new(),
             has_answered: AtomicBool::default(),
+            not_lost: Mutex::new(Ok(())),
             cut_from: Mutex::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),
@@ -185,6 +188,7 @@ impl Leadership {
         state.cluster.note_room(self.leader.room());
         let outcome = event(&mut state.cluster);
         let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
+        *self.not_lost.lock() = state.cluster.check_not_lost();
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
@@ -336,9 +340,10 @@ impl Leadership {
         history
     }
 
-    /// Fails while clients had better look for another leader, since this one's catalogue is not that of the nodes.
+    /// Fails while clients had better look for another leader, since this one's catalogue is not that of the nodes. This does
+    /// not wait for the state.
     pub fn check_not_lost(&self) -> Result<()> {
-        self.state.lock().cluster.check_not_lost()
+        self.not_lost.lock().clone()
     }
 
     /// Fails while the nodes may yet give back a token that the catalogue lacks.

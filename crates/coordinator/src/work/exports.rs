@@ -22,6 +22,9 @@ const REMEMBERED: Duration = Duration::from_secs(60);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
 
+/// How often machines are left out of one export for a call that may be only slow.
+const CHANGES_OF_WRITERS: u32 = 3;
+
 pub struct Export {
     pub user: Option<String>,
     /// The jobs whose results it reads.
@@ -39,6 +42,8 @@ pub struct Export {
     pub cut_off: CutOff,
     /// Whether those have ever been most of the machines.
     has_failed_most: bool,
+    /// How many attempts [`Self::change_writers`] has ended.
+    changes_of_writers: u32,
     /// When its next attempt may start.
     pub not_before: Duration,
     /// When its client last asked about it.
@@ -62,6 +67,7 @@ impl Export {
             last_fault: None,
             cut_off: CutOff::default(),
             has_failed_most: false,
+            changes_of_writers: 0,
             not_before: now,
             asked_at: now,
             waiting: None,
@@ -105,13 +111,17 @@ impl Export {
 
     /// Returns whether the attempt is to be followed by one in which the machines of the nodes that are `held_up` write nothing.
     ///
-    /// Nobody is forgiven here, and the attempt does not count towards giving up. So a destination that is slow for all machines
-    /// costs a few attempts, and is then waited for.
+    /// Nobody is forgiven here, and the attempt does not count towards giving up. So a destination that is slow for all machines,
+    /// or a file that is slow wherever it is written, costs a few attempts and is then waited for.
     pub fn change_writers(&mut self, held_up: &[NodeId], members: &Membership) -> bool {
         let cut_off = self.cut_off.with(held_up, members);
-        if cut_off == self.cut_off || cut_off.is_most_of(members.ring().nodes(), members) {
+        if self.changes_of_writers == CHANGES_OF_WRITERS
+            || cut_off == self.cut_off
+            || cut_off.is_most_of(members.ring().nodes(), members)
+        {
             return false;
         }
+        self.changes_of_writers += 1;
         self.cut_off = cut_off;
         self.fruitless_attempts = self.fruitless_attempts.saturating_sub(1);
         true

@@ -1,6 +1,7 @@
 //! The routes about the cluster itself: its health, its nodes, its catalogue and its users' tokens.
 
 use axum::extract::{Path, State};
+use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use phantom_api::{IssuedToken, MOMENT_HEADER, Status, Token};
@@ -21,7 +22,8 @@ pub async fn alive() -> &'static str {
     headers(("phantom-moment" = String, description = "The leader's clock, for the next try of a command.")))))]
 pub async fn ready(State(server): Shared) -> Result<impl IntoResponse, Failure> {
     let moment = server.service.check_lead().await?;
-    Ok(([(MOMENT_HEADER, moment.to_string())], "ok\n"))
+    // The request has no token, so a proxy might keep this answer, whose moment the next leader would refuse.
+    Ok(([(MOMENT_HEADER, moment.to_string())], [(CACHE_CONTROL, "no-store")], "ok\n"))
 }
 
 /// Metrics for Prometheus.

@@ -4,8 +4,12 @@ use std::sync::Arc;
 
 use api::{ErrorKind, ExportRequest};
 
+use phantom_catalogue::{Catalogue, Memory};
+use phantom_runtime::Workers;
+
 use super::*;
 use crate::ids::ExportKey;
+use crate::leader::Leadership;
 
 /// Four machines, all down, and a leader on a catalogue that has forgotten the end of a job. Node 0 has stored its share of that
 /// job's output, but was down before the commit. A user's snapshot is called `theirs`.
@@ -146,6 +150,28 @@ fn a_blank_catalogue_answers_nobody_while_most_nodes_belong_to_another() {
 
     rig.start_with_empty_disk(0);
     assert!(rig.cluster.check_readable().is_ok());
+}
+
+#[tokio::test]
+async fn a_leader_says_whether_its_catalogue_is_lost_while_an_event_holds_its_state() {
+    let catalogue = Catalogue::new(Memory::default());
+    let (leader, contents) = catalogue.campaign("leader", Duration::from_secs(600)).await;
+    let workers = Workers::inline();
+    let now = tokio::time::Instant::now();
+    let (leadership, _term) =
+        Leadership::take(config(), leader, contents, now, Default::default(), &workers).await.unwrap();
+    let is_lost = || {
+        let (answer, answered) = std::sync::mpsc::channel();
+        let asked = leadership.clone();
+        leadership.peek(|_| {
+            std::thread::spawn(move || answer.send(asked.check_not_lost().is_err()));
+            answered.recv_timeout(Duration::from_secs(60)).expect("it waits for the state")
+        })
+    };
+    assert!(!is_lost());
+    let stranger = NodeHello { cluster: Some(phantom_protocol::ClusterId(77)), ..Rig::new(2, None).hello(0) };
+    leadership.act(|cluster| cluster.hello(SessionId(1), Hello::Node(stranger)));
+    assert!(is_lost());
 }
 
 #[test]

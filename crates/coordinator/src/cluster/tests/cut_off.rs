@@ -280,8 +280,9 @@ fn a_destination_that_most_machines_wait_for_gets_no_second_attempt() {
 #[test]
 fn a_destination_that_is_slow_for_one_machine_after_another_is_waited_for_in_the_end() {
     let (mut rig, key) = exporting(24);
-    (0..12).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
+    // It may be one large file, which takes over a minute to sync wherever it is written.
+    (0..3).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
     let last = attempt_at_export(&rig, &key);
-    hold_up_writer(&mut rig, &key, 12, true);
-    assert_eq!((attempt_at_export(&rig, &key), writers(&rig, &key)), (last, (12..24).collect()));
+    (3..13).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
+    assert_eq!((attempt_at_export(&rig, &key), writers(&rig, &key)), (last, (3..24).collect()));
 }
