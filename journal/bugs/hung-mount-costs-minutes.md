@@ -1,6 +1,6 @@
 # A mount that hung on nodes held up loads and exports for minutes
 
-**State:** mended.
+**State:** open. It is mended for exports, and for loads that hang before their first rows.
 
 **How it showed.** In the check of the promises (P28, P39). The operator's sound load took 70 s behind one that hung, and 311 s behind six. While a shared folder hung on one machine of three, an export to it
 took 371 s, where the check allows 360. All ended by themselves, and were right.
@@ -12,7 +12,7 @@ took 371 s, where the check allows 360. All ended by themselves, and were right.
 - A node says whether the load that waits for a silent mount holds rows yet. If it holds none, it has little memory and nothing to lose. It then yields after 10 s to whatever wants its memory, and the node does not
   wait for it to let go. It yields so early only once (`View::mount_holding_up`), so one whose mount is slow gets through in its next attempt.
 - A node reports an export's silent destination as it does a load's input. After a minute the other machines write its files, unless those that wait or have been left out are most of the machines. Such an attempt
-  does not count towards giving up, and each leaves out another machine (`Export::change_writers`). So a destination that is slow for all keeps its five minutes.
+  does not count towards giving up, and an export has three at most (`Export::change_writers`). So a destination that is slow for all keeps its five minutes.
 
 A call that returns late is like one of [a writer that wakes](node-cut-from-s3-for-good.md): its attempt is no longer heard, and it can only add a hidden file with the right rows.
 
@@ -21,7 +21,7 @@ A call that returns late is like one of [a writer that wakes](node-cut-from-s3-f
 - `a_sound_load_waits_only_seconds_for_each_load_that_hangs_before_its_first_rows` in `crates/coordinator/src/cluster/tests/yielding.rs`.
 - `a_stopped_load_is_waited_for_only_until_its_mount_is_silent_unless_it_holds_rows` in `crates/node/src/running.rs`.
 - `the_files_of_a_machine_on_which_alone_the_destination_hangs_are_written_by_the_others` in `crates/coordinator/src/cluster/tests/cut_off.rs`.
-- Both cases of `tests/known_issues/test_hung_mount_costs_minutes.py`, on real processes.
+- Two cases of `tests/known_issues/test_hung_mount_costs_minutes.py`, on real processes. The third, of a load that hangs after its first rows, is expected to fail.
 
 The tests after the first and the third check that a slow mount fails neither a load nor an export. In the check's own cases the sound load now takes 2 s behind a load that has hung for 8 s, and 53 s behind six, each on another mount.
 The export takes 90 s, of which it waits 30 s for the memory of a load that hangs there too.
@@ -37,3 +37,12 @@ What a mount that hangs still holds up:
 - Work behind loads that hang waits 10 s for each further mount, since only a call shows that one hangs.
 - A load that hangs after its first rows keeps its place for a minute, once for each mount, and the next work waits 20 s more. It holds real memory, which a mount that is only slow would give back.
 - An export to a destination that hangs on most machines waits as before.
+
+**Attempt to break it.** A load from an S3 that took 12 s for each read was suspended once for the 39 loads beside it, and ended after 89 s. An export to one that took 12 s for each upload had every row once, and no
+other object. Reading confirmed that a late call has a draft of its own, and can only give it a hidden name. The mend's two tests on real processes passed twice on a host with several times as much work as cores.
+
+- One large file may take over a minute to sync wherever it is written. Only its writer then waits, so the export left out one machine after another and wrote the file again each time, until half were out: 12 times
+  with 24 machines. It now does so three times at most. `a_destination_that_is_slow_for_one_machine_after_another_is_waited_for_in_the_end` allowed the 12, and fails without the bound.
+  A fourth machine on which the destination hangs later than on the others costs five minutes, as before.
+- A sound load waited 81 s behind one whose mount hung after its first rows, where [a minute is promised](../../docs/recovery.md). Behind one whose S3 fell silent it waited 60 s, and a job 52 s. That is left open. The nodes could
+  stop waiting at once for a load whose mount has long been silent, but the next work would then start beside memory that is still held, and might fail for want of it.

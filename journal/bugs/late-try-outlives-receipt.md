@@ -41,4 +41,15 @@ A trace is stored as a receipt, so the catalogue's format is the same. The API h
 A command whose try was lost can now fail as a `conflict` though it never took effect. That takes a change of leader, and before it either 20 minutes of doubt, as for a client that was suspended,
 or so many later commands of the same caller and kind that one of them was pushed out: 257 submissions, or 9 commands about one job. Within one term it takes more than 16,384.
 
-**Attempt to break it.** None yet by anyone but its author.
+**Attempt to break it.** No try was found to take effect twice, and no ordinary command to fail. For 100 s, 24 clients with one token submitted, loaded, removed, exported and cancelled while the coordinator was killed 16 times.
+No command failed, and each of 20,300 batches was queued once. The client and the coordinator each worked with the other's build of 5903285b, and on its catalogue. That build opened a catalogue with traces,
+set nothing aside and took commands, and this one opened it again. To it a trace is a receipt that nobody asks for, so `CATALOGUE` stays. Uptimes of 20 minutes and more were tried only on the state machine.
+
+The test that replaced the expected failure asks more: that the batch is not queued again after any number of commands, or by the next leader. It holds only for tries that quote the clock. The counts of receipts that now leave traces out
+keep their figures, and the traces have an exact count of their own. Reading found three faults, each of whose tests failed before its mend:
+
+- `/readyz` had come to wait for the leader's state, so one long event could hide a leader from its clients. It now reads what the last event left (`a_leader_says_whether_its_catalogue_is_lost_while_an_event_holds_its_state`).
+- A proxy was free to keep the answer of `/readyz`, which needs no token. The next leader would have refused every try with that moment. It is now marked `no-store` (`no_proxy_may_keep_a_moment_since_later_leaders_refuse_it`).
+- `drain --wait` asks for its receipt at the end. If that had been pushed out, it said to see whether the drain took effect, which a node's absence seems to show. It now says to keep the disk (`a_drain_whose_receipt_has_gone_says_to_keep_the_disk`).
+
+The keys that a leader remembers are bounded for each caller and not for all together, and are kept until its term ends. Only the operator can add callers.

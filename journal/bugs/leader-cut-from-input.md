@@ -35,6 +35,10 @@ over TLS. Two exports of six tables lost their leader's S3 midway, and had every
   In that form it still fails without the fix. It would skip, and not fail, if only the holding of requests broke.
 - A call that hung for good still counted after a fresh mount, and a standby whose credentials were refused counted as having an answer. Both are mended, but for the last two points below.
 
+A second attempt was on the later mends. With an endpoint that was wrong for all processes (a closed port, an unknown name, or no URL), a load failed within 6 s and an export within 18 s, where the build before took 4 s and 17 s.
+An endpoint that drops packets was not tried. The outage in the two tests of a lone coordinator had been shortened to 25 s, which would also pass a leader that gives up after 30 s. It lasts 40 s again, and both pass.
+The test of a fresh mount lets the old call end as silent, which it does if the host stalls. It still fails if a second call is answered there.
+
 **What is left.**
 
 - A lone coordinator that stays cut off, or has never reached S3 while the nodes cannot either. A node could survey for it, but publishing is safe only because the one process that does it proves between two steps that it still leads.

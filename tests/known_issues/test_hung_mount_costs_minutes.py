@@ -7,8 +7,10 @@ import time
 
 import pyarrow.parquet as pq
 import pytest
+from moto.server import ThreadedMotoServer
 
 from .rigs import SCRATCH, Cluster, require, until, write_file
+from .test_leader_cut_from_input import start_s3
 
 
 def hang(shared, cluster: Cluster, nodes: list[dict]):
@@ -41,6 +43,38 @@ def test_a_sound_load_does_not_wait_for_one_that_hangs():
 
     load = cluster.attempt("load", "sound", "--edges", write_file("src,dst\n1,2\n"), seconds=30)
     assert load.returncode == 0, "the sound load had not ended after 30 s"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="nodes wait 20 s for the memory of a load that hangs with rows")
+def test_a_sound_load_gets_its_turn_within_a_minute_beside_one_that_hangs_after_its_first_rows():
+    require(os.path.exists("/dev/fuse"), "there is no FUSE")
+    shared = SCRATCH / "shared"
+    shared.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "shared", shared], check=True)
+    for vertex in (1, 2):
+        (shared / f"{vertex}.csv").write_text(f"id\n{vertex}\n")
+    # The nodes' endpoint is not there yet, so the load stops at its edges, which it reads before its vertices.
+    start_s3("127.0.0.1")
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5001"
+    cluster = Cluster(2, "--memory", "1GiB")
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5000"
+    cluster.restart_coordinator()
+    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    # What a new leader is asked for in its first 10 s has a claim at once.
+    time.sleep(10)
+    cluster.start("load", "hung", "--edges", "s3://graphs/edges.csv", "--vertices", shared)
+    until("the load to start", lambda: cluster.logged("a load starts"))
+    time.sleep(2)
+
+    server = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={server},rootmode=40000,user_id=0,group_id=0"
+    mounted = subprocess.run(["mount", "-i", "-t", "fuse", "-o", options, "dead", shared], pass_fds=[server])
+    require(mounted.returncode == 0, "FUSE cannot be mounted")
+    ThreadedMotoServer("127.0.0.1", port=5001, verbose=False).start()
+
+    load = cluster.attempt("load", "sound", "--edges", write_file("src,dst\n1,2\n"), seconds=65)
+    assert load.returncode == 0, "the sound load had not ended after 65 s"
 
 
 @pytest.mark.slow
