@@ -38,8 +38,8 @@ What a mount that hangs still holds up:
 - A load that hangs after its first rows keeps its place for a minute, once for each mount, and the next work waits 20 s more. It holds real memory, which a mount that is only slow would give back.
 - An export to a destination that hangs on most machines waits as before.
 
-**Attempt to break it.** A load from an S3 that took 12 s for each read was suspended once for the 39 loads beside it, and ended after 89 s. An export to one that took 12 s for each upload had every row once, and no
-other object. Reading confirmed that a late call has a draft of its own, and can only give it a hidden name. The mend's two tests on real processes passed twice on a host with several times as much work as cores.
+**Attempt to break it.** A load from an S3 that took 12 s for each read was suspended once for the 39 loads beside it, and ended after 89 s. An export to one that took 12 s for each upload had every row once.
+Reading confirmed that a late call has a draft of its own, and can only give it a hidden name. The mend's two tests on real processes passed twice on a host with several times as much work as cores.
 
 - One large file may take over a minute to sync wherever it is written. Only its writer then waits, so the export left out one machine after another and wrote the file again each time, until half were out: 12 times
   with 24 machines. It now does so three times at most. `a_destination_that_is_slow_for_one_machine_after_another_is_waited_for_in_the_end` allowed the 12, and fails without the bound.

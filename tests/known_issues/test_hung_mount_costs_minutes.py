@@ -54,7 +54,7 @@ def test_a_sound_load_gets_its_turn_within_a_minute_beside_one_that_hangs_after_
     subprocess.run(["mount", "-t", "tmpfs", "shared", shared], check=True)
     for vertex in (1, 2):
         (shared / f"{vertex}.csv").write_text(f"id\n{vertex}\n")
-    # The nodes' endpoint is not there yet, so the load stops at its edges, which it reads before its vertices.
+    # The nodes' endpoint is not there yet, so the load stops at its edges, which come before its vertices.
     start_s3("127.0.0.1")
     os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5001"
     cluster = Cluster(2, "--memory", "1GiB")
