@@ -101,8 +101,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
-- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
-- [A node with the least memory that is accepted can just pass it](bugs/smallest-node-passes-limit.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -257,6 +255,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
 - [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
+- [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
 - [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
 - [A pack with a rotten table was discarded on the strength of old listings](bugs/pack-discarded-on-old-listings.md)
 - [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
@@ -264,6 +263,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
 - [A checkpoint was resumed at another width, and jobs got each other's answers](bugs/pause-then-crash-swaps-searches.md)
 - [A power cut undid a download, or the removal of a stale one](bugs/power-cut-undoes-download.md)
+- [Warnings about the values of vertex properties were nearly always lost](bugs/property-warnings-lost.md)
 - [Python took a frame for its labels, and a removed graph for its successor](bugs/python-frames-and-stale-graph.md)
 - [`ids=[None]` returned every row](bugs/python-null-id-gives-all.md)
 - [Dropping a Python object stopped or deleted its cluster](bugs/python-restart-stops-cluster.md)
@@ -284,6 +284,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A rerun that waited for its snapshot's load failed when the leader changed](bugs/rerun-during-load-and-new-leader.md)
 - [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
 - [A rerun of a batch during its load left a dependent job failed](bugs/rerun-leaves-dependant-failed.md)
+- [A batch that was finished on a reloaded snapshot could not be exported](bugs/rerun-on-reloaded-snapshot-splits-batch.md)
 - [`submit --out` succeeded without the table of a job that had been rerun](bugs/rerun-under-submit-out.md)
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
@@ -305,6 +306,8 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A node that could not reach S3 for six seconds failed a load](bugs/short-s3-outage-fails-load.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
+- [A node with the least memory that is accepted could pass it](bugs/smallest-node-passes-limit.md)
+- [Jobs on several snapshots dropped each other's layouts for ever](bugs/snapshots-drop-each-others-layouts.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
 - [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)
@@ -312,6 +315,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Passes on many groups took every slot](bugs/stacked-groups-take-every-slot.md)
 - [A stale host name put both copies of an output on one machine](bugs/stale-name-stores-one-copy.md)
 - [A standby refused Prometheus, so the alert for no leader could not fire](bugs/standby-refuses-metrics.md)
+- [A node deleted every `*.draft` in its data folder](bugs/start-deletes-others-drafts.md)
 - [A starved host made a sound disk seem slow](bugs/starved-host-slows-disks.md)
 - [`values` and the tail were written over if the device gave the same wrong bytes three times](bugs/steady-misread-overwrites-values.md)
 - [Nodes that were stopped before their disks were mounted left their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
@@ -337,6 +341,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
 - [One user's short jobs made the nightly load, or a long job, take many times as long](bugs/users-delay-nightly-load.md)
 - [Two users within their quotas filled etcd, and nobody could lead](bugs/users-fill-etcd.md)
+- [A filter on used results took nodes past their limit, and failed another user's job](bugs/uses-fails-others-jobs.md)
 - [A UUID column equalled no literal](bugs/uuid-never-equal.md)
 - [`verify --subgraph` called a right answer wrong](bugs/verify-subgraph-refuses-samples.md)
 - [A waiting client took another batch's results for its own](bugs/waiting-client-takes-another-batch.md)
@@ -344,6 +349,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Work that had to fail waited for a machine that could not help it](bugs/waits-for-useless-machine.md)
 - [Every user was shown every snapshot's warnings](bugs/warnings-shown-to-others.md)
 - [A filter on a wide column took a node past its limit](bugs/wide-filter-passes-memory.md)
+- [A very wide snapshot took a node past `--memory` as it started or repaired](bugs/wide-table-passes-limit.md)
 - [A table of thousands of columns passed `--memory` before its load was refused](bugs/wide-tables-pass-memory-limit.md)
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)

@@ -274,7 +274,7 @@ fn the_start_of_a_file_that_was_joined_to_another_is_warned_of() {
 
 #[test]
 fn other_programs_words_for_null_are_warned_of() {
-    for word in ["None", "nan", "NaN", "<NA>", "Null", "#N/A"] {
+    for word in ["None", "nan", "NaN", "<NA>", "Null", "#N/A", "---"] {
         assert_warned(&edges(format!("src,dst\nann,bob\ncy,{word}")).input(), "in `dst` is read as an id");
     }
     for word in ["\\N", "NULL"] {
@@ -339,6 +339,14 @@ fn a_sample_that_starts_inside_quotes_does_not_decide_a_kind() {
         let files = sampled_in_places(&format!("src,dst,memo\n{}", String::from_iter(rows)));
         assert_eq!(files.input().plan().unwrap().ids, IdKind::Int, "{memo:?}");
     }
+}
+
+#[test]
+fn a_sample_is_believed_though_all_its_rows_end_in_a_quote() {
+    let row = |id| format!("{id},7,{},a pizza of 12\"\n", if id < 20_000 { "" } else { "5" });
+    let rows = String::from_iter((1..60_000).map(row));
+    let files = sampled_in_places(&format!("src,dst,amount,memo\n{rows}"));
+    Input { edge_filter: Some("amount > 1".into()), ..files.input() }.plan().unwrap();
 }
 
 #[test]
