@@ -48,7 +48,7 @@ impl Client {
                 Err(error) if error.kind.is_passing() => return Err(error),
                 // A drain may outlast its receipt. Within one term, nothing else takes a node off the list.
                 Err(_) if listed_in.as_ref() == Some(&status.term_id) && !lists_node(&status) => {}
-                Err(error) if error.kind == ErrorKind::NotFound => {
+                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Conflict) => {
                     return Err(ErrorKind::Conflict.because(format!(
                         "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
                          its disk until `phantom status` shows the other nodes with no copy missing"

@@ -293,6 +293,18 @@ async fn a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node
 }
 
 #[tokio::test]
+async fn a_drain_whose_receipt_has_gone_says_to_keep_the_disk() {
+    let leader = peer(|request| match request.contains(DOUBT_HEADER) {
+        true => Act::Refuse(ErrorKind::Conflict),
+        false if request.starts_with("POST") => Act::Answer("null".into()),
+        false if request.starts_with("GET /readyz") => Act::Ready("1-10"),
+        false => healthy(),
+    });
+    let error = client(&[&leader.await]).drain_and_wait("node-0").await.unwrap_err();
+    assert!(error.message.contains("keep node-0 and its disk"), "{error}");
+}
+
+#[tokio::test]
 async fn a_drain_that_outlasts_its_receipt_ends_well_if_one_term_has_seen_the_node_leave() {
     for (last_term, has_ended) in [("first", true), ("second", false)] {
         // How many drains and how many statuses have been asked for.
