@@ -16,6 +16,10 @@ patience behind a long load. The case in which [room had been made for the newco
 `so_they_do_for_several` fail without the fix. `a_suspended_pass_gets_its_turns_although_newcomers_never_stop_coming` fails if overdue passes give way without a bound.
 
 **Cost.** While newcomers come as quickly as they can be served, a suspended pass waits longer for each turn. With one every 3 or 4 s it had three turns in 1,000 s, where it had five. With one every 6 s or 22 s it has as many as before.
-In such a stream the turn of a pass that gives way no more can still make a newcomer late, as [one more user in the line](turns-that-no-minute-holds.md) would.
+In such a stream the turn of a pass that gives way no more can still make a newcomer late, as [one more user in the line](turns-that-no-minute-holds.md) would. That is among the known issues.
 
 **Attempt to break it.** Only fresh seeds, which all passed: 200 of each test of random events in `crowd.rs`, and 240 of the first two with room for just one large job. Those 240 pass without the fix too.
+
+A second attempt ran streams of newcomers for 1,000 s beside one, three and eight suspended passes, with checkpoints of 2 s and 10 s. Every suspended pass went on having turns, though with eight of them and checkpoints of 10 s
+each had just one. With checkpoints of 2 s and a newcomer every 4 s or more seldom, none was late; before the fix up to 147 were. With checkpoints of 10 s some were late if they came every 12 s, and beside eight passes also
+every 14 s. `so_it_is_beside_a_suspended_pass` shows that, and is expected to fail. 60 fresh seeds of each test in `crowd.rs` passed.

@@ -10,12 +10,20 @@ Two tries on real nodes, with six snapshots, did not show it.
 freed, and that was new in its turn. Nothing had a claim to end this, since work does not age while only layouts are built.
 
 **Fix.** Once a layout has been dropped that other work waits to use, memory is *contested* (`coordinator/src/scheduler/round.rs`). Then nothing is built or dropped behind a candidate that waits for a build to end or for
-a layout to be no longer new. Both soon happen, so that candidate starts, which ends the contest. If it holds the reservation, it keeps that meanwhile. Work also ages during a contest, in case others keep coming in front of it.
+a layout to be no longer new. Both come to pass, so that candidate starts, which ends the contest. If it holds the reservation, it keeps that meanwhile. Work also ages during a contest, in case others keep coming in front of it.
+A claim is not held back from a build that takes at most a quarter of the free memory, nor from dropping a layout that nothing waits for.
 
-**Test.** `crates/coordinator/src/cluster/tests/contest.rs`. Its first two tests fail without the fix, and the third without the rule on the reservation. No test needs the ageing.
+**Test.** `crates/coordinator/src/cluster/tests/contest.rs`. Its first two tests fail without the fix, and the third without the rule on the reservation. `a_newcomer_does_not_wait_for_another_users_long_build_while_memory_is_ample`
+fails without the exception for claims, and `work_ages_in_a_contest_although_nothing_runs` without either that or the ageing.
 
 **Cost.** During a contest the layouts of different snapshots are built one after the other, and a load that needs a layout dropped waits for them too. A night on one snapshot has no contest, unless a load or an export drops its layout.
-On two real nodes, 18 jobs on six snapshots took 13 s in 64 MiB, before and after.
+On two real nodes, 18 jobs on six snapshots took 13 s in 64 MiB, before and after. In the state machine, 1,000 random nights on two to seven snapshots took about 1% longer together, leaving out one that never ended before.
+A few with builds of 30 s in scarce memory took far longer, one 2,460 s for 1,528 s, mostly because work ages during builds and passes are then suspended sooner.
 
 **Attempt to break it.** Random scripts found that the holder of the reservation lost it whenever it had to wait for a new layout, so that a job before it built the next. Only a claim ended that, after 30 s, and it is mended.
 Then 3,000 seeds of the random test passed, as did 9,000 scripts with other sizes and with builds of uneven length. The longest time in which nothing ran was about four builds. No node fails in those.
+
+A second attempt broke it. A contest also begins in ample memory, where only two snapshots keep idle layouts, and it outlasts the job that it began for. A newcomer then waited for the whole of another user's build,
+however long, even with a claim. Before the fix she started at once. The exception for claims mends that, and she now waits 30 s. Letting claims build in any free memory was tried first, and made nights in scarce memory longer.
+A build that needs more than a quarter of the free memory [still waits](turns-that-no-minute-holds.md). Then 1,500 random nights with cancels, killed nodes, changes of leader, loads, and builds that fail once or always all ended,
+and 1,500 fresh seeds of the random test passed. A candidate that waits for a node, a shard or a load holds nothing back, since only a build under way or a new layout does. That was read in the code; hung loads, lost shards and `uses` were not tried.

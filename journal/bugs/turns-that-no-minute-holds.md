@@ -18,6 +18,10 @@ reading, and a pass nothing within a superstep.
 
 The late turns that [random events in very little memory](rebuilt-layout-leaves-no-room.md) found are of neither kind. One of them was [a third case](overdue-passes-delay-first-turn.md), which is mended.
 
+Two more cases are late. *A stream with no time to spare.* If newcomers come as quickly as they can have the shortest turn and save, each turn of a suspended pass delays all who follow, and without those turns it never ends.
+With s = 10 and one every 12 s, the longest wait is 75 s beside one such pass, and 60 s beside none. *Builds.* The building of a layout is never suspended, and in scarce memory a newcomer waits for those of other snapshots as well as for her own.
+During [a contest](snapshots-drop-each-others-layouts.md) she does so whenever her own would take over a quarter of the free memory. Stopping builds was not tried: a build keeps nothing, so the second argument holds for it too.
+
 **What was tried.** Most of what comes before those bounds is mended: [the line](batch-users-wait-in-line.md), [loads and exports](loads-and-exports-never-yield.md) and
 [passes](pass-that-does-not-save-holds-on.md). With s = 2 the scheduler served 14 users in time where the bound allows 32, because a turn computed for at least 2 s, and a
 line must stand still for 10 s first. Without those, every night in scarce memory would begin by suspending its passes. Stopping passes unsaved, so that each user of a long line at least begins,
@@ -45,6 +49,7 @@ the memory began after 58 s, and after 103 s before. With s = 2 it serves 18, be
 
 **Test.** `a_line_has_shorter_turns_if_all_are_then_in_time` and `with_quick_checkpoints_a_hundred_users_have_a_turn_in_time` fail without the shorter turns, and the test after those fails if every long line has them.
 All are in `crates/coordinator/src/cluster/tests/holdups.rs`. There `so_has_one_whose_checkpoints_alone_take_more_than_a_minute`, and in `yielding.rs`
-`a_load_that_keeps_nothing_ends_although_every_visitor_gets_a_turn_in_time`, are expected to fail.
+`a_load_that_keeps_nothing_ends_although_every_visitor_gets_a_turn_in_time`, are expected to fail. So are `so_it_is_beside_a_suspended_pass` in `holdups.rs`, and
+`a_newcomer_does_not_wait_for_a_long_build_in_scarce_memory_either` in `contest.rs`.
 
-**Cost.** Only time. More memory ends both, and the operator can cancel a load.
+**Cost.** Only time. More memory ends them all, and the operator can cancel a load.

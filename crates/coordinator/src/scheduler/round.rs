@@ -1,8 +1,8 @@
 //! What a round remembers from one decision to the next, and what keeps candidates from dropping each other's layouts for ever.
 //!
 //! Once a layout has been dropped that other work waits to use, memory is *contested*. Then nothing is built or dropped
-//! behind a candidate that only waits for a build to end, or for a layout to be no longer new. Both soon happen, so that
-//! candidate starts, which ends the contest. Work ages meanwhile, in case others keep coming in front of it.
+//! behind a candidate that only waits for a build to end, or for a layout to be no longer new. Both come to pass, so that
+//! candidate starts, which ends the contest. Work ages meanwhile, and with a claim it may [use memory that is ample](contends).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::view::View;
 
 /// For so long a layout that has been built is kept for the work that it was built for.
 const NEW: Duration = Duration::from_secs(1);
+/// With so many times its memory free, a build is unlikely to take what other work needs.
+const TIMES_THE_BUILD: u64 = 4;
 
 /// What has been found unable to start so far.
 #[derive(Default)]
@@ -52,8 +54,9 @@ impl Round {
         match loads::unless_premature(view, outcome) {
             Ok(decision) | Err(Verdict::Do(decision)) => {
                 match decision {
-                    Decision::BuildLayout { .. } | Decision::DropLayout(_)
-                        if *is_contested && self.awaits_layouts =>
+                    _ if *is_contested
+                        && self.awaits_layouts
+                        && contends(view, queue, &decision, has_claim) =>
                     {
                         return Err(refusal());
                     }
@@ -86,6 +89,21 @@ impl Round {
                 Err(obstacle)
             }
         }
+    }
+}
+
+/// Whether a decision is held back in a contest. A build may take long, so a claim need not wait for one if it hardly
+/// touches the contested memory. That cannot go in a circle: only claims are before it, and those spare no new layout.
+fn contends(view: View, queue: &Queue, decision: &Decision, has_claim: bool) -> bool {
+    match decision {
+        Decision::BuildLayout { assignment, memory, .. } => {
+            let free = view.runs.ledger().free(assignment, view.members.roster());
+            !has_claim || *memory > free / TIMES_THE_BUILD
+        }
+        Decision::DropLayout(id) => {
+            !has_claim || has_waiting_work(view, queue, view.runs.layout(*id).snapshot)
+        }
+        _ => false,
     }
 }
 

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::crowd::try_seeds;
-use super::waits::{large, ranks};
+use super::waits::{PROMISED, large, ranks, small};
 use super::*;
 
 const EDGES: u64 = 50_000_000;
@@ -58,6 +58,18 @@ impl Contest {
         }
         rig.tick_after(Duration::from_millis(1000 / SECOND));
         *ticks += 1;
+    }
+
+    fn cancel(&mut self, job: usize) {
+        self.rig.act(|cluster| cluster.cancel(JobId(job as u64))).unwrap();
+    }
+
+    /// Whether the latest job starts within the promised time.
+    fn starts_in_time(&mut self) -> bool {
+        (0..PROMISED * SECOND).any(|_| {
+            self.tick();
+            self.rig.job(self.jobs as u64).started_at.is_some()
+        })
     }
 
     /// Ends passes as they come until no job is open. Fails if none runs for a few builds and a few seconds.
@@ -122,4 +134,53 @@ fn the_holder_of_the_reservation_keeps_its_place_while_it_waits_for_a_new_layout
     for seed in [32, 240] {
         assert_eq!(try_random_jobs(seed), Ok(()));
     }
+}
+
+/// Memory is ample, but few idle layouts are kept. So one that a queued job waits to use has been dropped for another user's,
+/// whose build takes an hour. Jobs 1 to 8 are those of the first user.
+fn with_a_long_build() -> Contest {
+    let mut contest = Contest::new(2, 9, 100, 0);
+    (0..7).for_each(|_| contest.submit(0, small, 0, 1));
+    contest.tick();
+    contest.submit(1, small, 0, 1);
+    for snapshot in 1..=3 {
+        contest.submit(snapshot, small, 1, 1);
+        assert!(contest.starts_in_time());
+        contest.cancel(contest.jobs);
+    }
+    (0..2 * SECOND).for_each(|_| contest.tick());
+    contest.building = 3600 * SECOND;
+    contest.submit(4, small, 2, 1);
+    contest.tick();
+    contest.building = 0;
+    assert_eq!(contest.builds.len(), 2);
+    contest
+}
+
+#[test]
+fn a_newcomer_does_not_wait_for_another_users_long_build_while_memory_is_ample() {
+    let mut contest = with_a_long_build();
+    contest.submit(5, small, 3, 1);
+    assert!(contest.starts_in_time());
+}
+
+#[test]
+fn work_ages_in_a_contest_although_nothing_runs() {
+    let mut contest = with_a_long_build();
+    (1..=8).rev().for_each(|job| contest.cancel(job));
+    assert!(contest.rig.passes.is_empty());
+    contest.submit(5, small, 3, 1);
+    assert!(contest.starts_in_time());
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn a_newcomer_does_not_wait_for_a_long_build_in_scarce_memory_either() {
+    // This is expected to fail. See journal/bugs/turns-that-no-minute-holds.md.
+    let mut contest = Contest::new(2, 3, 1, 3600 * SECOND);
+    contest.submit(0, large, 0, 1);
+    contest.tick();
+    contest.building = 0;
+    contest.submit(1, large, 1, 1);
+    assert!(contest.starts_in_time(), "the turn is late");
 }

@@ -326,3 +326,39 @@ fn a_suspended_pass_gets_its_turns_although_newcomers_never_stop_coming() {
         assert!(turns.len() >= 2 && turns.is_sorted_by(|a, b| a < b), "every {interval} s: {turns:?}");
     }
 }
+
+/// Visitors come just as quickly as they can have the shortest turn and save, and each leaves after its turn. Returns by
+/// how many seconds the longest wait passes the promise, beside so many `patient` users' endless jobs.
+fn worst_lateness_in_a_stream(patient: usize) -> u64 {
+    let mut working = with_room_for_one_large_job();
+    working.saving = 10;
+    for number in 0..patient {
+        working.submit("g", vec![(large(number, &format!("patient{number}")), ENDLESS)], 0);
+    }
+    working.work(100);
+    let mut visits = Vec::new();
+    for number in patient..patient + 80 {
+        visits.push(working.submit("g", vec![(large(number, &format!("visitor{number}")), ENDLESS)], 0));
+        working.work(2 + working.saving);
+        let rig = &mut working.rig;
+        let has_had_its_turn = |job: &mut u64| rig.job(*job).started_at.is_some() && rig.running() != [*job];
+        for job in Vec::from_iter(visits.extract_if(.., has_had_its_turn)) {
+            rig.act(|cluster| cluster.cancel(JobId(job))).unwrap();
+        }
+    }
+    let jobs = working.rig.cluster.job_statuses();
+    let waits = jobs.iter().filter_map(|job| Some((job.started_at? - job.submitted_at) / 1000));
+    waits.max().unwrap().saturating_sub(60 + working.saving)
+}
+
+#[test]
+fn a_stream_of_newcomers_that_leaves_no_time_to_spare_is_served_in_time() {
+    assert_eq!(worst_lateness_in_a_stream(0), 0);
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn so_it_is_beside_a_suspended_pass() {
+    // This is expected to fail. See journal/bugs/turns-that-no-minute-holds.md.
+    assert_eq!(worst_lateness_in_a_stream(1), 0, "the turn is late");
+}
