@@ -24,6 +24,7 @@ A few with builds of 30 s in scarce memory took far longer, one 2,460 s for 1,52
 Then 3,000 seeds of the random test passed, as did 9,000 scripts with other sizes and with builds of uneven length. The longest time in which nothing ran was about four builds. No node fails in those.
 
 A second attempt broke it. A contest also begins in ample memory, where only two snapshots keep idle layouts, and it outlasts the job that it began for. A newcomer then waited for the whole of another user's build,
-however long, even with a claim. Before the fix she started at once. The exception for claims mends that, and she now waits 30 s. Letting claims build in any free memory was tried first, and made nights in scarce memory longer.
+however long, even with a claim. Before the fix she was in time. The exception for claims mends that, and she now waits 30 s. Letting claims build in any free memory was tried first, and made nights in scarce memory longer.
 A build that needs more than a quarter of the free memory [still waits](turns-that-no-minute-holds.md). Then 1,500 random nights with cancels, killed nodes, changes of leader, loads, and builds that fail once or always all ended,
 and 1,500 fresh seeds of the random test passed. A candidate that waits for a node, a shard or a load holds nothing back, since only a build under way or a new layout does. That was read in the code; hung loads, lost shards and `uses` were not tried.
+On two real nodes of 64 MiB, the results of 18 users' jobs on six snapshots equalled the reference's.

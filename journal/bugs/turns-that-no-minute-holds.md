@@ -53,3 +53,7 @@ All are in `crates/coordinator/src/cluster/tests/holdups.rs`. There `so_has_one_
 `a_newcomer_does_not_wait_for_a_long_build_in_scarce_memory_either` in `contest.rs`.
 
 **Cost.** Only time. More memory ends them all, and the operator can cancel a load.
+
+**Attempt to break it.** The shorter first turns held. On two real nodes of 64 MiB, the last of 40 users whose jobs each need all the memory began after 56 s, and after 101 s without them. No job failed, and the short turns took
+their passes forward by 30 supersteps or more. In one run the last eight jobs were left to end, after one to three suspensions each, and their results equalled the reference's. The length of that night was not compared.
+No turn of no length was seen there. A pass is asked for a checkpoint at the end of its turn, and that does not shorten the 8 s that it has to answer. The attempt found the late stream and the builds that are described above.
