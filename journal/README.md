@@ -97,6 +97,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
+- [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
@@ -192,7 +193,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [One frozen disk hung a job for ever, and nobody was named](bugs/hung-disk-stalls-night.md)
 - [A hung export folder stalled everybody's jobs](bugs/hung-export-folder-stalls-jobs.md)
 - [Many loads from a mount that hangs held up all work on their nodes](bugs/hung-loads-take-every-driver.md)
-- [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A file that was replaced during a load gave properties to the wrong vertices](bugs/input-replaced-mixes-rows.md)
 - [INT96 timestamps outside 1677 to 2262 wrapped around](bugs/int96-dates-wrap.md)
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)

@@ -17,3 +17,6 @@ that look and the request is not seen. The attribute is warned of, and dates amo
 
 **Attempt to break it.** Twelve kinds of list from pandas, NumPy, PyArrow, Polars, NetworkX and Python still serve as sources and as ids, and four kinds of table are
 refused. A `Graph` outlives a restart of the cluster, and a stale one can neither submit nor remove. Nothing was found.
+
+A later search found that `path_to=` took NaN and `pd.NA` for the ids `nan` and `<NA>`. It refuses them now (`test_a_missing_value_is_not_taken_for_the_id_that_it_prints_as`, which failed
+before). `None` still means that no path is asked for, as for the other arguments.

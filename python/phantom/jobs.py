@@ -141,6 +141,11 @@ class Job:
         if isinstance(top, bool | list) or isinstance(path_to, bool | list):
             # False, or a list with nothing in it, would leave the flag out and fetch every row.
             raise InvalidInput("`top` is a number and `path_to` an id, and neither is a boolean or a list")
+        if path_to is not None:
+            wanted = _ids([path_to])
+            if not wanted:
+                raise InvalidInput(f"`path_to` is an id, and {path_to!r} is a missing value")
+            path_to = wanted[0]
         if ids is not None:
             if top is not None or path_to is not None:
                 raise InvalidInput("`ids` cannot be used with `top` or `path_to`")

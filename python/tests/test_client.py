@@ -274,3 +274,11 @@ def test_no_attribute_of_a_networkx_graph_is_lost_in_silence(cluster, name):
     with pytest.warns(UserWarning, match="`id` was left out"):
         graph = cluster.load(name, given)
     assert graph.cc(where="seen > '2026-01-01 06:00'").to_arrow()["id"].to_pylist() == [2]
+
+
+def test_a_missing_value_is_not_taken_for_the_id_that_it_prints_as(cluster, name):
+    search = cluster.load(name, {"src": ["a", "a"], "dst": ["nan", "<NA>"]}).bfs("a", paths=True)
+    for missing in [float("nan"), pd.NA]:
+        with pytest.raises(phantom.InvalidInput, match="missing value"):
+            search.to_arrow(path_to=missing)
+    assert search.to_arrow(path_to=pa.scalar("nan"))["id"].to_pylist() == ["a", "nan"]
