@@ -22,6 +22,8 @@ const BEFORE_ITS_DISK_IS_MOUNTED: &str = r#"exec unshare --mount --map-root-user
     disk=$(dirname "$0")-disk
     (while kill -0 $$ && [ ! -e "$disk/ready" ]; do sleep 0.1; done; mount --bind "$disk/data" "$0") &
     exec "$@"' "$0" "$@""#;
+/// Runs a node over whose data folder `FOLDER-disk/data` has been mounted.
+const ON_ITS_DISK: &str = r#"exec unshare --mount --map-root-user sh -c 'mount --bind "$(dirname "$0")-disk/data" "$0" && exec "$@"' "$0" "$@""#;
 
 fn sample() -> Sample {
     Sample::skewed(20_000, 100_000)
@@ -175,6 +177,37 @@ fn blank_disks_that_are_mounted_late_are_given_all_that_was_stored_beneath_them(
         restart(&fixture, node, r#"exec "$@""#)?;
     }
     fixture.check_result("ranks", &reference, &job())
+}
+
+#[test]
+fn what_cannot_be_read_beneath_a_mount_is_copied_at_a_later_start() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    let nodes = fixture.cluster.status()?.nodes;
+    nodes.iter().try_for_each(kill)?;
+    let node = &nodes[0];
+    fs::create_dir_all(format!("{}-disk/data", node.dir.display()))?;
+    let flip_first_bytes = || {
+        packs(&data(node))?.iter().try_for_each(|pack| {
+            let mut bytes = fs::read(pack)?;
+            bytes[0] ^= 1;
+            anyhow::Ok(fs::write(pack, bytes)?)
+        })
+    };
+    for is_readable in [false, true] {
+        flip_first_bytes()?;
+        let before = fixture.cluster.status()?.nodes.remove(0);
+        let mut child = restart(&fixture, &before, ON_ITS_DISK)?;
+        child.kill()?;
+        child.wait()?;
+        ensure!(data(node).join("copied").exists() == is_readable, "readable: {is_readable}");
+    }
+
+    fs::remove_dir_all(data(&nodes[1]))?;
+    restart(&fixture, &fixture.cluster.status()?.nodes[0], ON_ITS_DISK)?;
+    restart(&fixture, &nodes[1], r#"exec "$@""#)?;
+    fixture.check("g", &sample().reference(), &[job()], "")?;
+    Ok(())
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, heartbeat};
 use phantom_runtime::memory::Precedence;
-use phantom_storage::{Kind, Object};
+use phantom_storage::{Failure, Kind, Object};
 use phantom_transport::Epoch;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -325,7 +325,10 @@ async fn repair(node: Arc<Context>, reports: ReportQueue, task: RepairTask) {
     } else {
         node.replicas.repair(node.store.epoch(), &task.fetch).await
     };
-    let fault = fetched.and(dropped).err().map(Fault::from);
+    // A disk's fault has its copies made elsewhere, while they can still be read here.
+    let rescued = node.store.rescue_rotten_tables().await;
+    let rescued = rescued.map_err(|error| Failure { node: node.config.address.clone(), error });
+    let fault = rescued.and(fetched).and(dropped).err().map(Fault::from);
     reports.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));
     if let Some(Fault::Network(Some(peer), _)) = fault {
         probe(node, reports, peer).await;

@@ -65,11 +65,17 @@ impl PackStore {
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
         self.packs_where(|_| true).into_iter().for_each(|pack| _ = self.condemn_if_rotten(pack));
-        let _compacting = self.compacting.lock();
+        let compacting = self.compacting.lock();
         let collected = self.collect_garbage();
+        drop(compacting);
         // That ends at its first failure, which must not keep the other packs in danger.
-        let condemned = self.packs_where(|pack| pack.is_condemned);
-        condemned.into_iter().map(|pack| self.rescue(pack)).fold(collected, Result::and)
+        collected.and(self.rescue_condemned())
+    }
+
+    /// Fails if some blobs that count would not be found after a restart, and that cannot be mended.
+    pub fn rescue_condemned(&self) -> Result<()> {
+        let condemned = self.packs_where(Summary::is_endangered);
+        condemned.into_iter().map(|pack| self.rescue(pack)).fold(Ok(()), Result::and)
     }
 
     /// The same for one pack. After a success, a restart would find all of its blobs that still count.
@@ -77,7 +83,6 @@ impl PackStore {
         if !self.condemn_if_rotten(pack)? {
             return Ok(());
         }
-        let _compacting = self.compacting.lock();
         self.rescue(pack)
     }
 
@@ -94,11 +99,14 @@ impl PackStore {
 
     /// Rewrites a condemned pack or, if there is no room for that, only its table.
     fn rescue(&self, pack: PackId) -> Result<()> {
-        match self.reclaim(pack) {
-            Err(Error::Full) => {}
-            outcome => return outcome,
-        }
+        let _compacting = self.compacting.lock();
+        let Err(error) = self.reclaim(pack) else { return Ok(()) };
+        // The cache may have a table whose fsync has failed, or a wrong page that a write would take to the disk.
+        pack.drop_cached(&*self.disk);
         if pack.check_table(&*self.disk).is_err() {
+            if error != Error::Full {
+                return Err(error);
+            }
             let Some(table) = self.table(pack)? else { return Ok(()) };
             pack.restore_table(&*self.disk, &table.entries)?;
         }

@@ -52,8 +52,12 @@ impl Summary {
     pub fn is_wasteful(&self) -> bool {
         let is_sparse = self.live_blobs == 0 || self.live_bytes < self.written_bytes.div_ceil(2);
         // The file stays while some of it is withheld, but a restart must still find the rest.
-        let is_endangered = self.is_condemned && self.live_blobs > 0;
-        is_endangered || (is_sparse && self.withheld.is_empty())
+        self.is_endangered() || (is_sparse && self.withheld.is_empty())
+    }
+
+    /// Whether it has blobs that count, and that a restart would not find.
+    pub fn is_endangered(&self) -> bool {
+        self.is_condemned && self.live_blobs > 0
     }
 
     pub fn holds_outputs(&self) -> bool {

@@ -14,6 +14,7 @@ use phantom_runtime::Workers;
 use phantom_runtime::memory::room_for_task;
 use tokio::sync::watch;
 
+use crate::index::Summary;
 use crate::pack::PackId;
 use crate::pack_store::PackStore;
 use crate::scrub::Part;
@@ -335,6 +336,14 @@ impl Store {
             }
         }
         Part::default()
+    }
+
+    /// Fails if the scrub has found a rotten table that the disk does not let it mend. Its blobs can be read only until a restart.
+    pub async fn rescue_rotten_tables(&self) -> Result<()> {
+        if self.inner.pack_store.packs_where(Summary::is_endangered).is_empty() {
+            return Ok(());
+        }
+        self.change_packs(PackStore::rescue_condemned).await
     }
 
     /// Tries again to read what the disk has failed to, so that it counts again. Says whether some is still expected back.

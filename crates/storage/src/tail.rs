@@ -174,7 +174,7 @@ fn share_of(disk: &dyn Disk, share: u64) -> u64 {
     disk.free_space().map_or(u64::MAX, |free| (free.bytes / share).max(1))
 }
 
-/// Returns the highest number that it has removed. The latest file with a number always stays.
+/// Returns the highest number that it has removed. The latest files with numbers always stay, until they have as much as a long one.
 fn drop_oldest(disk: &dyn Disk, base: Option<u64>) -> io::Result<Option<u64>> {
     let since_base = share_of(disk, BASE_SHARE);
     let otherwise = share_of(disk, SHARE).min(KEPT_BYTES);
@@ -182,7 +182,8 @@ fn drop_oldest(disk: &dyn Disk, base: Option<u64>) -> io::Result<Option<u64>> {
     let mut dropped = None;
     for number in numbers(disk, OLD_PREFIX)? {
         let name = old_name(number);
-        if kept < if base.is_some_and(|base| number >= base) { since_base } else { otherwise } {
+        let room = if base.is_some_and(|base| number >= base) { since_base } else { otherwise };
+        if kept < room.max(FILE_BYTES) {
             kept += disk.open_to_read(&name).and_then(|file| file.size()).unwrap_or(FILE_BYTES);
         } else {
             disk.remove(&name)?;
@@ -309,6 +310,20 @@ mod tests {
         disk.set_fault(Some(Fault::WrongCache));
         tail.append(&disk, &["last".into()]).unwrap();
         assert_eq!(all_notes(&tail, &disk), ["first", "second", "last"]);
+    }
+
+    #[test]
+    fn a_torn_note_on_a_nearly_full_disk_does_not_cost_the_notes_before_it() {
+        let disk = MemoryDisk::default();
+        let notes = [note(0), note(1), "short".into()];
+        notes.iter().for_each(|note| Tail::default().append(&disk, std::slice::from_ref(note)).unwrap());
+        assert_eq!(disk.list().unwrap(), [FILE, "tail.0"], "a sound file is not set aside");
+        let file = disk.open(FILE).unwrap();
+        file.write_at(file.size().unwrap(), b"torn").unwrap();
+        disk.set_fault(Some(Fault::NearlyFull(0)));
+        let mut tail = Tail::default();
+        tail.append(&disk, &["last".into()]).unwrap();
+        assert!(all_notes(&tail, &disk).into_iter().eq(notes.into_iter().chain(["last".into()])));
     }
 
     #[test]

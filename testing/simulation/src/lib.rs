@@ -19,6 +19,7 @@
 mod client;
 mod cramped;
 mod faults;
+mod garbage;
 mod history;
 mod host;
 mod keepers;
@@ -57,7 +58,7 @@ pub use scenario::{
 };
 pub use sickness::{
     Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
-    one_disk_sickens, repair_while_most_disks_hang,
+    one_disk_sickens, repair_while_most_disks_hang, tables_rot_on_a_read_only_disk,
 };
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;

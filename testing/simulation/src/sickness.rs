@@ -14,7 +14,7 @@ use phantom_format::jobs::Job;
 use phantom_io::generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
-use phantom_storage::{MemoryDisk, Store};
+use phantom_storage::{Disk, MemoryDisk, Store};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -36,6 +36,8 @@ const NOTICE: Duration = Duration::from_secs(70);
 pub enum Sickness {
     /// It takes no writes.
     ReadOnly,
+    /// It takes no writes, and the table of each pack has rotted.
+    RottenTables,
     /// No call returns.
     Hung,
     /// No file is found.
@@ -169,6 +171,40 @@ pub fn repair_while_most_disks_hang(seed: u64) -> Result<()> {
     workload.end(0).map(drop)
 }
 
+/// The tables on one disk rot while they are in its node's cache, and cannot be written again. Nothing else is stored meanwhile.
+/// Once no copy is said to be missing, every result must be read without that machine and another.
+pub fn tables_rot_on_a_read_only_disk(seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(4..=5);
+    let (mut workload, course) =
+        begin(Sickness::RottenTables, nodes, 0..1, Course::DueAfter(u64::MAX), random)?;
+    workload.run(&jobs()?, None, true, false, None)?;
+    workload.client.wait(NOTICE)?;
+    course.set(Course::DueAfter(0));
+    workload.client.wait(2 * NOTICE)?;
+    let status = workload.status()?;
+    ensure!(status.under_replicated == 0, "{status:?}");
+    let world = &mut workload.client.world;
+    let other = pick(random, [1, nodes - 1]);
+    [0, other].into_iter().for_each(|node| world.cut_power(node));
+    world.start(0);
+    workload.read_all().context("after a restart, with another machine down")?;
+    workload.client.world.start(other);
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    workload.end(other).map(drop)
+}
+
+fn rot_tables(disk: &MemoryDisk) -> Result<()> {
+    const TABLE_CHECKSUM_FROM_END: u64 = 8;
+    for name in disk.list()?.iter().filter(|name| name.ends_with(".pack")) {
+        let file = disk.open(name)?;
+        file.write_at(file.size()? - TABLE_CHECKSUM_FROM_END, b"rot!")?;
+        file.sync()?;
+    }
+    Ok(())
+}
+
 fn jobs() -> Result<Vec<Job>> {
     let jobs = json!([
         {"name": "ranks", "algorithm": "pagerank", "iterations": 8},
@@ -226,6 +262,10 @@ impl SickDisks {
     fn sicken(&mut self, world: &mut World, node: HostId) {
         match self.sickness {
             Sickness::ReadOnly => _ = world.disks[node].set_fault(Some(Fault::ReadOnly)),
+            Sickness::RottenTables => {
+                rot_tables(&world.disks[node]).expect("the disk is sound so far");
+                world.disks[node].set_fault(Some(Fault::ReadOnly));
+            }
             Sickness::Absent => _ = world.disks[node].set_fault(Some(Fault::Absent)),
             Sickness::Unreadable => _ = world.disks[node].set_fault(Some(Fault::FailedRead)),
             Sickness::Hung => _ = world.disk_gates[node].forget_permits(1),
@@ -288,7 +328,7 @@ impl Adversary for SickDisks {
 
     /// Copies on these disks are durable, but their node rightly offers none.
     fn damaged_machine(&self) -> Option<usize> {
-        let hides_copies = matches!(self.sickness, Sickness::Absent | Sickness::Unreadable | Sickness::Late);
+        let hides_copies = !matches!(self.sickness, Sickness::ReadOnly | Sickness::Hung);
         self.since.filter(|_| hides_copies).map(|_| self.nodes.start)
     }
 }

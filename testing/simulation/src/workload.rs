@@ -18,6 +18,7 @@ use phantom_reference::{Graph, Source};
 use tracing::info;
 
 use crate::client::Client;
+use crate::garbage::garbage;
 use crate::oracle::Oracle;
 
 const GRAPH: &str = "graph";
@@ -363,11 +364,9 @@ impl Workload {
         loop {
             let world = &mut self.client.world;
             world.hosts().for_each(|host| world.start(host));
-            let files = world.disks.iter().map(phantom_storage::Disk::list);
+            let files = world.disks.iter().zip(&world.starts).map(|(disk, &starts)| garbage(disk, starts));
             let files = files.collect::<Result<Vec<_>, _>>()?;
-            // A tail that ends in damage is given a number, and so are values that are set aside.
-            let own = ["values", "values.damaged.", "tail", "tail.", "tail.base", "tail.base."];
-            if files.iter().flatten().all(|name| own.contains(&name.trim_end_matches(char::is_numeric))) {
+            if files.iter().all(Vec::is_empty) {
                 return Ok(());
             }
             self.client.wait(PATIENCE).with_context(|| format!("garbage is left: {files:?}"))?;

@@ -56,6 +56,8 @@ pub struct World {
     pub disk_gates: Vec<Arc<Semaphore>>,
     /// By host, unless it is down.
     pub processes: Vec<Option<Running>>,
+    /// By host. How often a process has been started.
+    pub starts: Vec<usize>,
     pub random: SmallRng,
     pub tally: Tally,
     /// How far ahead of the world's time the clock is of a coordinator that starts now.
@@ -90,6 +92,7 @@ impl World {
             limits,
             disk_gates: (0..shape.nodes).map(|_| Arc::new(Semaphore::new(1))).collect(),
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
+            starts: vec![0; shape.nodes + shape.coordinators],
             random,
             tally: Tally::default(),
             clock_error: Duration::ZERO,
@@ -168,6 +171,7 @@ impl World {
         if self.processes[id].is_some() || has_hung_disk {
             return;
         }
+        self.starts[id] += 1;
         self.network.lock().start(id);
         let host = Host::new();
         let endpoint = Endpoint { network: self.network.clone(), host: id };

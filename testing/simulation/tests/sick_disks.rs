@@ -2,7 +2,7 @@
 
 use phantom_simulation::{
     Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
-    one_disk_sickens, repair_while_most_disks_hang, sick_storm,
+    one_disk_sickens, repair_while_most_disks_hang, sick_storm, tables_rot_on_a_read_only_disk,
 };
 use rayon::prelude::*;
 
@@ -73,6 +73,11 @@ fn jobs_wait_and_copies_are_missing_while_all_disks_but_one_hang() {
 #[test]
 fn the_sound_disks_copy_each_others_shards_while_most_disks_hang() {
     check_seeds(repair_while_most_disks_hang);
+}
+
+#[test]
+fn copies_whose_tables_have_rotted_and_cannot_be_mended_are_made_elsewhere() {
+    check_seeds(tables_rot_on_a_read_only_disk);
 }
 
 #[test]

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::access::note_failure;
+use crate::tables::outage::note_want;
 use crate::tables::stamp::{self, Stamp};
 use crate::tables::{Digest, Error, s3};
 
@@ -125,7 +126,7 @@ impl File {
 
     /// The kernel says where the open file lies, so no link that comes or goes meanwhile can mislead the check.
     fn open_on_disk(&self) -> io::Result<fs::File> {
-        let file = open_regular(&self.path)?;
+        let file = open_regular(&self.path).inspect_err(note_want)?;
         if let Some(root) = &self.root
             && !fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?
                 .starts_with(fs::canonicalize(root)?)

@@ -10,6 +10,7 @@ use std::{fs, io};
 use rustix::io::Errno;
 
 use crate::tables::file::File;
+use crate::tables::outage::note_want;
 use crate::tables::{Error, Outage, s3};
 
 /// The folders that hold a table's log, directly below its root, and what they make of the table.
@@ -156,7 +157,7 @@ fn unless_unreadable<T: Default>(url: &str, found: io::Result<T>) -> Result<T, E
         ) => false,
         errno => errno.is_some() || Outage::behind(error).is_some(),
     };
-    match found {
+    match found.inspect_err(note_want) {
         Err(error) if is_fault(&error) => {
             Err(Error::at(url, format!("cannot tell whether this belongs to the input's table: {error}")))
         }

@@ -15,6 +15,7 @@ use rustix::fs::{Mode, OFlags};
 use phantom_runtime::mounts::LazyRoots;
 
 use crate::tables::file::{File, OUTSIDE};
+use crate::tables::outage::note_want;
 use crate::tables::{Error, lake, s3, unfinished};
 
 /// Symbolic links can form a loop, so a walk stops at this depth.
@@ -199,7 +200,7 @@ fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) ->
         return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
     }
     // In order, so that a folder with two names is always listed under the same one.
-    for name in names_in(path, walked.roots.as_ref()).map_err(failed)? {
+    for name in names_in(path, walked.roots.as_ref()).inspect_err(note_want).map_err(failed)? {
         let child = Path::new(path).join(&name).to_string_lossy().into_owned();
         if is_hidden(&name.to_string_lossy()) {
             files.push(File::unpinned(child, 0));

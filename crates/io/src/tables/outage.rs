@@ -1,5 +1,7 @@
 //! Tells a fault of S3 that may pass from a mistake, and says for how long it is waited out.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -94,12 +96,25 @@ impl Waits {
     }
 }
 
-/// Repeats a `survey` for as long as the process has no descriptors for it. The decoders reduce an error to its text, on
-/// several threads, so that is all there is to go by.
+/// How often the process has had no descriptor for some input. The decoders reduce an error to its text, on several
+/// threads, and a user's file can put any text there.
+static WANTS_OF_DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
+
+/// Takes note of the error of opening a file or a folder of the input.
+pub(super) fn note_want(error: &io::Error) {
+    if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
+        WANTS_OF_DESCRIPTORS.fetch_add(1, Relaxed);
+    }
+}
+
+/// Repeats a `survey` for as long as it fails while the process has no descriptors.
 pub(super) fn await_descriptors<T>(survey: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-    let wants = [Errno::MFILE, Errno::NFILE].map(|errno| io::Error::from(errno).to_string());
-    let may_pass = |error: &Error| matches!(error, Error::File { reason, .. } if wants.iter().any(|want| reason.ends_with(want)));
-    repeat(PATIENCE_OF_A_READER, survey, may_pass)
+    let wants = Cell::new(0);
+    let watched = || {
+        wants.set(WANTS_OF_DESCRIPTORS.load(Relaxed));
+        survey()
+    };
+    repeat(PATIENCE_OF_A_READER, watched, |_| WANTS_OF_DESCRIPTORS.load(Relaxed) > wants.get())
 }
 
 /// The `patience` counts from the first failure.
@@ -123,8 +138,6 @@ fn repeat<T, E>(
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use super::*;
 
     #[test]

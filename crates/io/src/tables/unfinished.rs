@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use crate::tables::file::File;
 use crate::tables::listing::is_hidden;
+use crate::tables::outage::note_want;
 use crate::tables::{Error, lake};
 
 const DRAFTS: &str = "_temporary";
@@ -158,7 +159,9 @@ fn is_empty_since(path: &Path, time: SystemTime, depth: usize) -> bool {
     is_folder
         && depth < DEEPEST_DRAFT
         && modified(path).is_some_and(|changed| changed < time)
-        && fs::read_dir(path).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_empty)))
+        && fs::read_dir(path)
+            .inspect_err(note_want)
+            .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_empty)))
 }
 
 fn modified(path: &Path) -> Option<SystemTime> {

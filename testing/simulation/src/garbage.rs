@@ -1,0 +1,32 @@
+//! Says which files should not be on a node's disk once all data has been removed.
+
+use std::io;
+
+use phantom_storage::{Disk, MemoryDisk};
+
+const SLOT_BYTES: usize = 4096;
+
+/// The files for which nothing accounts, on the disk of a node that has been started so often.
+///
+/// No tail grows long here, so one is given a number only by a restart that finds damage at its end. A base is named after
+/// the next such number. Values are set aside only if neither of their slots is sound.
+pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
+    let names = disk.list()?;
+    let is_there = |number: &usize| names.contains(&format!("tail.{number}"));
+    let tails = (0..starts.saturating_sub(1)).take_while(is_there).count();
+    let mut own = Vec::from(["values", "tail", "tail.base"].map(String::from));
+    own.extend((0..tails).map(|number| format!("tail.{number}")));
+    own.extend((0..=tails).map(|number| format!("tail.base.{number}")));
+    for name in names.iter().filter(|name| name.starts_with("values.damaged.")) {
+        own.extend((!has_sound_slot(disk, name)?).then(|| name.clone()));
+    }
+    Ok(names.into_iter().filter(|name| !own.contains(name)).collect())
+}
+
+fn has_sound_slot(disk: &MemoryDisk, name: &str) -> io::Result<bool> {
+    let file = disk.open_to_read(name)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let (slots, _) = bytes.as_chunks::<SLOT_BYTES>();
+    Ok(slots.iter().any(|slot| slot[..4] == phantom_runtime::checksum(&slot[4..]).to_le_bytes()))
+}
