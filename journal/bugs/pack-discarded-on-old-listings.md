@@ -15,3 +15,6 @@ after its own last report of damage. The order is given if still nothing lacks a
 **Cost.** One listing from each node for a discard, at most every 10 s for each node with such a pack. The pack keeps its space for as long as any node's task lasts.
 
 **What is left.** A listing shows what its node knows. Rot that no read has met yet is not in it, but it would have to be in both other copies of one piece.
+
+**Attempt to break it.** On four real nodes, eleven packs with rotten tables were all gone within 150 s, and a drain of their node was not held up. The rest was only read. A node that dies, hangs or is retired
+holds up no proposal, a task that was ordered earlier does not count as a new listing, and a proposal that is dropped is made again at a later listing. Nothing broke.

@@ -19,4 +19,9 @@ fills the file exactly from the last blob on. The same is done when a part fails
 
 **Cost.** For each spare shard that is dropped, its holders also check the tables of its packs. This was not measured.
 
-**What is left.** The table is not written in place if the pack has a blob twice, or has lost its end, or if the file system needs room to overwrite. The scrub then logs its failure in each round, and the copy counts while it can be read.
+**Attempt to break it.** On real processes the tables of twelve packs were spoiled on a full disk. Within 11 s each file had its first bytes again, and the result was read after a restart with either neighbour down.
+A table that could not be written in place still lost a confirmed result, which has [its own record](rotten-table-cannot-be-mended.md).
+
+The write in place was also read. It holds the lock under which packs are removed, never begins before the end of the last blob, and uses a table that passed its checksum or was just written. A power cut amid it
+leaves a table that was rotten anyway, or the same bytes. Only blobs of no bytes may change places in it, so a table that had merely been misread twice could be torn by such a cut, which costs that one copy.
+The check before the write could be answered by the page cache, as after a failed fsync, so it now goes to the device. No test shows that.

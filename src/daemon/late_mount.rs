@@ -72,7 +72,7 @@ pub async fn uncover_data(folder: &Path, disk: &Arc<Folder>, workers: &Workers) 
     for hidden in uncopied(folder) {
         let copy = async {
             let store = Store::open(Arc::new(Folder::open(&hidden.path)?), workers.clone()).await?;
-            store.read_numbers().await?;
+            store.read_numbers_patiently().await?;
             phantom_node::copy_store(&store, disk.clone(), workers).await?;
             ensure!(
                 !store.withholds_anything(),

@@ -194,6 +194,8 @@ fn what_cannot_be_read_beneath_a_mount_is_copied_at_a_later_start() -> Result<()
             anyhow::Ok(fs::write(pack, bytes)?)
         })
     };
+    // Both slots rot too, which keeps no other start from the packs either.
+    fs::write(data(node).join("values"), [0xff; 8192])?;
     for is_readable in [false, true] {
         flip_first_bytes()?;
         let before = fixture.cluster.status()?.nodes.remove(0);

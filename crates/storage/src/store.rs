@@ -23,7 +23,7 @@ use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
 use crate::tail::{Note, Tail};
 use crate::values::Values;
-use crate::version::open_values;
+use crate::version::{TRIES_AT_VALUES, open_values};
 use crate::withheld::Withheld;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Slice, Stock};
 
@@ -381,6 +381,17 @@ impl Store {
             return Ok(());
         }
         self.blocking(|inner| inner.with_values(|_| Ok(()))).await
+    }
+
+    /// The same, for as long as it takes to give up on numbers that keep failing their checksums.
+    pub async fn read_numbers_patiently(&self) -> Result<()> {
+        for _ in 1..TRIES_AT_VALUES {
+            if self.read_numbers().await.is_ok() {
+                break;
+            }
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
+        self.read_numbers().await
     }
 
     /// One of a few named numbers, unless it was never set or has been damaged.

@@ -15,7 +15,7 @@ use crate::{Disk, Error, Result};
 
 const FORMAT: &str = "format";
 /// How often values of which no slot is sound are read before that is believed. A node tries once a second.
-const TRIES: u32 = 10;
+pub(crate) const TRIES_AT_VALUES: u32 = 10;
 
 /// Opens the values of a folder that this build can read, and marks the folder with this build's format.
 /// Any other folder is refused, and nothing in it is changed. There are no values while the disk fails to deliver them.
@@ -27,7 +27,7 @@ pub(crate) fn open_values(disk: &dyn Disk, tries: &AtomicU32) -> Result<Option<V
         values => values?,
     };
     if values.are_lost() {
-        if tries.fetch_add(1, Relaxed) + 1 < TRIES {
+        if tries.fetch_add(1, Relaxed) + 1 < TRIES_AT_VALUES {
             return Ok(None);
         }
         values = values.set_aside(disk)?;
