@@ -297,6 +297,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
 - [A job that fitted was stopped, because the blobs that it had read were counted twice](bugs/room-counted-twice.md)
 - [Room that was made for a first turn went to other passes](bugs/room-for-first-turn-goes-to-others.md)
+- [A rotten table that the disk would not let be mended went on counting](bugs/rotten-table-cannot-be-mended.md)
 - [A pack whose table had rotted counted as a copy, though a restart would not have found it](bugs/rotten-table-still-counts.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)

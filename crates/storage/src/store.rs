@@ -14,6 +14,7 @@ use phantom_runtime::Workers;
 use phantom_runtime::memory::room_for_task;
 use tokio::sync::watch;
 
+use crate::index::Summary;
 use crate::pack::PackId;
 use crate::pack_store::PackStore;
 use crate::scrub::Part;
@@ -22,7 +23,7 @@ use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
 use crate::tail::{Note, Tail};
 use crate::values::Values;
-use crate::version::open_values;
+use crate::version::{TRIES_AT_VALUES, open_values};
 use crate::withheld::Withheld;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Slice, Stock};
 
@@ -337,6 +338,14 @@ impl Store {
         Part::default()
     }
 
+    /// Fails if the scrub has found a rotten table that the disk does not let it mend. Its blobs can be read only until a restart.
+    pub async fn rescue_rotten_tables(&self) -> Result<()> {
+        if self.inner.pack_store.packs_where(Summary::is_endangered).is_empty() {
+            return Ok(());
+        }
+        self.change_packs(PackStore::rescue_condemned).await
+    }
+
     /// Tries again to read what the disk has failed to, so that it counts again. Says whether some is still expected back.
     pub async fn retry_unreadable(&self) -> Result<bool> {
         self.blocking(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_expected_back)?)).await
@@ -372,6 +381,17 @@ impl Store {
             return Ok(());
         }
         self.blocking(|inner| inner.with_values(|_| Ok(()))).await
+    }
+
+    /// The same, for as long as it takes to give up on numbers that keep failing their checksums.
+    pub async fn read_numbers_patiently(&self) -> Result<()> {
+        for _ in 1..TRIES_AT_VALUES {
+            if self.read_numbers().await.is_ok() {
+                break;
+            }
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
+        self.read_numbers().await
     }
 
     /// One of a few named numbers, unless it was never set or has been damaged.
