@@ -290,7 +290,7 @@ impl Workers {
         }
         let call = move || {
             // Such a call is never refused, but on a node that runs nothing it is what sheds the caches.
-            let _ = memory::check(0);
+            memory::shed_if_short();
             call()
         };
         let Some(turns) = self.blocking_turns.clone() else { return outcome_of(spawn_blocking(call)).await };

@@ -79,11 +79,13 @@ impl PackStore {
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
         self.packs_where(|_| true).into_iter().for_each(|pack| _ = self.condemn_if_rotten(pack));
+        let condemned = || self.packs_where(|pack| pack.is_condemned).into_iter();
+        // Making room for a rewrite empties the cache, which may have the only sound copies of these.
+        let _tables = Vec::from_iter(condemned().map(|pack| self.tables.lock().get(pack)));
         let _compacting = self.compacting.lock();
         let collected = self.collect_garbage();
         // That ends at its first failure, which must not keep the other packs in danger.
-        let condemned = self.packs_where(|pack| pack.is_condemned);
-        condemned.into_iter().map(|pack| self.rescue(pack)).fold(collected, Result::and)
+        condemned().map(|pack| self.rescue(pack)).fold(collected, Result::and)
     }
 
     /// The same for one pack. After a success, a restart would find all of its blobs that still count.
@@ -106,10 +108,11 @@ impl PackStore {
         }
     }
 
-    /// Rewrites a condemned pack or, if there is no room for that, only its table.
+    /// Rewrites a condemned pack or, if the disk or the memory has no room for that, only its table.
     fn rescue(&self, pack: PackId) -> Result<()> {
+        let _table = self.tables.lock().get(pack);
         match self.reclaim(pack) {
-            Err(Error::Full) => {}
+            Err(Error::Full | Error::OutOfMemory(_)) => {}
             outcome => return outcome,
         }
         if pack.check_table(&*self.disk).is_err() {
@@ -166,8 +169,9 @@ impl PackStore {
         for &pack in packs {
             let blobs = self.each_live_blob(pack)?;
             let count = self.index.lock().summary(pack).map_or(0, |pack| pack.live_blobs);
-            let _room = room_for_table(count)?;
+            let mut room = room_for_table(count)?;
             for id in blobs {
+                room.fill(1);
                 match self.copy(id, &mut draft) {
                     Ok(()) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
                     Err(error) => return Err(error),

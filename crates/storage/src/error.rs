@@ -2,11 +2,10 @@
 
 use std::io;
 
-use phantom_runtime::memory::OutOfMemory;
 use phantom_transport::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::extent::is_exhaustion;
+use crate::extent::{is_exhaustion, is_over_limit};
 use crate::{BlobId, Object};
 
 /// The result of a storage call.
@@ -79,9 +78,7 @@ impl From<&io::Error> for Error {
     fn from(error: &io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
-            _ if error.get_ref().is_some_and(|cause| cause.is::<OutOfMemory>()) => {
-                Self::OutOfMemory(error.to_string())
-            }
+            _ if is_over_limit(error) => Self::OutOfMemory(error.to_string()),
             _ if is_exhaustion(error) => Self::Exhausted(error.to_string()),
             _ => Self::Disk(error.to_string()),
         }

@@ -4,6 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use phantom_runtime::RunningChecksum;
+use phantom_runtime::memory::OutOfMemory;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::File;
@@ -120,4 +121,9 @@ pub(crate) fn is_out_of_reach(error: &io::Error) -> bool {
 pub(crate) fn is_exhaustion(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::OutOfMemory
         || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
+/// Whether it is the node's own memory limit that leaves no room.
+pub(crate) fn is_over_limit(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<OutOfMemory>())
 }

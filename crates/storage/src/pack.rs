@@ -39,9 +39,22 @@ const LEAST_ENTRY_BYTES: u64 = 8;
 const SMALL_TABLE: usize = 16_384;
 
 /// Keeps room for a table, unless it is small. The threads that serve the disk are not stopped at the memory limit, so they must ask.
-pub(crate) fn room_for_table(entries: usize) -> io::Result<Option<Reservation>> {
+pub(crate) fn room_for_table(entries: usize) -> io::Result<TableRoom> {
     let room = (entries > SMALL_TABLE).then(|| memory::room_or_refusal(entries * size_of::<Entry>()));
-    room.transpose().map_err(|refusal| io::Error::new(io::ErrorKind::OutOfMemory, refusal))
+    room.transpose().map(TableRoom).map_err(|refusal| io::Error::new(io::ErrorKind::OutOfMemory, refusal))
+}
+
+/// Room for the entries of a table that are not yet in memory.
+#[derive(Default)]
+pub(crate) struct TableRoom(Option<Reservation>);
+
+impl TableRoom {
+    /// Gives up the room of entries that are in memory now, or they would count twice against other work.
+    pub fn fill(&mut self, entries: usize) {
+        if let Some(room) = &mut self.0 {
+            room.shrink_by(entries * size_of::<Entry>());
+        }
+    }
 }
 
 /// A pack's number on its disk.
@@ -117,7 +130,7 @@ impl PackId {
         }
         let mut table = Table::new();
         let mut count = None;
-        let mut _room = None;
+        let mut room = TableRoom::default();
         let mut checksum = RunningChecksum::default();
         let mut bytes = Vec::new();
         for start in (0..place.size).step_by(CHECKED_AT_ONCE) {
@@ -129,10 +142,12 @@ impl PackId {
             if start == 0 {
                 count = take::<usize>(&mut rest);
                 let entries = count.unwrap_or(0).min((place.size / LEAST_ENTRY_BYTES) as usize);
-                _room = room_for_table(entries)?;
+                room = room_for_table(entries)?;
                 table.reserve_exact(entries);
             }
+            let known = table.len();
             table.extend(std::iter::from_fn(|| take::<Entry>(&mut rest)));
+            room.fill(table.len() - known);
             bytes = rest.to_vec();
         }
         if checksum.value() != place.checksum {

@@ -13,7 +13,7 @@ use phantom_runtime::memory;
 use tokio::sync::Notify;
 use tracing::warn;
 
-use crate::extent::{is_damage, is_exhaustion, is_out_of_reach};
+use crate::extent::{is_damage, is_exhaustion, is_out_of_reach, is_over_limit};
 use crate::index::Index;
 use crate::pack::{Draft, Leftovers, PackId};
 use crate::table::{SortedTable, TableCache};
@@ -89,14 +89,16 @@ impl PackStore {
             if memory::check(0).is_err() {
                 pack_store.tables.lock().clear();
             }
-            let mut table = pack.read_table(&*disk);
-            if table.as_ref().is_err_and(is_exhaustion) {
+            let take_in = || pack_store.enter(pack, SortedTable::new(pack.read_table(&*disk)?), true);
+            let mut outcome = take_in();
+            if outcome.as_ref().is_err_and(is_exhaustion) {
                 pack_store.tables.lock().clear();
-                table = pack.read_table(&*disk);
+                outcome = take_in();
             }
-            match table {
-                Ok(table) => pack_store.enter(pack, SortedTable::new(table), true)?,
-                Err(error) if is_out_of_reach(&error) || is_damage(&error) => {
+            match outcome {
+                Ok(()) => {}
+                // One user's wide snapshot must not keep the node from serving everything else.
+                Err(error) if is_out_of_reach(&error) || is_damage(&error) || is_over_limit(&error) => {
                     warn!(file = pack.file(), %error, "skipping a pack that cannot be read");
                     let mut index = pack_store.index.lock();
                     index.add(pack, &SortedTable::new(Vec::new()));

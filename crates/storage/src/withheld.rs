@@ -69,6 +69,7 @@ impl PackStore {
     /// Tries again to read the withheld data that `is_due` picks, and says whether it picks some still.
     pub fn retry_withheld(&self, is_due: fn(&Withheld) -> bool) -> io::Result<bool> {
         let packs = || self.packs_where(|pack| is_due(&pack.withheld));
+        let mut outcome = Ok(());
         for pack in packs() {
             let _compacting = self.compacting.lock();
             let withheld = self.withheld(pack);
@@ -76,18 +77,20 @@ impl PackStore {
                 continue;
             }
             pack.drop_cached(&*self.disk);
-            if withheld.table {
-                self.retry_table(pack)?;
+            let tried = if withheld.table {
+                self.retry_table(pack).map(drop)
             } else {
-                self.retry_blobs(pack, withheld)?;
-            }
+                self.retry_blobs(pack, withheld)
+            };
+            // A table that has no room must not keep the other packs from being tried.
+            outcome = outcome.and(tried);
             if self.withheld(pack).is_empty()
                 && let Err(error) = self.reclaim(pack)
             {
                 warn!(file = pack.file(), %error, "cannot rewrite a pack");
             }
         }
-        Ok(!packs().is_empty())
+        outcome.map(|()| !packs().is_empty())
     }
 
     /// Deletes a pack whose table is rotten, on the word that nothing in it is needed. One that can be read after all is taken in.

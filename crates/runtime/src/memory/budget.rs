@@ -28,6 +28,8 @@ const FASTEST_TOUCHING: u64 = 256;
 const ROOM_FOR_CODE: u64 = 20 * MIB;
 /// A node that runs nothing, and only stores and serves, needs no more than this for code.
 const ROOM_FOR_IDLE_CODE: u64 = 8 * MIB;
+/// Nothing refuses the slices of blobs that such a node sends and receives, so tables must leave this much for them.
+const ROOM_FOR_SLICES: u64 = 4 * MIB;
 /// This close to the limit, code is shed ahead of need: the first use of a function can map megabytes of it.
 const CODE_GUARD: u64 = 8 * MIB;
 /// It is shed no more often than this, because what is in use must be mapped again each time.
@@ -146,17 +148,20 @@ pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
 /// Keeps room for what a thread that cannot be stopped is about to allocate. Its caller can only fail, and the smallest nodes
 /// would fail every [`check`], so this may take some of the room that is kept for the code of passes.
 pub fn room_or_refusal(bytes: usize) -> Result<Reservation, OutOfMemory> {
-    reserve(bytes).or_else(|_| {
-        let budget = BUDGET.get().expect("nothing is refused without a limit");
-        let reservation = Reservation((bytes as u64).min(LARGEST_RESERVATION));
-        budget.reserved.fetch_add(reservation.0, Relaxed);
-        let needed = budget.needed_with(budget.room_for_code.min(ROOM_FOR_IDLE_CODE));
-        if needed > budget.ceiling() {
-            Err(OutOfMemory { needed, limit: budget.limit })
-        } else {
-            Ok(reservation)
-        }
-    })
+    let Some(budget) = BUDGET.get() else { return Ok(Reservation(0)) };
+    // Only the second try empties the caches, which may hold what the caller needs next.
+    let as_if_idle = || budget.reserve_as_if_idle(bytes);
+    as_if_idle().or_else(|_| reserve(bytes)).or_else(|_| as_if_idle())
+}
+
+/// Empties the caches if storing and serving need their room. Work that runs does so itself, at its safe points. The smallest
+/// nodes never have room for such work, and would otherwise read a pack's whole table again for each of its blobs.
+pub(crate) fn shed_if_short() {
+    let Some(budget) = BUDGET.get().filter(|budget| budget.is_time_to_look(0)) else { return };
+    relieve(0);
+    if budget.needed() <= budget.ceiling() || budget.reserve_as_if_idle(0).is_err() {
+        let _ = check(0);
+    }
 }
 
 /// Gives the heap's free pages back, unless it has gathered few since that was last done here. Trimming visits every free
@@ -207,6 +212,14 @@ pub(super) fn has_reservations() -> bool {
 
 /// Room that has been granted to memory that is about to become resident.
 pub struct Reservation(u64);
+
+impl Reservation {
+    /// Gives up the part that has become resident, where the kernel's figure counts it.
+    pub fn shrink_by(&mut self, bytes: usize) {
+        let part = Reservation(self.0.min(bytes as u64));
+        self.0 -= part.0;
+    }
+}
 
 impl Drop for Reservation {
     #[inline]
@@ -268,6 +281,13 @@ impl Budget {
         self.is_overcommitted.store(room == 0, Relaxed);
         self.next_look.store(growth + (room / 4).max(LEAST_STRIDE), Relaxed);
         Ok(())
+    }
+
+    fn reserve_as_if_idle(&self, bytes: usize) -> Result<Reservation, OutOfMemory> {
+        let reservation = Reservation((bytes as u64).min(LARGEST_RESERVATION));
+        self.reserved.fetch_add(reservation.0, Relaxed);
+        let needed = self.needed_with(self.room_for_code.min(ROOM_FOR_IDLE_CODE)) + ROOM_FOR_SLICES;
+        if needed > self.ceiling() { Err(OutOfMemory { needed, limit: self.limit }) } else { Ok(reservation) }
     }
 
     fn shed_code_if_due(&self) {

@@ -22,8 +22,8 @@ pub(crate) mod spare;
 pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
-pub(crate) use budget::trim_if_worthwhile;
 pub use budget::{OutOfMemory, Reservation, Usage, check, on_pressure, room_or_refusal, set_limit, usage};
+pub(crate) use budget::{shed_if_short, trim_if_worthwhile};
 pub use code::map_code_sparingly;
 pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
