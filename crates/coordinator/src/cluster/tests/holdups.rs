@@ -211,6 +211,53 @@ fn so_has_one_whose_checkpoints_alone_take_more_than_a_minute() {
     assert!(all_get_a_turn_in_time(40), "the turn is late");
 }
 
+#[test]
+fn a_line_has_shorter_turns_if_all_are_then_in_time() {
+    (15..=18).for_each(|users| assert!(all_get_a_turn_in_time(users), "{users} users"));
+}
+
+/// So many users have an endless job that needs all the memory, and that saves in three tenths of a second. Returns how
+/// many tenths each has run for after a minute.
+fn turns_with_quick_checkpoints(users: usize) -> Vec<u64> {
+    let mut rig = with_room_for_one_large_job().rig;
+    let job = |number| {
+        let mut job = large(number, &format!("user{number}"));
+        job["name"] = format!("j{number}").into();
+        job
+    };
+    rig.submit_to("g", (0..users).map(job).collect(), 1);
+    let mut turns = vec![0; users];
+    let mut saved_at = None;
+    for tenth in 1..=600 {
+        rig.tick_after(Duration::from_millis(100));
+        turns[rig.running()[0] as usize - 1] += 1;
+        if std::mem::take(&mut rig.asked_to_save).contains(&rig.pass().0) {
+            saved_at.get_or_insert(tenth + 2);
+        }
+        if saved_at.take_if(|at| *at == tenth).is_some() {
+            rig.checkpoint(tenth, 0..2);
+        }
+    }
+    turns
+}
+
+#[test]
+fn with_quick_checkpoints_a_hundred_users_have_a_turn_in_time() {
+    for users in [30, 40, 100] {
+        let turns = turns_with_quick_checkpoints(users);
+        assert!(!turns.contains(&0), "{turns:?}");
+    }
+}
+
+#[test]
+fn turns_are_not_shortened_for_a_line_that_is_in_time_anyway_or_late_anyway() {
+    for users in [5, 15, 300] {
+        let turns = turns_with_quick_checkpoints(users);
+        // The minute may end within a turn.
+        assert!(turns.iter().filter(|turn| (1..20).contains(*turn)).count() <= 1, "{turns:?}");
+    }
+}
+
 /// Three users' passes have waited for minutes behind the operator's load, which has `left` seconds to go. Saving takes 10 s.
 fn with_overdue_passes(left: u64) -> Working {
     let mut working = with_room_for_one_large_job();
@@ -240,8 +287,42 @@ fn room_that_is_made_for_a_first_turn_does_not_go_to_overdue_passes() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn overdue_passes_leave_time_for_a_first_turn() {
-    // This is expected to fail. See journal/bugs/overdue-passes-delay-first-turn.md.
-    assert_a_visitor_starts_in_time(&mut with_overdue_passes(49));
+    for left in 1..=60 {
+        assert_a_visitor_starts_in_time(&mut with_overdue_passes(left));
+    }
+}
+
+#[test]
+fn so_they_do_for_several() {
+    for left in 25..=45 {
+        let mut working = with_overdue_passes(left);
+        for number in 4..6 {
+            working.submit("g", vec![(large(number, &format!("another{number}")), ENDLESS)], 0);
+        }
+        assert_a_visitor_starts_in_time(&mut working);
+    }
+}
+
+#[test]
+fn a_suspended_pass_gets_its_turns_although_newcomers_never_stop_coming() {
+    // They come more quickly than they can be served, just as quickly, and more slowly.
+    for interval in [3, 4, 6, 22] {
+        let mut working = with_room_for_one_large_job();
+        working.submit("g", vec![(large(0, "patient"), ENDLESS)], 0);
+        let mut visits = Vec::new();
+        for number in 1..=1000 / interval {
+            visits.push(working.submit("g", vec![(large(number, &format!("visitor{number}")), ENDLESS)], 0));
+            working.work(interval as u64);
+            // Each leaves once its turn is over.
+            let rig = &mut working.rig;
+            let has_had_its_turn =
+                |job: &mut u64| rig.job(*job).started_at.is_some() && rig.running() != [*job];
+            for job in Vec::from_iter(visits.extract_if(.., has_had_its_turn)) {
+                rig.act(|cluster| cluster.cancel(JobId(job))).unwrap();
+            }
+        }
+        let turns = working.rig.job(1).resumed_from;
+        assert!(turns.len() >= 2 && turns.is_sorted_by(|a, b| a < b), "every {interval} s: {turns:?}");
+    }
 }
