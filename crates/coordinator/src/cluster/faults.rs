@@ -65,6 +65,11 @@ impl Cluster {
                 warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
+            // Repair keeps the table of another snapshot in memory, however wide that is.
+            (Work::Layout(_), Fault::OutOfMemory(reason)) if self.replication.is_copying() => {
+                warn!(%run, reason, "a layout reached the memory limit beside repair, and will be tried again");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
             _ if self.runs.count_fault(run, fault, self.cx.now()) => self.give_up(work, fault),
             (_, Fault::OutOfMemory(reason)) => {
                 warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");

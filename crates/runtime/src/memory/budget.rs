@@ -159,7 +159,9 @@ pub fn room_or_refusal(bytes: usize) -> Result<Reservation, OutOfMemory> {
 pub(crate) fn shed_if_short() {
     let Some(budget) = BUDGET.get().filter(|budget| budget.is_time_to_look(0)) else { return };
     relieve(0);
-    if budget.needed() <= budget.ceiling() || budget.reserve_as_if_idle(0).is_err() {
+    // Slices that are on their way count already, and must not push out a table that was only just let in.
+    if budget.needed() <= budget.ceiling() || budget.needed_if_idle() + ROOM_FOR_SLICES / 2 > budget.ceiling()
+    {
         let _ = check(0);
     }
 }
@@ -286,7 +288,7 @@ impl Budget {
     fn reserve_as_if_idle(&self, bytes: usize) -> Result<Reservation, OutOfMemory> {
         let reservation = Reservation((bytes as u64).min(LARGEST_RESERVATION));
         self.reserved.fetch_add(reservation.0, Relaxed);
-        let needed = self.needed_with(self.room_for_code.min(ROOM_FOR_IDLE_CODE)) + ROOM_FOR_SLICES;
+        let needed = self.needed_if_idle() + ROOM_FOR_SLICES;
         if needed > self.ceiling() { Err(OutOfMemory { needed, limit: self.limit }) } else { Ok(reservation) }
     }
 
@@ -316,6 +318,10 @@ impl Budget {
 
     fn needed(&self) -> u64 {
         self.needed_with(self.room_for_code)
+    }
+
+    fn needed_if_idle(&self) -> u64 {
+        self.needed_with(self.room_for_code.min(ROOM_FOR_IDLE_CODE))
     }
 
     /// What is resident or reserved. Where the kernel does not say, the count stands in for it.

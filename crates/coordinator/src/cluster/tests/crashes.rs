@@ -193,6 +193,31 @@ fn a_job_does_not_fail_for_reaching_the_memory_limit_while_repair_is_copying() {
 }
 
 #[test]
+fn a_job_does_not_fail_because_its_layout_reached_the_memory_limit_while_repair_was_copying() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1)]);
+    rig.finish();
+    rig.held_builds = Some(Vec::new());
+    rig.held_repairs = Some(Vec::new());
+    rig.kill(3);
+    rig.wait(120);
+    rig.submit(vec![bfs(2)]);
+    let overrun = |rig: &mut Rig| {
+        let run = rig.cluster.runs.attempts().last().unwrap().run;
+        rig.tell(0, Report::Run(run, Event::Failed(Fault::OutOfMemory("too much".into()))));
+        rig.job(2).state
+    };
+    for _ in 0..5 {
+        assert_eq!(overrun(&mut rig), JobState::Queued);
+    }
+    for (node, task) in rig.held_repairs.take().unwrap() {
+        let report = rig.obey(node, Order::Repair(task)).unwrap();
+        rig.tell(node, report);
+    }
+    assert_eq!(overrun(&mut rig), JobState::Failed);
+}
+
+#[test]
 fn a_load_that_reaches_the_memory_limit_is_refused_only_if_it_ran_alone() {
     let mut rig = Rig::new(2, None);
     rig.submit(vec![bfs(1)]);
