@@ -4,6 +4,8 @@
 //! and the same may go for the other copy. Such a blob is *withheld*. It does not count as a copy, so repair makes
 //! another, but its file is kept until the blob has been read after all, here or where it was written again, or has been deleted by order.
 //!
+//! A pack is withheld too if its table had no room under the memory limit at the start.
+//!
 //! What is delivered wrong several times in a row is taken for *rotten*. Nobody waits for that and it is tried less
 //! often, but it is kept all the same. A pack whose table is rotten cannot say what is in it, so it is kept until the
 //! leader, which knows when nothing lacks a copy, has it [discarded](PackStore::discard).
