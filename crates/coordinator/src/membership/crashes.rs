@@ -11,7 +11,7 @@ use std::time::Duration;
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 
-use crate::ids::{LoadKey, NodeId};
+use crate::ids::{LoadKey, NodeId, PassId};
 
 /// After crashes on this many occasions, with no checkpoint between them, a job runs alone.
 const CRASHES_TO_ISOLATE: usize = 2;
@@ -20,6 +20,10 @@ const CRASHES_TO_BLAME: usize = 3;
 /// Jobs that share a checkpoint never share a pass again once they are parted, so that takes far more: this many crashes
 /// with the pass running alone, none of them at a later superstep than the first.
 const CRASHES_TO_SPLIT: usize = 8;
+
+/// So often, with no checkpoint in between, a job may reach the memory limit just after other work was stopped. Without a
+/// bound, two jobs that do not fit would excuse each other for ever.
+const MOST_EXCUSES: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Suspect {
@@ -73,6 +77,10 @@ struct Evidence {
     with_its_pass: Series,
     /// The latest superstep that its pass had reached at any of those.
     furthest: u64,
+    /// How often it has reached the memory limit just after other work was stopped.
+    excuses: u32,
+    /// The latest pass in whose only lane it has reached the limit. It may run again as another pass.
+    own_pass: Option<PassId>,
 }
 
 /// Crashes under the same work.
@@ -174,6 +182,18 @@ impl CrashLog {
     /// Notes that a job's pass reached a node's memory limit, and says whether it had done so before.
     pub fn note_over_memory(&mut self, job: JobId) -> bool {
         !self.over_memory.insert(job)
+    }
+
+    /// Notes that a job has reached the limit in the only lane of a pass. Returns the last pass in which it did so.
+    pub fn replace_own_pass(&mut self, job: JobId, pass: PassId) -> Option<PassId> {
+        self.evidence.entry(Suspect::Job(job)).or_default().own_pass.replace(pass)
+    }
+
+    /// Notes that a job may have reached the limit for memory that stopped work still held. Says whether to try it again.
+    pub fn excuse_over_memory(&mut self, job: JobId) -> bool {
+        let evidence = self.evidence.entry(Suspect::Job(job)).or_default();
+        evidence.excuses += 1;
+        evidence.excuses <= MOST_EXCUSES
     }
 
     /// Whether a job may run only with no other pass beside it.
