@@ -11,3 +11,5 @@
 **Test.** `crates/storage/tests/versions.rs`, `a_start_deletes_only_the_drafts_that_a_node_makes`.
 
 **Cost.** None. A user's file with exactly one of those names, such as `20270102.draft`, still cannot be told from a node's.
+
+**Attempt to break it.** Every place where this build or 9fc7536 creates a file on a node's disk was read. Their drafts have just those three names, spelled in the same way, so none is left behind. Nothing was found.

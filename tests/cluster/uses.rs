@@ -217,3 +217,25 @@ fn a_filter_on_components_whose_ids_are_too_long_to_look_up_together_equals_the_
         json!({"name": "some", "algorithm": "degree", "where": format!("id IN ({})", members.join(","))});
     fixture.check_result("some", &sample.reference(), &same)
 }
+
+#[test]
+fn a_filter_whose_ids_would_take_hours_to_spell_out_fails_alone() -> Result<()> {
+    let fixture = Fixture::start("--nodes 1 --threads 2 --memory 1GiB")?;
+    let star: String = (1..100_000).map(|v| format!("v0,v{v}\n")).collect();
+    let edges = format!("src,dst\n{},v0\n{star}", "a".repeat(500_000));
+    fixture.command("load g").path("--edges", fixture.write("edges.csv", edges)?).succeed()?;
+    fixture.submit("g", &[json!({"algorithm": "cc"})])?.arg("--wait").succeed()?;
+    let aliases = Vec::from_iter((0..16).map(|number| format!("u{number}")));
+    let uses = Json::from_iter(aliases.iter().map(|alias| (alias, 1)));
+    let filter = Vec::from_iter(aliases.iter().map(|alias| format!("{alias}.component < id"))).join(" AND ");
+    let jobs = [
+        json!({"name": "reader", "user": "a", "algorithm": "cc", "uses": uses, "where": filter}),
+        json!({"name": "plain", "user": "b", "algorithm": "cc", "where": "id > 'v5'"}),
+    ];
+    fixture.submit("g", &jobs)?.succeed()?;
+    fixture.await_job("plain", |job| job.state == "done")?;
+    fixture.await_job("reader", |job| job.state == "failed")?;
+    let reader = fixture.job("reader")?;
+    ensure!(format!("{reader:?}").contains("use shorter ids"), "{reader:?}");
+    Ok(())
+}

@@ -127,6 +127,9 @@ impl Filters {
             let mut done = 0;
             while done < indices.len() {
                 let (count, columns) = used.next(indices.len() - done).await?;
+                if let Some(reason) = used.excess() {
+                    return Ok(Err(reason));
+                }
                 let mut columns = BTreeMap::from_iter(columns);
                 let cut = |column: &Arc<Column>| match count == indices.len() {
                     true => column.clone(),

@@ -26,6 +26,12 @@ use crate::directory::Names;
 /// A stretch holds as many numbers as so many whole columns have, or a window's worth if that is more.
 const WHOLE_COLUMNS: usize = 2;
 
+/// The ids that a shard's keys stand for may take so much in all, or the node's memory limit if that is more, and
+/// [`SPELLED_A_ROW`] on top. One long id that every row names could otherwise take hours to spell out, while other
+/// users' jobs wait in the same pass, or for the node to answer their lookups.
+const MOST_SPELLED: u64 = 1 << 30;
+const SPELLED_A_ROW: u64 = 4 << 10;
+
 /// The columns of used results, and the vertices' own `id`, read from front to back.
 pub struct UsedColumns<'a> {
     shard: &'a ShardColumns<'a>,
@@ -41,6 +47,8 @@ pub struct UsedColumns<'a> {
     /// The part of the stretch whose keys are in `names`.
     named: Range<usize>,
     names: Names,
+    /// The bytes of the ids of all keys up to the end of that part.
+    spelled: u64,
     next: usize,
 }
 
@@ -96,6 +104,7 @@ impl<'a> UsedColumns<'a> {
             numbers: Vec::new(),
             named: 0..0,
             names: Names::none(),
+            spelled: 0,
             next: 0,
         };
         columns.read_stretch().await?;
@@ -128,6 +137,19 @@ impl<'a> UsedColumns<'a> {
         }
         self.next = positions.end;
         Ok((positions.len(), columns))
+    }
+
+    /// Why the filter must fail, if the rows that have been looked up name more than is worth spelling out.
+    pub fn excess(&self) -> Option<String> {
+        let limit = self.shard.node.config.memory.unwrap_or(0);
+        let most = MOST_SPELLED.max(limit) + SPELLED_A_ROW * self.order.len() as u64;
+        (self.spelled > most).then(|| {
+            format!(
+                "the ids that it reads from used results take more than {} MiB in one shard; \
+                 use shorter ids, or read fewer columns that name vertices",
+                most >> 20
+            )
+        })
     }
 
     async fn read_stretch(&mut self) -> Result<(), Fault> {
@@ -193,6 +215,9 @@ impl<'a> UsedColumns<'a> {
                 names => {
                     self.names = names?;
                     self.named = self.next..self.next + rows;
+                    let of_row =
+                        |at| with_keys.iter().map(|keys| self.string_bytes(keys, at) as u64).sum::<u64>();
+                    self.spelled += self.named.clone().map(of_row).sum::<u64>();
                     return Ok(());
                 }
             }
@@ -215,6 +240,14 @@ impl<'a> UsedColumns<'a> {
             bytes >= FILTER_WINDOW
         };
         positions.start..positions.clone().find(fills_it).map_or(positions.end, |last| last + 1)
+    }
+
+    /// The length of the string id that these keys have for the vertex at a position.
+    fn string_bytes(&self, keys: &Numbers, position: usize) -> usize {
+        match self.row(keys, position).map(|row| self.names.ids().get(row as usize)) {
+            Some(Value::String(id)) => id.len(),
+            _ => 0,
+        }
     }
 
     /// The column that has the values which these numbers stand for.

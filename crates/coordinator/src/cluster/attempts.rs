@@ -67,7 +67,13 @@ impl Cluster {
         let work = attempt.work.clone();
         let group = attempt.group.clone();
         let hung_on = self.view().mount_holding_up(attempt).map(|mount| (mount.to_owned(), self.cx.now()));
+        let has_read_inputs = attempt.pass().is_some_and(|(_, progress)| progress.saving > 0);
         self.runs.stop(run, self.members.roster(), &mut self.cx);
+        // Such a pass has no question open at another node. If it excused the job that it makes room for, one that does
+        // not fit would wait for nine turns to be told so.
+        if has_read_inputs {
+            self.runs.forget_stop(&work);
+        }
         match work {
             Work::Load(key) => {
                 info!(%run, "a load is suspended to make room");

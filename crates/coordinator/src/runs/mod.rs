@@ -263,6 +263,11 @@ impl Runs {
         }
     }
 
+    /// Notes that some work's stopped attempt holds no memory that its nodes do not wait for.
+    pub fn forget_stop(&mut self, work: &Work) {
+        self.stops.remove(work);
+    }
+
     /// Stops the attempts, stalled or not, for which `is_doomed` holds.
     pub fn stop_where(&mut self, is_doomed: impl Fn(&Attempt) -> bool, roster: &Roster, cx: &mut Context) {
         let doomed = self.attempts.values().filter(|attempt| is_doomed(attempt));

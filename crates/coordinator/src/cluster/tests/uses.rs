@@ -102,3 +102,19 @@ fn a_job_follows_the_rerun_of_a_lost_result() {
     rig.finish();
     assert_eq!((rig.running(), rig.pass().1[&0].jobs[0].used[0].run), (vec![2], cores.0));
 }
+
+#[test]
+#[should_panic = "which is on another snapshot"]
+fn a_job_that_is_rerun_on_a_reloaded_snapshot_still_reads_the_result_that_it_uses() {
+    // This is expected to fail. See journal/bugs/rerun-strands-dependant.md.
+    let mut rig = with_cores();
+    rig.submit(vec![reading("inner", 1)]);
+    rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    rig.load("second");
+    for job in [1, 2] {
+        rig.act(|cluster| cluster.rerun(JobId(job))).unwrap();
+    }
+    rig.wait(1);
+    assert_eq!(rig.job(2).error, None);
+}

@@ -115,6 +115,19 @@ fn a_job_that_must_run_alone_takes_turns_with_the_others() {
 }
 
 #[test]
+fn a_job_that_does_not_fit_is_not_excused_by_the_pass_that_saved_and_made_room_for_it() {
+    let mut working = Working::new(Rig::new(2, None));
+    working.submit("g", vec![(small(0, "greedy"), ENDLESS)], 0);
+    working.rig.fail(0, Fault::OutOfMemory("too much".into()));
+    let other = working.submit("g", vec![(small(1, "analyst"), ENDLESS)], 0);
+    for job in [other, 1] {
+        assert!(working.seconds_until(600, |working| working.rig.running() == [job]).is_some());
+    }
+    working.rig.fail(0, Fault::OutOfMemory("too much".into()));
+    assert_eq!(working.rig.job(1).state, JobState::Failed);
+}
+
+#[test]
 fn a_pass_is_suspended_for_an_export() {
     let mut working = with_room_for_one_large_job();
     working.submit("g", vec![(small(0, "analyst"), 1)], 0);
