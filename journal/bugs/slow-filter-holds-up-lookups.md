@@ -12,5 +12,5 @@ verdicts, so it fails only its own job.
 
 **Test.** `tests/cluster/uses.rs`, `a_filter_whose_ids_would_take_hours_to_spell_out_fails_alone`.
 
-**Cost.** One more search for each key. A filter that is refused did not fit in memory before. One just within the bound still makes the others wait while it copies that much for each shard, and
+**Cost.** One more search for each key. On a node with a limit, a filter that is refused did not fit before. One just within the bound still makes the others wait while it copies that much for each shard, and
 cancelling its job does not end that while its pass has other jobs.

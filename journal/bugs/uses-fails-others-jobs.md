@@ -29,10 +29,12 @@ beside `jobs_that_do_not_fit_cannot_excuse_each_other_for_ever`.
 **Cost.** A filter that names more than two columns of results decodes them once for each stretch of a large shard, up to 40 times. One whose rows name many different long ids asks the other nodes
 more often. A job, load or layout that does not fit may be tried eight more times before it fails. No format or message has changed.
 
-**Attempt to break it.** Fifty random filters, as `where` and as `sources_where`, gave the same vertices as joins in DuckDB. They had up to 16 aliases, often of one job, on up to 1.2 million vertices with int64, short and long string ids, with and without
+**Attempt to break it.** Seventy random filters, as `where` and as `sources_where`, gave the same vertices as joins in DuckDB. They had up to 16 aliases, often of one job, on up to 1.2 million vertices with int64, short and long string ids, with and without
 `--groups`. They read sparse and empty results, `component`, `parent` and `community`, beside `id`, properties and decimals. On 2 million vertices, filters on string ids took as long as before or half as long, and those on int64 ids
-about twice as long, in a debug build against a release. The test of the limit failed three times of three on the earlier build. Two things were found, and both are mended:
+about twice as long, in a debug build against a release. The fuzzer found nothing in 1,400 jobs. The test of the limit failed three times of three on the earlier build. Two things were found, and both are mended:
 
 - A filter that had failed for memory could now [run for hours and hold up others](slow-filter-holds-up-lookups.md).
 - Beside an endless job, one that did not fit was excused at every turn, because the endless one had just been suspended for it. It needed nine turns of 30 s to fail, and not one. A pass that has begun a checkpoint has no lookup open, so its suspension now excuses nobody:
   `a_job_that_does_not_fit_is_not_excused_by_the_pass_that_saved_and_made_room_for_it` in `crates/coordinator/src/cluster/tests/waits.rs`.
+
+Three users' jobs that all do not fit still excuse each other. Beside an endless job they took three to six minutes to fail, each with its figure, and the endless one went on.
