@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
+- [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -311,6 +312,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
 - [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
 - [A node that could not reach S3 for six seconds failed a load](bugs/short-s3-outage-fails-load.md)
+- [A filter that spelled out one long id for every row held up other users' jobs](bugs/slow-filter-holds-up-lookups.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [The test of a node that is stopped most of the time failed on an idle host](bugs/slow-node-test-races-its-job.md)
 - [A node with the least memory that is accepted could pass it](bugs/smallest-node-passes-limit.md)
