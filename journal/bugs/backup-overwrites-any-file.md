@@ -15,3 +15,7 @@ library as Phantom's still is. `credentials` and `up` refuse URLs.
 before.
 
 **Cost.** A backup whose first bytes are damaged must be removed by hand.
+
+**Attempt to break it.** With the fix undone, the three tests fail. `generate` still replaced a part that had been overwritten with text, which has no
+footer either. Such a part must now begin as Parquet does, or with zeros: `a_part_that_was_cut_short_is_replaced_but_not_one_that_is_no_parquet`, which
+failed before. Parts that 9fc7536 wrote, a backup that was cut short and folders with a colon in their name are taken as before.

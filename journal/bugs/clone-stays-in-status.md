@@ -12,3 +12,6 @@ clone's pid and URL for the leader, also after the clone had gone.
 **Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `status_describes_no_clone_of_a_coordinator_that_has_gone`. It failed before.
 
 **Cost.** None. `status` does not list a clone of the leader.
+
+**Attempt to break it.** The change was only read. A session that is no standby's writes nothing when it ends, nor does a standby's unless a clone
+with another record is left. Nothing was found.

@@ -15,3 +15,6 @@ took gets no folder in an export.
 
 **Cost.** Four names are no longer taken. A kept job that has one needs `result --out` or `export --join`. A folder that is spoiled
 already stays so until the job's folder is moved, as the message names it.
+
+**Attempt to break it.** Jobs named `_Temporary`, `_SUCCESS`, `_metadata` and `_delta_log` with a space after it were written to one folder, and later
+jobs were still written beside them. Nothing was found.

@@ -20,3 +20,8 @@ the reason. [formats.md](../../docs/formats.md#loads-across-an-upgrade) has the 
 **Cost.** A batch on files that 9fc7536 surveyed must still be submitted again, if it needs a load after the upgrade. Its record has
 only the hash of a plan that this release cannot make, and to go by the snapshot's name would be to guess. So must a partly answered
 batch of any earlier release, since the readers have changed. A plan is hashed twice. No record gains a field.
+
+**Attempt to break it.** A job was rerun on a snapshot of the same files, loaded by another user or with swapped `--src` and `--dst`, another `--dst` or
+`--id`, `--string-ids`, `--type`, `--edge-where`, `--missing-header` or a vertex table. Each was refused. A file that is named twice has the same fingerprint,
+and is read once. By reading: a user's load adopts only batches of that user's loads, and fails only jobs that name that user. One whose input is
+unchanged serves its batch, and so does not fail it.

@@ -125,9 +125,12 @@ impl Cluster {
         // A process that was started by hand may keep its pid file in its own folder.
         let pid_files = |id: String| [self.pid_file(&id), self.dir.join(id).join("pid")];
         let is_idle = || self.plan.ids().flat_map(pid_files).all(|path| pid_file::is_free(&path));
+        // Wherever that file is, it locks its store. One that is starting would not wait for that lock, so it is tried last.
+        let stores = |id: String| ["catalogue", "data"].map(|name| self.dir.join(&id).join(name));
         let start = Instant::now();
         while is_idle()
             && let Some(url) = self.plan.urls.iter().find(|url| accepts_connections(url))
+            && self.plan.ids().flat_map(stores).all(|path| pid_file::is_free(&path))
         {
             if start.elapsed() > LISTENS_WHILE_ENDING && is_idle() {
                 let reason = format!(

@@ -104,6 +104,16 @@ fn a_command_for_a_stopped_copy_of_a_folder_does_not_reach_the_original() -> Res
 }
 
 #[test]
+fn a_folder_names_its_running_cluster_wherever_the_pid_files_are() -> Result<()> {
+    let (fixture, _) = with_graph("--nodes 2 --threads 1")?;
+    let (run, elsewhere) = (fixture.cluster.dir().join("run"), fixture.path("elsewhere"));
+    fs::rename(&run, &elsewhere)?;
+    let listed = fixture.command("graphs").succeed();
+    fs::rename(&elsewhere, &run)?;
+    listed.map(drop)
+}
+
+#[test]
 fn a_result_outlives_the_crash_of_any_one_machine() -> Result<()> {
     let (fixture, sample) = with_graph("--nodes 4 --machines 2 --threads 1")?;
     let reference = sample.reference();

@@ -266,3 +266,17 @@ fn a_part_that_another_program_has_rewritten_is_not_replaced() {
     assert!(spec.write(folder.path(), |_, _| {}).is_err());
     assert_eq!(std::fs::read(&part).unwrap(), own);
 }
+
+#[test]
+fn a_part_that_was_cut_short_is_replaced_but_not_one_that_is_no_parquet() {
+    let folder = tempfile::tempdir().unwrap();
+    let spec = Spec::new(Model::Rmat, 1000);
+    spec.write(folder.path(), |_, _| {}).unwrap();
+    let part = folder.path().join("edges/generated-000.parquet");
+    for (bytes, is_replaced) in
+        [("", true), ("PAR1 and a page", true), ("\0\0\0\0", true), ("src,dst\n1,2\n", false)]
+    {
+        std::fs::write(&part, bytes).unwrap();
+        assert_eq!(spec.write(folder.path(), |_, _| {}).is_ok(), is_replaced, "{bytes:?}");
+    }
+}

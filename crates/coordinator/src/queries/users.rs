@@ -14,6 +14,8 @@ use crate::view::View;
 const ROW_BYTES: u64 = 8;
 /// About what a record takes to list a column, apart from its name.
 const COLUMN_BYTES: u64 = 32;
+/// So much is kept of the names of any user's columns, however much their jobs take.
+const FREE_COLUMN_BYTES: u64 = 64 << 10;
 
 /// One user's quota, or with `None` that of every user who has no limits of their own.
 pub fn quota(view: View, user: Option<&str>) -> Quota {
@@ -51,7 +53,11 @@ pub fn allow_columns(view: View, user: &str, fields: &[Field]) -> Result<()> {
         bytes(&snapshot.shape.fields) + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
     });
     let loading = view.loads.of_user(user).map(|load| bytes(load.source.fields()));
-    view.tables.jobs.quotas().allow_text(user, loaded.chain(loading).sum(), bytes(fields), view.tables.room)
+    let (other, added) = (loaded.chain(loading).sum(), bytes(fields));
+    if other + added <= FREE_COLUMN_BYTES {
+        return Ok(());
+    }
+    view.tables.jobs.quotas().allow_text(user, other, added, view.tables.room)
 }
 
 /// What a load may really store, which was accepted on an `estimate` and counts at that.

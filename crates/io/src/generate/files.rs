@@ -1,5 +1,6 @@
 //! A graph and its nights as files.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
@@ -98,11 +99,16 @@ fn remove_old(mut tables: Vec<PathBuf>) -> Result<(), Error> {
         .try_for_each(|table| fs::remove_dir_all(table).map_err(|error| Error::at(table.display(), error)))
 }
 
-/// Whether another program has written a part anew. One without a footer was being generated, and holds nothing that can be read.
+/// Whether another program has written a part anew. One that was being generated has no footer, and begins as Parquet does, or
+/// with the zeros that a loss of power leaves.
 fn has_other_writer(part: &Path) -> bool {
-    let footer =
-        fs::File::open(part).ok().and_then(|file| ParquetMetaDataReader::new().parse_and_finish(&file).ok());
-    footer.is_some_and(|footer| {
-        !footer.file_metadata().created_by().is_some_and(|writer| writer.starts_with("parquet-rs "))
-    })
+    let Ok(file) = fs::File::open(part) else { return true };
+    let mut start = Vec::new();
+    if (&file).take(4).read_to_end(&mut start).is_err() {
+        return true;
+    }
+    match ParquetMetaDataReader::new().parse_and_finish(&file) {
+        Ok(footer) => !footer.file_metadata().created_by().is_some_and(|by| by.starts_with("parquet-rs ")),
+        Err(_) => !b"PAR1".starts_with(&start) && start.iter().any(|&byte| byte != 0),
+    }
 }

@@ -409,3 +409,20 @@ fn the_names_of_a_users_columns_do_not_fill_the_catalogue_though_their_snapshots
         assert_eq!(refusal, Some(ErrorKind::OverQuota));
     }
 }
+
+#[test]
+fn an_ordinary_load_outlives_its_leader_though_its_batch_has_taken_all_of_job_bytes() {
+    let table = table_with_columns(["risk".into(), "country".into()].into_iter());
+    let mut rig = Rig::new(2, None);
+    rig.loads_hang = true;
+    load_for_eve(&mut rig, "own", &table).unwrap();
+    let submission = rig.submission(vec![json!({"name": "a", "user": "eve", "algorithm": "cc"})]);
+    let submission = Submission { graph: "own".into(), user: Some("eve".into()), ..submission };
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    let used = rig.cluster.quota(Some("eve")).used[&Resource::JobBytes];
+    rig.limit(Some("eve"), Resource::JobBytes, Some(used));
+    rig.loads_hang = false;
+    rig.hand_over();
+    load_for_eve(&mut rig, "own", &table).unwrap();
+    assert_eq!(rig.running(), [1]);
+}
