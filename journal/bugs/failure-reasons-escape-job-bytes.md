@@ -14,4 +14,5 @@ another user's job was refused for want of room (P50, P56).
 **Cost.** Such a user is told less.
 
 **Attempt to break it.** With the fix undone, the test fails. On an etcd of 128 MiB the batch now keeps 22 MB, its user's next one is refused, and the other
-user's job runs. A reason of 1,124 bytes was kept whole. Its user's count was the same after `rerun` and under a new leader, and 0 after `rm`.
+user's job runs. An ordinary user's reason was kept whole, even on a disk of 24 MiB. The user's count was the same
+after `rerun` and under a new leader, and 0 after `rm`.

@@ -23,5 +23,5 @@ batch of any earlier release, since the readers have changed. A plan is hashed t
 
 **Attempt to break it.** A job was rerun on a snapshot of the same files, loaded by another user or with swapped `--src` and `--dst`, another `--dst` or
 `--id`, `--string-ids`, `--type`, `--edge-where`, `--missing-header` or a vertex table. Each was refused. A file that is named twice has the same fingerprint,
-and is read once. By reading: a user's load adopts only batches of that user's loads, and fails only jobs that name that user. One whose input is
-unchanged serves its batch, and so does not fail it.
+and is read once. A batch that awaited its load was done after a restart, and after an upgrade from e2cd9a19, though another user had
+loaded other files under that name meanwhile.
