@@ -46,7 +46,6 @@ def test_a_sound_load_does_not_wait_for_one_that_hangs():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="nodes wait 20 s for the memory of a load that hangs with rows")
 def test_a_sound_load_gets_its_turn_within_a_minute_beside_one_that_hangs_after_its_first_rows():
     require(os.path.exists("/dev/fuse"), "there is no FUSE")
     shared = SCRATCH / "shared"

@@ -71,10 +71,15 @@ impl<'a> View<'a> {
 
     /// The mount that may keep an attempt at a load from ever ending. Silence before the first rows is enough, since the load
     /// loses nothing by yielding then. That holds only until it has yielded once, so one whose mount is merely slow gets through.
+    /// After the first rows a long silence is enough, and likewise only once.
     pub fn mount_holding_up(self, attempt: &Attempt) -> Option<&str> {
         let Work::Load(key) = &attempt.work else { return None };
-        let is_first_turn = self.loads.get(key).is_some_and(|load| !load.was_suspended);
-        attempt.hung_mount().or(attempt.mount_silent_from_start().filter(|_| is_first_turn))
+        let load = self.loads.get(key);
+        let from_start =
+            attempt.mount_silent_from_start().filter(|_| load.is_some_and(|load| !load.was_suspended));
+        let after_rows =
+            attempt.mount_silent_after_rows().filter(|_| load.is_some_and(|load| !load.has_yielded_rows));
+        attempt.hung_mount().or(from_start).or(after_rows)
     }
 
     /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.

@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 use crate::context::Context;
 
+/// A load that holds rows may yield after so long. The next work then waits up to 20 s for its memory, and is promised a minute.
+const LONG_SILENCE: Duration = Duration::from_secs(20);
 /// A mount that leaves one call unanswered for so long is taken to hang.
 const HANG: Duration = Duration::from_secs(60);
 
@@ -37,7 +39,12 @@ pub async fn report_hung_mounts(
     loop {
         tokio::time::sleep(SILENCE / 10).await;
         let silent = |time| {
-            Some(SilentMount { name: obstacle(time)?, hangs: time == HANG, is_at_start: is_at_start() })
+            Some(SilentMount {
+                name: obstacle(time)?,
+                is_long_silent: obstacle(LONG_SILENCE).is_some(),
+                hangs: time == HANG,
+                is_at_start: is_at_start(),
+            })
         };
         // One that hung before the attempt began is first called silent, so the leader knows by then who else waits for it.
         let mount = silent(HANG).filter(|_| reported.is_some()).or_else(|| silent(SILENCE));
@@ -67,5 +74,18 @@ mod tests {
         let _ = tokio::time::timeout(3 * HANG, report_hung_mounts(|_| Some("/mnt".into()), || false, report))
             .await;
         assert_eq!(reports.into_inner(), [(1, false), (2, true), (62, true), (122, true)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_silence_is_reported_well_before_the_mount_is_taken_to_hang() {
+        let began = Instant::now();
+        let reports = Mutex::new(Vec::new());
+        let report = |event| {
+            let Event::HeldUp(Some(mount)) = event else { panic!() };
+            reports.lock().push((began.elapsed().as_secs(), mount.is_long_silent, mount.hangs));
+        };
+        let obstacle = |time| (began.elapsed() >= time).then(|| "/mnt".into());
+        let _ = tokio::time::timeout(HANG + SILENCE, report_hung_mounts(obstacle, || false, report)).await;
+        assert_eq!(reports.into_inner(), [(10, false, false), (20, true, false), (60, true, true)]);
     }
 }

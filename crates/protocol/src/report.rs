@@ -141,7 +141,9 @@ pub enum Event {
 pub struct SilentMount {
     /// Its mount point or its URL.
     pub name: String,
-    /// Whether that has lasted too long for it to be only slow.
+    /// Whether that has lasted so long that a load which holds rows must begin to yield, if other work is to get its turn in time.
+    pub is_long_silent: bool,
+    /// Whether it has lasted too long for the mount to be only slow.
     pub hangs: bool,
     /// Whether the node's part in a load holds no rows yet, so that it takes little memory and has nothing to lose.
     pub is_at_start: bool,

@@ -66,6 +66,7 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it is running");
         let work = attempt.work.clone();
         let group = attempt.group.clone();
+        let yields_rows = attempt.mount_silent_after_rows().is_some();
         let hung_on = self.view().mount_holding_up(attempt).map(|mount| (mount.to_owned(), self.cx.now()));
         self.runs.stop(run, self.members.roster(), &mut self.cx);
         match work {
@@ -73,6 +74,7 @@ impl Cluster {
                 info!(%run, "a load is suspended to make room");
                 let load = self.loads.get_mut(&key);
                 load.was_suspended = true;
+                load.has_yielded_rows |= yields_rows;
                 load.hung_on = hung_on;
                 load.has_other_readers = false;
                 for &node in group.nodes() {

@@ -203,6 +203,13 @@ impl Attempt {
         load.held_up.values().all(|mount| mount.is_at_start).then_some(&mount.name)
     }
 
+    /// A mount that has long been silent, if this is an attempt at a load of which a member waits for one and holds rows.
+    pub fn mount_silent_after_rows(&self) -> Option<&str> {
+        let Progress::Load(load) = &self.progress else { return None };
+        let mount = load.held_up.values().find(|mount| mount.is_long_silent && !mount.is_at_start)?;
+        Some(&mount.name)
+    }
+
     /// Whether it is an attempt at a load, of which any member has stored some columns ahead of the rest.
     pub fn has_divided_columns(&self) -> bool {
         matches!(&self.progress, Progress::Load(load) if load.with_columns > 0)

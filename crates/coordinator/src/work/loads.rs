@@ -59,6 +59,8 @@ pub struct Load {
     pub preview: Option<Preview>,
     /// Whether an attempt at it has been stopped to make room for other work.
     pub was_suspended: bool,
+    /// Whether one has been while it held rows, and its mount had long been silent.
+    pub has_yielded_rows: bool,
     /// The mount that hung when it was last stopped for that, and when that was.
     pub hung_on: Option<(String, Duration)>,
     /// Whether the attempt that hung there has left its reading to other machines.
@@ -134,6 +136,7 @@ impl Load {
             named_columns: BTreeMap::new(),
             preview: None,
             was_suspended: false,
+            has_yielded_rows: false,
             hung_on: None,
             has_other_readers: false,
             cut_off: CutOff::default(),

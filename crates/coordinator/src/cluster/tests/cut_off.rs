@@ -52,7 +52,7 @@ fn fail_to_read(rig: &mut Rig, node: usize) {
 }
 
 fn hold_up(rig: &mut Rig, node: usize, hangs: bool) {
-    let mount = SilentMount { name: "s3://lake".into(), hangs, is_at_start: false };
+    let mount = SilentMount { name: "s3://lake".into(), is_long_silent: hangs, hangs, is_at_start: false };
     rig.tell(node, Report::Run(latest_attempt(rig), Event::HeldUp(Some(mount))));
 }
 
@@ -244,7 +244,7 @@ fn attempt_at_export(rig: &Rig, key: &ExportKey) -> RunId {
 }
 
 fn hold_up_writer(rig: &mut Rig, key: &ExportKey, node: usize, hangs: bool) {
-    let mount = SilentMount { name: "/out".into(), hangs, is_at_start: false };
+    let mount = SilentMount { name: "/out".into(), is_long_silent: hangs, hangs, is_at_start: false };
     rig.tell(node, Report::Run(attempt_at_export(rig, key), Event::HeldUp(Some(mount))));
     rig.act(|cluster| cluster.follow_export(key));
     rig.wait(1);

@@ -32,6 +32,8 @@ pub struct Errand {
     /// How many seconds each attempt at a load waits for its first rows, and how long the latest has waited.
     pub first_read: u64,
     waited: Option<(RunId, u64)>,
+    /// Whether it waits for further rows instead, and holds some meanwhile.
+    pub holds_rows: bool,
 }
 
 impl Working {
@@ -79,6 +81,7 @@ impl Working {
             hangs: false,
             first_read: 0,
             waited: None,
+            holds_rows: false,
         };
         errand.ask(&mut self.rig);
         self.errands.push(errand);
@@ -119,8 +122,12 @@ impl Errand {
         let waited = self.waited.filter(|&(other, _)| other == run).map_or(0, |(_, seconds)| seconds) + 1;
         self.waited = Some((run, waited));
         let waits = waited <= self.first_read;
-        let mount =
-            SilentMount { name: format!("/mnt/{}", self.name), hangs: waited >= 60, is_at_start: true };
+        let mount = SilentMount {
+            name: format!("/mnt/{}", self.name),
+            is_long_silent: waited >= 20,
+            hangs: waited >= 60,
+            is_at_start: !self.holds_rows,
+        };
         rig.tell(0, Report::Run(run, Event::HeldUp((waits && waited >= SILENCE.as_secs()).then_some(mount))));
         waits
     }
@@ -135,7 +142,8 @@ impl Errand {
         }
         let Some(run) = rig.cluster.runs.attempt_at(&self.work).map(|attempt| attempt.run) else { return };
         if self.hangs {
-            let mount = SilentMount { name: "/mnt".into(), hangs: true, is_at_start: false };
+            let mount =
+                SilentMount { name: "/mnt".into(), is_long_silent: true, hangs: true, is_at_start: false };
             return rig.tell(0, Report::Run(run, Event::HeldUp(Some(mount))));
         }
         if self.first_read > 0 && self.waits_for_first_rows(rig, run) {

@@ -121,12 +121,57 @@ fn a_sound_load_waits_only_seconds_for_each_load_that_hangs_before_its_first_row
     }
 }
 
+/// How long the nodes wait for the memory of a load that hangs with rows, before they start the next work.
+const LETTING_GO: u64 = 20;
+
+fn begin_load_that_hangs_with_rows(working: &mut Working, user: Option<&str>) -> usize {
+    let load = working.begin_load_of(user, 5, 5);
+    working.errands[load].first_read = u64::MAX;
+    working.errands[load].holds_rows = true;
+    load
+}
+
+#[test]
+fn other_work_gets_its_turn_in_time_behind_a_load_that_hangs_after_its_first_rows() {
+    for user in [None, Some("loader")] {
+        for is_load in [true, false] {
+            let mut working = with_a_result();
+            begin_load_that_hangs_with_rows(&mut working, user);
+            working.work(2);
+            let is_in_time = if is_load {
+                let sound = working.begin_load_of(user, 1, 2);
+                ends_within(&mut working, sound, PROMISED - LETTING_GO)
+            } else {
+                let job = working.submit("g", vec![(large(0, "analyst"), 1)], 0);
+                working.seconds_until_done(job, PROMISED - LETTING_GO).is_some()
+            };
+            assert!(is_in_time, "behind a load of {user:?}; is it a load? {is_load}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a turn is late")]
+fn so_it_does_if_that_load_has_yielded_before_and_its_mount_came_back_meanwhile() {
+    // This is expected to fail. See journal/bugs/hung-mount-costs-minutes.md.
+    let mut working = with_a_result();
+    begin_load_that_hangs_with_rows(&mut working, None);
+    let first = working.submit("g", vec![(large(0, "analyst"), 1)], 0);
+    working.seconds_until_done(first, PROMISED).unwrap();
+    working.seconds_until(PROMISED, |working| working.rig.cluster.runs.attempts().count() == 1).unwrap();
+    let second = working.submit("g", vec![(large(1, "visitor"), 1)], 0);
+    assert!(working.seconds_until_done(second, PROMISED - LETTING_GO).is_some(), "a turn is late");
+}
+
 #[test]
 fn a_load_whose_mount_is_only_slow_ends_although_its_memory_is_always_wanted() {
-    for user in [None, Some("loader")] {
+    for (user, holds_rows) in
+        [None, Some("loader")].into_iter().flat_map(|user| [(user, false), (user, true)])
+    {
         let mut working = with_a_result();
         let slow = [(); 2].map(|()| working.begin_load_of(user, 5, 5));
         slow.iter().for_each(|&load| working.errands[load].first_read = 40);
+        slow.iter().for_each(|&load| working.errands[load].holds_rows = holds_rows);
         let mut sound = working.begin_load_of(user, 5, 5);
         let have_ended = |working: &mut Working| {
             if working.errands[sound].has_ended {
@@ -134,7 +179,7 @@ fn a_load_whose_mount_is_only_slow_ends_although_its_memory_is_always_wanted() {
             }
             slow.iter().all(|&load| working.errands[load].has_ended)
         };
-        assert!(working.seconds_until(300, have_ended).is_some(), "{user:?}");
+        assert!(working.seconds_until(300, have_ended).is_some(), "{user:?}, with rows? {holds_rows}");
     }
 }
 
