@@ -286,3 +286,19 @@ fn a_destination_that_is_slow_for_one_machine_after_another_is_waited_for_in_the
     (3..13).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
     assert_eq!((attempt_at_export(&rig, &key), writers(&rig, &key)), (last, (3..24).collect()));
 }
+
+#[test]
+fn those_that_were_left_out_count_towards_most_of_the_machines() {
+    let (mut rig, key) = exporting(4);
+    (0..2).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
+    let last = attempt_at_export(&rig, &key);
+    hold_up_writer(&mut rig, &key, 2, true);
+    assert_eq!((attempt_at_export(&rig, &key), writers(&rig, &key)), (last, [2, 3].into()));
+}
+
+#[test]
+fn an_attempt_that_ends_in_a_change_of_writers_does_not_count_towards_giving_up() {
+    let (mut rig, key) = exporting(24);
+    (0..3).for_each(|node| hold_up_writer(&mut rig, &key, node, true));
+    assert_eq!(rig.cluster.exports.get(&key).unwrap().fruitless_attempts, 1);
+}
