@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
 use crate::extent::is_exhaustion;
 use crate::index::Summary;
 use crate::pack::{Draft, PackId, room_for_table};
 use crate::pack_store::PackStore;
 use crate::slices::COPIED_AT_ONCE;
+use crate::table::SortedTable;
 use crate::{BlobId, Error, Object, Result};
 
 /// Small packs are left alone until there are this many, so that each merge is worth its fsync.
@@ -79,11 +81,25 @@ impl PackStore {
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
         self.packs_where(|_| true).into_iter().for_each(|pack| _ = self.condemn_if_rotten(pack));
-        let _compacting = self.compacting.lock();
+        let _tables = self.hold_endangered_tables();
+        let compacting = self.compacting.lock();
         let collected = self.collect_garbage();
+        drop(compacting);
         // That ends at its first failure, which must not keep the other packs in danger.
-        let condemned = self.packs_where(|pack| pack.is_condemned);
-        condemned.into_iter().map(|pack| self.rescue(pack)).fold(collected, Result::and)
+        collected.and(self.rescue_condemned())
+    }
+
+    /// Fails if some blobs that count would not be found after a restart, and that cannot be mended.
+    pub fn rescue_condemned(&self) -> Result<()> {
+        let _tables = self.hold_endangered_tables();
+        let condemned = self.packs_where(Summary::is_endangered);
+        condemned.into_iter().map(|pack| self.rescue(pack)).fold(Ok(()), Result::and)
+    }
+
+    /// Making room for a rewrite empties the cache, which may have the only sound copies of these.
+    fn hold_endangered_tables(&self) -> Vec<Arc<SortedTable>> {
+        let endangered = self.packs_where(Summary::is_endangered);
+        endangered.into_iter().filter_map(|pack| self.tables.lock().get(pack)).collect()
     }
 
     /// The same for one pack. After a success, a restart would find all of its blobs that still count.
@@ -91,7 +107,6 @@ impl PackStore {
         if !self.condemn_if_rotten(pack)? {
             return Ok(());
         }
-        let _compacting = self.compacting.lock();
         self.rescue(pack)
     }
 
@@ -106,13 +121,17 @@ impl PackStore {
         }
     }
 
-    /// Rewrites a condemned pack or, if there is no room for that, only its table.
+    /// Rewrites a condemned pack or, if the disk or the memory has no room for that, only its table.
     fn rescue(&self, pack: PackId) -> Result<()> {
-        match self.reclaim(pack) {
-            Err(Error::Full) => {}
-            outcome => return outcome,
-        }
+        let _table = self.tables.lock().get(pack);
+        let _compacting = self.compacting.lock();
+        let Err(error) = self.reclaim(pack) else { return Ok(()) };
+        // The cache may have a table whose fsync has failed, or a wrong page that a write would take to the disk.
+        pack.drop_cached(&*self.disk);
         if pack.check_table(&*self.disk).is_err() {
+            if !matches!(error, Error::Full | Error::OutOfMemory(_)) {
+                return Err(error);
+            }
             let Some(table) = self.table(pack)? else { return Ok(()) };
             pack.restore_table(&*self.disk, &table.entries)?;
         }
@@ -166,8 +185,9 @@ impl PackStore {
         for &pack in packs {
             let blobs = self.each_live_blob(pack)?;
             let count = self.index.lock().summary(pack).map_or(0, |pack| pack.live_blobs);
-            let _room = room_for_table(count)?;
+            let mut room = room_for_table(count)?;
             for id in blobs {
+                room.fill(1);
                 match self.copy(id, &mut draft) {
                     Ok(()) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
                     Err(error) => return Err(error),
