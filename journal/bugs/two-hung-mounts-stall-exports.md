@@ -42,7 +42,7 @@ While all turns hang, the sound mounts have one call under way between them. The
 
 What mounts that hang still hold up:
 
-- A load that is in line behind loads that hang, for [10 s for each mount](hung-mount-costs-minutes.md), or a minute if such a load has read rows.
+- A load that is in line behind loads that hang, for [10 s for each mount](hung-mount-costs-minutes.md), or 40 s if such a load has read rows.
 - Their users' own quotas: a user's fifth export waits behind four that hang, and so does a ninth survey.
 - A load whose tables lie on several mounts, while the coordinator's turns all hang. That takes 33 mounts, or 9 of those that its own user has named.
 - A caller's own loads and exports, of which 32 requests are worked on at once. With 160 commands waiting for 40 mounts, a sound load took 11 to 24 s and a sound export 60 to 84 s.
