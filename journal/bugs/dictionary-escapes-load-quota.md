@@ -13,7 +13,8 @@ packing.
 **Test.** `tests/api/limits.rs`, `a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_files`. It failed with
 the check taken out. The reproduction now says `held`.
 
-**Cost.** Such a load fails late, and until then each node may store up to the whole allowance. A load's order has a new field,
+**Cost.** Such a load fails late, and at first each node could store up to the whole allowance, which is [mended too](packed-load-fills-disks-past-quota.md).
+A load's order has a new field,
 and there is a new fault.
 
 **Attempt to break it.** Gzipped text and 600 constant columns were refused for the quota, and delta-encoded long ids for memory.

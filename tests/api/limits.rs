@@ -3,9 +3,12 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use phantom_format::columns::{Column, Field, Kind};
 use phantom_harness::eventually;
 use phantom_io::tables::ParquetWriter;
@@ -220,6 +223,48 @@ fn a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_fil
         }
     }
     load("small", 100)?.succeed().map(drop)
+}
+
+/// Writes a gzipped table of edges that seems small, because its first rows hardly pack. It ends with `rows`, so many `times`.
+fn write_packed_edges(path: &Path, rows: &str, times: usize) -> Result<()> {
+    let pack = |text: &str| {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(text.as_bytes())?;
+        encoder.finish()
+    };
+    let id = |number: u64| (number % 20_000 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 2;
+    let first = String::from_iter((0..100_000).map(|row| format!("{},{}\n", id(row), id(row * 7 + 1))));
+    Ok(fs::write(path, [pack(&format!("src,dst\n{first}"))?, pack(rows)?.repeat(times)].concat())?)
+}
+
+#[test]
+fn the_edges_that_a_load_reads_count_against_its_quotas_although_they_are_repeats() -> Result<()> {
+    let site = Site::start("")?;
+    let path = site.path("open/repeats.csv.gz");
+    // Two million edges count as 32 MB.
+    write_packed_edges(&path, &"1,2\n".repeat(100_000), 19)?;
+    let load = || site.command(&site.bob, "load repeats").path("--edges", &path);
+    for (quota, other) in [("load_bytes", "stored_bytes"), ("stored_bytes", "load_bytes")] {
+        site.cluster.command(&format!("quota set --user bob {quota}=16MiB {other}=1GiB")).succeed()?;
+        load().fail(&["unpacked", quota])?;
+    }
+    site.cluster.command("load operators").path("--edges", &path).succeed()?;
+    site.cluster.command("quota set --user bob load_bytes=32MiB stored_bytes=32MiB").succeed()?;
+    load().succeed().map(drop)
+}
+
+#[test]
+fn the_scratch_files_of_a_load_count_against_its_quota_although_it_stores_little() -> Result<()> {
+    let site = Site::start("--memory 128MiB")?;
+    let path = site.path("open/long.csv.gz");
+    // The ids take 8 MB, and come again too seldom for a reader to remember them.
+    let rows = String::from_iter((0..8_000).map(|id| format!("{id:x>1000},a\n")));
+    write_packed_edges(&path, &rows, 12)?;
+    let load = || site.command(&site.bob, "load long --string-ids").path("--edges", &path);
+    site.cluster.command("quota set --user bob stored_bytes=24MiB").succeed()?;
+    load().fail(&["unpacked", "stored_bytes"])?;
+    site.cluster.command("quota set --user bob stored_bytes=1GiB").succeed()?;
+    load().succeed().map(drop)
 }
 
 #[test]

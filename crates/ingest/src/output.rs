@@ -36,6 +36,9 @@ pub trait Sink: Send + Sync + 'static {
     /// Is told how far this node has come, from 0 to 1.
     fn progress(&self, fraction: f64);
 
+    /// Is told how many rows of edges this node has read so far, with repeats and self-loops. Calls may overtake each other.
+    fn note_edges(&self, _rows: u64) {}
+
     /// Whether the jobs that wait for the snapshot are too few to win back the time that placing its vertices takes.
     fn has_little_work(&self) -> bool {
         false
@@ -46,6 +49,7 @@ pub trait Sink: Send + Sync + 'static {
 trait AnySink: Send + Sync {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
     fn progress(&self, fraction: f64);
+    fn note_edges(&self, rows: u64);
     fn has_little_work(&self) -> bool;
 }
 
@@ -56,6 +60,10 @@ impl<S: Sink> AnySink for S {
 
     fn progress(&self, fraction: f64) {
         Sink::progress(self, fraction);
+    }
+
+    fn note_edges(&self, rows: u64) {
+        Sink::note_edges(self, rows);
     }
 
     fn has_little_work(&self) -> bool {
@@ -113,6 +121,11 @@ impl Output {
     /// Reports that `fraction` of a phase is done. `phase` is the part of the whole load that it is expected to take.
     pub fn report_progress(&self, phase: Range<f64>, fraction: f64) {
         self.sink.progress(phase.start + fraction * (phase.end - phase.start));
+    }
+
+    /// See [`Sink::note_edges`].
+    pub fn note_edges(&self, rows: u64) {
+        self.sink.note_edges(rows);
     }
 
     /// See [`Sink::has_little_work`].

@@ -113,6 +113,11 @@ impl Source {
         with_plan!(self, plan => plan.edge_rows.saturating_mul(16).saturating_add(plan.property_bytes))
     }
 
+    /// The size of the files that it reads.
+    pub fn file_bytes(&self) -> u64 {
+        if let Self::Files(plan) = self { plan.file_bytes() } else { 0 }
+    }
+
     /// The vertices' properties.
     pub fn fields(&self) -> &[Field] {
         with_plan!(self, plan => &plan.fields)

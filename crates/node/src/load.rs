@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,7 +18,7 @@ use phantom_format::graph::{Piece, ShardId};
 use phantom_ingest::{Error, NumberedRows, PropertyLoad, Saved, Sink, Source, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, Snapshot};
+use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, Snapshot, Usage};
 use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
@@ -33,6 +34,9 @@ use crate::run::{Channel, Run};
 
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
+
+/// How often a user's load looks at what it has taken. A disk takes a few megabytes meanwhile.
+const USAGE_PERIOD: Duration = Duration::from_millis(10);
 
 /// What an attempt reads its input through.
 pub fn reader(node: &Context, order: &Load) -> Reader {
@@ -67,12 +71,29 @@ pub async fn load(
         biased;
         Some(fault) = fault.recv() => Err(fault),
         fault = &mut scratch_fault => Err(fault),
+        fault = report_usage(writer.clone(), order.peers.members.len()) => Err(fault),
         never = hindrances, if reads_files(&order) => never,
         loaded = Attempt { run, order: &order, open: &open, input: &input, writer }.store_and_lay_out() => {
             loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))
         }
     }?;
     Ok((graph, is_first.then_some(summary)))
+}
+
+/// Tells the leader what a user's load takes on this node, one of `nodes`. Ends only if that alone is too much.
+async fn report_usage(writer: Arc<ShardWriter>, nodes: usize) -> Fault {
+    let Some(allowance) = writer.allowance else { return std::future::pending().await };
+    let mut reported = Usage::default();
+    loop {
+        tokio::time::sleep(USAGE_PERIOD).await;
+        let usage = allowance.round_down(writer.usage(), nodes);
+        if usage != std::mem::replace(&mut reported, usage) {
+            writer.run.report(Event::Used(usage));
+        }
+        if let Err(fault) = allowance.check(usage) {
+            return fault;
+        }
+    }
 }
 
 /// One attempt at a load.
@@ -124,7 +145,7 @@ impl Attempt<'_> {
             workers: run.node.workers.clone(),
             input: self.input.clone(),
             memory: order.memory,
-            scratch: run.node.store.scratch(),
+            scratch: run.node.store.scratch().counted_in(open.scratch_bytes.clone()),
         };
 
         // Neither is given up when the other fails, or the other nodes would blame the network.
@@ -148,7 +169,12 @@ impl Attempt<'_> {
         let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
         if let Some(allowance) = order.allowance {
-            allowance.check(stored_bytes(&summary), stored_bytes(&summary) - topology_bytes)?;
+            allowance.check(Usage {
+                bytes: stored_bytes(&summary),
+                property_bytes: stored_bytes(&summary) - topology_bytes,
+                edges: summary.edges + summary.repeated_edges + summary.self_loops,
+                scratch_bytes: 0,
+            })?;
         }
         check_room(run, &summary, peers, *mirroring)?;
 
@@ -333,6 +359,8 @@ struct ShardWriter {
     /// How many bytes it has been given, and how many of those are properties.
     bytes: AtomicU64,
     property_bytes: AtomicU64,
+    /// How many rows of edges the node has read.
+    edges: AtomicU64,
 }
 
 /// Pieces by shard.
@@ -361,17 +389,27 @@ impl ShardWriter {
             allowance: order.allowance,
             bytes: AtomicU64::new(0),
             property_bytes: AtomicU64::new(0),
+            edges: AtomicU64::new(0),
+        }
+    }
+
+    fn usage(&self) -> Usage {
+        Usage {
+            bytes: self.bytes.load(Relaxed),
+            property_bytes: self.property_bytes.load(Relaxed),
+            edges: self.edges.load(Relaxed),
+            scratch_bytes: self.open.scratch_bytes.load(Relaxed),
         }
     }
 
     async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
         let route = self.routes.iter().find(|route| route.shard == shard);
         let replicas = &route.expect("a node builds only its own shards").replicas;
-        // The allowance is for all nodes together, and is checked again at the end. This only keeps the excess small.
-        let add = |count: &AtomicU64, bytes: usize| count.fetch_add(bytes as u64, Relaxed) + bytes as u64;
-        let stored = add(&self.bytes, bytes.len());
-        let of_properties = add(&self.property_bytes, if piece > Piece::TOPOLOGY { bytes.len() } else { 0 });
-        self.allowance.map_or(Ok(()), |allowance| allowance.check(stored, of_properties))?;
+        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        if piece > Piece::TOPOLOGY {
+            self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        }
+        self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
         let upload = if piece <= Piece::TOPOLOGY { &self.topology } else { &self.properties };
         Ok(upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }
@@ -392,6 +430,10 @@ impl Sink for SharedWriter {
             std::future::pending::<()>().await;
         }
         Ok(())
+    }
+
+    fn note_edges(&self, rows: u64) {
+        self.0.edges.fetch_max(rows, Relaxed);
     }
 
     fn has_little_work(&self) -> bool {

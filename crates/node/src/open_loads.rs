@@ -1,7 +1,7 @@
 //! What a node keeps of each load from one attempt to the next.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -18,6 +18,8 @@ pub struct OpenLoads(Mutex<BTreeMap<RunId, Arc<OpenLoad>>>);
 #[derive(Default)]
 pub struct OpenLoad {
     pub saved: Saved,
+    /// What its scratch files hold, with those of the saved work.
+    pub scratch_bytes: Arc<AtomicU64>,
     pub awaited: Mutex<Option<Awaited>>,
     /// The layout that the running attempt has built. Jobs may need it before the load ends.
     pub layout: Mutex<Weak<LocalGraph>>,

@@ -8,6 +8,7 @@
 //! This crate holds the messages and the few rules that both sides must agree on. It decides nothing, and knows
 //! no algorithm. From `layout` and `ingest` it takes only the types that cross the wire.
 
+mod allowance;
 mod export;
 mod health;
 mod ids;
@@ -21,12 +22,13 @@ mod route;
 mod rows;
 mod snapshot;
 
+pub use allowance::{Allowance, Usage};
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};
-pub use order::{Allowance, Awaited, Build, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum};
+pub use order::{Awaited, Build, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum};
 pub use phantom_format::pass::{PassReport, Step};
 pub use reach::Reaches;
 pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, SilentMount, check_sampled_ids};

@@ -10,8 +10,7 @@ use phantom_storage::{Note, Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::report::Fault;
-use crate::{ClusterId, Directory, Export, LaneSet, Measurement, Route, RunId, Snapshot};
+use crate::{Allowance, ClusterId, Directory, Export, LaneSet, Measurement, Route, RunId, Snapshot};
 
 /// A message from the leading coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,34 +121,6 @@ pub struct Load {
     pub memory: Option<u64>,
     /// What its user's quotas leave it, unless it is the operator's.
     pub allowance: Option<Allowance>,
-}
-
-/// The most that one copy of a snapshot may take. Its files say only roughly how large it will be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Allowance {
-    /// In all, by the quota `stored_bytes`.
-    pub bytes: u64,
-    /// For its properties, by the quota `load_bytes`.
-    pub property_bytes: u64,
-}
-
-impl Allowance {
-    /// Fails if a load has stored more than this: so many `bytes`, of which `property_bytes` are properties.
-    pub fn check(&self, bytes: u64, property_bytes: u64) -> Result<(), Fault> {
-        let refuse = |quota, limit| {
-            Err(Fault::OverQuota(format!(
-                "unpacked, the input takes more than the {limit} bytes that the quota {quota} leaves this load; \
-                 load less, or ask the operator to raise the quota"
-            )))
-        };
-        if property_bytes > self.property_bytes {
-            refuse("load_bytes", self.property_bytes)
-        } else if bytes > self.bytes {
-            refuse("stored_bytes", self.bytes)
-        } else {
-            Ok(())
-        }
-    }
 }
 
 /// One node's part in building a layout.

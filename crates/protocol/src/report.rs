@@ -10,7 +10,7 @@ use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed, Vitals};
+use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed, Usage, Vitals};
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +134,8 @@ pub enum Event {
     Failed(Fault),
     /// The node's part in a load or an export waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
     HeldUp(Option<SilentMount>),
+    /// What a user's load has taken on this node, [rounded down](crate::Allowance::round_down).
+    Used(Usage),
 }
 
 /// A mount or a bucket that has left a call unanswered.

@@ -29,6 +29,8 @@ pub struct Scratch {
     disk: Arc<dyn Disk>,
     next: Arc<AtomicU64>,
     failures: Failures,
+    /// The bytes in those of its files that still exist.
+    held: Arc<AtomicU64>,
 }
 
 /// The latest failure of any file of one scratch space.
@@ -44,7 +46,12 @@ impl Failures {
 impl Scratch {
     /// Scratch space on a disk that has no other. A node takes its own from [`crate::Store::scratch`].
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, next: Arc::default(), failures: Failures::default() }
+        Self { disk, next: Arc::default(), failures: Failures::default(), held: Arc::default() }
+    }
+
+    /// The same space, for work whose files count in `held` for as long as they exist.
+    pub fn counted_in(self, held: Arc<AtomicU64>) -> Self {
+        Self { held, ..self }
     }
 
     /// How many more bytes its disk can take, if that is known.
@@ -69,7 +76,7 @@ impl Scratch {
         let file = self.failures.note(self.disk.create(&name))?;
         // Without a name, its space is freed however the process ends.
         self.failures.note(self.disk.remove(&name))?;
-        Ok(Spill { file, size: AtomicU64::new(0), failures: self.failures.clone() })
+        Ok(Spill { file, size: AtomicU64::new(0), failures: self.failures.clone(), held: self.held.clone() })
     }
 }
 
@@ -78,6 +85,13 @@ pub struct Spill {
     file: Box<dyn File>,
     size: AtomicU64,
     failures: Failures,
+    held: Arc<AtomicU64>,
+}
+
+impl Drop for Spill {
+    fn drop(&mut self) {
+        self.held.fetch_sub(self.size(), Relaxed);
+    }
 }
 
 impl Spill {
@@ -88,6 +102,7 @@ impl Spill {
 
     /// Writes `bytes` and says where.
     pub fn append(&self, bytes: &[u8]) -> io::Result<Extent> {
+        self.held.fetch_add(bytes.len() as u64, Relaxed);
         self.failures.note(Extent::write(
             &*self.file,
             self.size.fetch_add(bytes.len() as u64, Relaxed),

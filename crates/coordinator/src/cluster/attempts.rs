@@ -99,8 +99,7 @@ impl Cluster {
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
-        let allowance =
-            load.user.as_ref().map(|user| users::allowance(self.view(), user, load.source.bytes()));
+        let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, &load.source));
         let order = |run, peers: protocol::Peers, routes| {
             let splits = splits.get(&nodes_by_rank[peers.rank]);
             let may_read = splits.is_some();
@@ -129,7 +128,7 @@ impl Cluster {
             inputs: Vec::new(),
             replicas: Arc::new(replicas),
             memory: memory.unwrap_or(0),
-            progress: Progress::Load(LoadProgress::default()),
+            progress: Progress::Load(LoadProgress::within(allowance)),
         };
         let run = self.runs.start(launch, order, &mut self.members, &mut self.cx);
         info!(%run, snapshot = load.name, nodes, "a load starts");

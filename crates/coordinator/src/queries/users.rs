@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use phantom_api::{Quota, Resource, Result};
 use phantom_format::columns::Field;
+use phantom_ingest::Source;
 use phantom_protocol::Allowance;
 
 use crate::job_line::JobLine;
@@ -54,15 +55,28 @@ pub fn allow_columns(view: View, user: &str, fields: &[Field]) -> Result<()> {
     view.tables.jobs.quotas().allow_text(user, loaded.chain(loading).sum(), bytes(fields), view.tables.room)
 }
 
-/// What a load may really store, which was accepted on an `estimate` and counts at that.
-pub fn allowance(view: View, user: &str, estimate: u64) -> Allowance {
+/// What a load may really take, which was accepted on the estimate of its `source` and counts at that.
+pub fn allowance(view: View, user: &str, source: &Source) -> Allowance {
     /// No estimate counts the few bytes that every shard and column has.
     const LEAST: u64 = 1 << 20;
-    let others = stored_bytes(view, user).saturating_sub(estimate);
-    let bytes = storage_limit(view, Some(user)).saturating_sub(others);
-    let property_bytes = view.tables.jobs.quotas().limit(user, Resource::LoadBytes);
-    let accepted = estimate.max(LEAST);
-    Allowance { bytes: bytes.max(accepted), property_bytes: property_bytes.max(accepted) }
+    /// The rows of a text file are estimated from a sample, and may be so many times more.
+    const ROWS_FACTOR: u64 = 2;
+    /// A load that is as large as it seemed may need so many times its estimate and its files for scratch.
+    const SCRATCH_FACTOR: u64 = 4;
+
+    let quotas = view.tables.jobs.quotas();
+    let others = stored_bytes(view, user).saturating_sub(source.bytes());
+    let left = storage_limit(view, Some(user)).saturating_sub(others);
+    // The default limit falls by as much as the load stores, so the two meet half way.
+    let follows_room = quotas.chosen_limit(Some(user), Resource::StoredBytes).is_none();
+    let left = if follows_room { left / 2 } else { left };
+    let accepted = source.bytes().max(LEAST);
+    Allowance {
+        bytes: left.max(accepted),
+        edge_bytes: left.max(accepted.saturating_mul(ROWS_FACTOR)),
+        scratch_bytes: left.max(accepted.saturating_add(source.file_bytes()).saturating_mul(SCRATCH_FACTOR)),
+        load_bytes: quotas.limit(user, Resource::LoadBytes).max(accepted),
+    }
 }
 
 /// Refuses to queue jobs for any user who stores more than they may.

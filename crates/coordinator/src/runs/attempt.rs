@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use phantom_api::JobId;
 use phantom_ingest::Summary;
-use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId, SilentMount};
+use phantom_protocol::{
+    Allowance, Event, ExportFile, Fault, PassReport, RouteVersion, RunId, SilentMount, Usage,
+};
 use phantom_storage::Object;
 
 use super::group::Group;
@@ -90,6 +92,15 @@ pub struct LoadProgress {
     first_columns: Vec<usize>,
     /// From rank 0.
     pub summary: Option<Summary>,
+    /// What a user's load may take, and what each member has said that it takes.
+    allowance: Option<Allowance>,
+    usage: BTreeMap<NodeId, Usage>,
+}
+
+impl LoadProgress {
+    pub fn within(allowance: Option<Allowance>) -> Self {
+        Self { allowance, ..Self::default() }
+    }
 }
 
 #[derive(Default)]
@@ -261,6 +272,11 @@ impl Attempt {
             (Progress::Load(load), Event::Loading(fraction)) => {
                 load.fraction = fraction;
                 return None;
+            }
+            (Progress::Load(load), Event::Used(usage)) => {
+                load.usage.insert(node, usage);
+                let total = load.usage.values().fold(Usage::default(), |total, &usage| total + usage);
+                return load.allowance?.check(total).err().map(Milestone::Failed);
             }
             (Progress::Load(load), Event::HeldUp(mount)) => {
                 let hangs = mount.as_ref().is_some_and(|mount| mount.hangs);

@@ -106,6 +106,7 @@ impl ReadSection<'_> {
             targets.extend(more_targets);
         }
         self.edges.rows.fetch_add(sources.len() as u64, Relaxed);
+        self.loader.output.note_edges(self.edges.rows());
 
         // A self-loop is dropped, but its vertex exists all the same.
         let looped = remove_self_loops(&mut sources, &mut targets);

@@ -146,6 +146,14 @@ pub struct Plan<S = Split> {
     pub warnings: Vec<String>,
 }
 
+impl Plan {
+    /// The size of its files, each of which counts once.
+    pub fn file_bytes(&self) -> u64 {
+        let files = self.edges.iter().chain(&self.vertices).map(|split| (&split.file.path, split.file.len));
+        BTreeMap::from_iter(files).into_values().fold(0, u64::saturating_add)
+    }
+}
+
 /// A column of ids.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Ids {

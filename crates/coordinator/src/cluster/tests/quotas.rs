@@ -1,7 +1,7 @@
 //! Quotas, and the limits of one batch.
 
 use phantom_api::{ErrorKind, QuotaChange, Resource};
-use phantom_protocol::Step;
+use phantom_protocol::{Allowance, Step, Usage};
 use phantom_storage::FreeSpace;
 
 use phantom_catalogue::Room;
@@ -194,6 +194,66 @@ fn what_is_listed_of_a_job_is_short_whatever_it_said() {
 fn report_free_space(rig: &mut Rig, bytes: u64) {
     let vitals = Vitals { free_space: Some(FreeSpace { device: 1, bytes }), ..Vitals::default() };
     (0..rig.sessions.len()).for_each(|node| rig.tell(node, Report::Heartbeat(vitals)));
+}
+
+/// Begins a load of so many `edges` that does not end, and returns its attempt and its allowance.
+fn begin_endless_load(rig: &mut Rig, edges: u64, user: Option<&str>) -> (Request, RunId, Option<Allowance>) {
+    rig.loads_hang = true;
+    let request = load_request("packed", "h", edges, user);
+    rig.begin(&request).unwrap();
+    let (&run, orders) = rig.loads.last_key_value().unwrap();
+    (request, run, orders[&0].allowance)
+}
+
+#[test]
+fn a_load_fails_for_good_once_all_its_nodes_together_have_passed_a_quota() {
+    let usages: [fn(u64) -> Usage; 4] = [
+        |bytes| Usage { bytes, ..Usage::default() },
+        |scratch_bytes| Usage { scratch_bytes, ..Usage::default() },
+        |bytes| Usage { edges: bytes / 16, ..Usage::default() },
+        |property_bytes| Usage { property_bytes, ..Usage::default() },
+    ];
+    let [stored, scratch, edges, properties] = usages;
+    let of_storage = [stored, scratch, edges].map(|usage| (Resource::StoredBytes, usage));
+    let of_loads = [edges, properties].map(|usage| (Resource::LoadBytes, usage));
+    for (quota, usage) in of_storage.into_iter().chain(of_loads) {
+        let mut rig = Rig::new(3, None);
+        rig.limit(None, quota, Some(100 << 20));
+        let (request, run, _) = begin_endless_load(&mut rig, 1000, Some("eve"));
+        // One node may have most of it, and a report replaces that node's last.
+        for (node, mebibytes) in [(0, 60), (0, 90), (1, 10)] {
+            rig.tell(node, Report::Run(run, Event::Used(usage(mebibytes << 20))));
+            assert!(rig.cluster.load_status(&request).is_ok());
+        }
+        rig.tell(2, Report::Run(run, Event::Used(usage(1 << 20))));
+        rig.wait(5);
+        let error = rig.cluster.load_status(&request).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OverQuota);
+        assert!(error.message.contains(&quota.to_string()), "{error}");
+        assert!(rig.loads.keys().all(|&attempt| attempt == run));
+    }
+}
+
+#[test]
+fn by_default_a_load_may_fill_half_of_the_disks_or_store_its_estimate() {
+    let allowed = |edges, user| {
+        let mut rig = Rig::new(2, None);
+        report_free_space(&mut rig, 64 << 20);
+        begin_endless_load(&mut rig, edges, user).2.map(|allowance| allowance.bytes)
+    };
+    assert_eq!(allowed(1000, Some("eve")), Some(32 << 20));
+    assert!(allowed(3 << 20, Some("eve")) >= Some(48 << 20));
+    assert_eq!(allowed(1000, None), None);
+}
+
+/// An open bug: see `journal/bugs/scratch-passes-a-tight-quota.md`.
+#[test]
+#[should_panic = "scratch may pass the quota"]
+fn a_load_whose_estimate_is_near_its_quota_keeps_its_scratch_within_it() {
+    let mut rig = Rig::new(2, None);
+    rig.limit(None, Resource::StoredBytes, Some(64 << 20));
+    let allowance = begin_endless_load(&mut rig, 3 << 20, Some("eve")).2.unwrap();
+    assert!(allowance.scratch_bytes <= 64 << 20, "scratch may pass the quota");
 }
 
 #[test]
