@@ -225,16 +225,15 @@ fn a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_fil
     load("small", 100)?.succeed().map(drop)
 }
 
-/// Writes a gzipped table of edges that seems small, because its first rows hardly pack. It ends with `rows`, so many `times`.
+/// Writes a gzipped table of edges that seems small, because its first rows are long. It ends with `rows`, so many `times`.
 fn write_packed_edges(path: &Path, rows: &str, times: usize) -> Result<()> {
     let pack = |text: &str| {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
         encoder.write_all(text.as_bytes())?;
         encoder.finish()
     };
-    let id = |number: u64| (number % 20_000 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 2;
-    let first = String::from_iter((0..100_000).map(|row| format!("{},{}\n", id(row), id(row * 7 + 1))));
-    Ok(fs::write(path, [pack(&format!("src,dst\n{first}"))?, pack(rows)?.repeat(times)].concat())?)
+    let first = pack(&format!("1,2,{}\n", "x".repeat(1_000)).repeat(1_000))?.repeat(40);
+    Ok(fs::write(path, [pack("src,dst,note\n")?, first, pack(rows)?.repeat(times)].concat())?)
 }
 
 #[test]
@@ -242,7 +241,7 @@ fn the_edges_that_a_load_reads_count_against_its_quotas_although_they_are_repeat
     let site = Site::start("")?;
     let path = site.path("open/repeats.csv.gz");
     // Two million edges count as 32 MB.
-    write_packed_edges(&path, &"1,2\n".repeat(100_000), 19)?;
+    write_packed_edges(&path, &"1,2,\n".repeat(100_000), 20)?;
     let load = || site.command(&site.bob, "load repeats").path("--edges", &path);
     for (quota, other) in [("load_bytes", "stored_bytes"), ("stored_bytes", "load_bytes")] {
         site.cluster.command(&format!("quota set --user bob {quota}=16MiB {other}=1GiB")).succeed()?;
@@ -254,17 +253,17 @@ fn the_edges_that_a_load_reads_count_against_its_quotas_although_they_are_repeat
 }
 
 #[test]
-fn the_scratch_files_of_a_load_count_against_its_quota_although_it_stores_little() -> Result<()> {
+fn a_load_is_stopped_while_it_reads_once_its_scratch_files_pass_its_quota() -> Result<()> {
     let site = Site::start("--memory 128MiB")?;
-    let path = site.path("open/long.csv.gz");
-    // The ids take 8 MB, and come again too seldom for a reader to remember them.
-    let rows = String::from_iter((0..8_000).map(|id| format!("{id:x>1000},a\n")));
-    write_packed_edges(&path, &rows, 12)?;
-    let load = || site.command(&site.bob, "load long --string-ids").path("--edges", &path);
-    site.cluster.command("quota set --user bob stored_bytes=24MiB").succeed()?;
-    load().fail(&["unpacked", "stored_bytes"])?;
-    site.cluster.command("quota set --user bob stored_bytes=1GiB").succeed()?;
-    load().succeed().map(drop)
+    let path = site.path("open/endless.csv.gz");
+    // String ids wait in scratch files until all have been read, and only then are there edges to count.
+    let rows = String::from_iter(('a'..='z').zip('A'..='Z').map(|(src, dst)| format!("{src},{dst},\n")));
+    write_packed_edges(&path, &rows.repeat(40_000), 100)?;
+    // A load that reads to the end fails for another reason.
+    fs::File::options().write(true).open(&path)?.set_len(fs::metadata(&path)?.len() - 100)?;
+    site.cluster.command("quota set --user bob stored_bytes=16MiB").succeed()?;
+    let load = site.command(&site.bob, "load endless --string-ids").path("--edges", &path);
+    load.fail(&["unpacked", "stored_bytes"]).map(drop)
 }
 
 #[test]
