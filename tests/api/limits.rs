@@ -3,9 +3,12 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use phantom_format::columns::{Column, Field, Kind};
 use phantom_harness::eventually;
 use phantom_io::tables::ParquetWriter;
@@ -220,6 +223,47 @@ fn a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_fil
         }
     }
     load("small", 100)?.succeed().map(drop)
+}
+
+/// Writes a gzipped table of edges that seems small, because its first rows are long. It ends with `rows`, so many `times`.
+fn write_packed_edges(path: &Path, rows: &str, times: usize) -> Result<()> {
+    let pack = |text: &str| {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(text.as_bytes())?;
+        encoder.finish()
+    };
+    let first = pack(&format!("1,2,{}\n", "x".repeat(1_000)).repeat(1_000))?.repeat(40);
+    Ok(fs::write(path, [pack("src,dst,note\n")?, first, pack(rows)?.repeat(times)].concat())?)
+}
+
+#[test]
+fn the_edges_that_a_load_reads_count_against_its_quotas_although_they_are_repeats() -> Result<()> {
+    let site = Site::start("")?;
+    let path = site.path("open/repeats.csv.gz");
+    // Two million edges count as 32 MB.
+    write_packed_edges(&path, &"1,2,\n".repeat(100_000), 20)?;
+    let load = || site.command(&site.bob, "load repeats").path("--edges", &path);
+    for (quota, other) in [("load_bytes", "stored_bytes"), ("stored_bytes", "load_bytes")] {
+        site.cluster.command(&format!("quota set --user bob {quota}=16MiB {other}=1GiB")).succeed()?;
+        load().fail(&["unpacked", quota])?;
+    }
+    site.cluster.command("load operators").path("--edges", &path).succeed()?;
+    site.cluster.command("quota set --user bob load_bytes=32MiB stored_bytes=32MiB").succeed()?;
+    load().succeed().map(drop)
+}
+
+#[test]
+fn a_load_is_stopped_while_it_reads_once_its_scratch_files_pass_its_quota() -> Result<()> {
+    let site = Site::start("--memory 128MiB")?;
+    let path = site.path("open/endless.csv.gz");
+    // String ids wait in scratch files until all have been read, and only then are there edges to count.
+    let rows = String::from_iter(('a'..='z').zip('A'..='Z').map(|(src, dst)| format!("{src},{dst},\n")));
+    write_packed_edges(&path, &rows.repeat(40_000), 100)?;
+    // A load that reads to the end fails for another reason.
+    fs::File::options().write(true).open(&path)?.set_len(fs::metadata(&path)?.len() - 100)?;
+    site.cluster.command("quota set --user bob stored_bytes=16MiB").succeed()?;
+    let load = site.command(&site.bob, "load endless --string-ids").path("--edges", &path);
+    load.fail(&["unpacked", "stored_bytes"]).map(drop)
 }
 
 #[test]
