@@ -41,5 +41,5 @@ A node of 24 MiB that is sent 30,000 columns stays within 20 MiB, but had not co
 The tests are four more in `wide_table.rs`, `crates/runtime/tests/idle_caches.rs`, and `a_job_does_not_fail_because_its_layout_reached_the_memory_limit_while_repair_was_copying` in the coordinator.
 Loads of 4,000 to 12,000 columns under 64 to 112 MiB succeeded or were refused just as before the fix. The lists that repair searches come sorted from every holder.
 
-What these mends cost: a pack that is withheld for its table stays on the disk until the limit is raised, even if its snapshot is removed. If both copies of a shard are, jobs on the snapshot wait and
-`phantom graphs` comes to call it lost. It was whole again after a start with more memory. Repair from a holder that has no room goes on failing, with the figure. A layout that cannot fit fails only once repair pauses.
+What these mends cost: a pack that is withheld for its table stays on the disk until the limit is raised, even if its snapshot is removed. If both copies of a shard are, the snapshot
+[counts as lost](withheld-snapshot-called-lost.md) until a start with more memory. Repair from a holder that has no room goes on failing, with the figure. A layout that cannot fit fails only once repair pauses.

@@ -9,6 +9,9 @@ use crate::console::{Console, table};
 use crate::units::{count, size, time};
 
 pub const MIRRORING: [&str; 4] = ["partial", "none", "full", "full-records"];
+/// A snapshot also counts as lost while its holders are down, or have no room to read it.
+const LOST: &str = "LOST for now: copies are gone, down, or held back by nodes whose logs say why; \
+                    unless one returns, load it again";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,7 +68,7 @@ fn properties(graph: &Graph) -> String {
 pub async fn list(client: &Client, console: &Console) -> Result<()> {
     let graphs = client.graphs().await?;
     let row = |graph: &Graph| {
-        let columns = if graph.lost { "LOST: load it again".to_owned() } else { properties(graph) };
+        let columns = if graph.lost { LOST.to_owned() } else { properties(graph) };
         let Graph { name, mirroring, .. } = graph.clone();
         [name, count(graph.vertices), count(graph.edges), size(graph.bytes), mirroring, columns]
     };

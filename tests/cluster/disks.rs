@@ -113,6 +113,19 @@ fn with_nowhere_else_to_go_a_bad_disk_fails_the_load_and_says_why() -> Result<()
 }
 
 #[test]
+fn a_listing_does_not_give_a_snapshot_up_for_good_while_its_copies_may_return() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    fixture.cluster.status()?.nodes.iter().try_for_each(kill)?;
+    let listing = eventually(|| {
+        let listing = fixture.command("graphs").succeed()?.stdout;
+        listing.contains("LOST").then_some(listing).context("its holders are still expected")
+    })?;
+    ensure!(listing.contains("held back") && listing.contains("unless one returns"), "{listing}");
+    Ok(())
+}
+
+#[test]
 fn nodes_that_start_before_their_disks_are_mounted_move_to_them_and_lose_nothing() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let reference = sample().reference();

@@ -111,8 +111,14 @@ impl<'a> View<'a> {
         if self.replication.is_mending(snapshot) {
             return format!("both copies of a shard of snapshot {name} are damaged, and are being joined");
         }
+        let withheld = self.members.withholding_node().map_or_else(String::new, |node| {
+            let id = &self.members.roster().process(node).id;
+            format!(
+                ", or unreadable for now: node {id} holds back data that it cannot read, and its log says why"
+            )
+        });
         format!(
-            "both copies of a shard of snapshot {name} are lost or down; unless one returns, load {name} again"
+            "both copies of a shard of snapshot {name} are lost or down{withheld}; unless one returns, load {name} again"
         )
     }
 }

@@ -42,6 +42,12 @@ impl Membership {
         onset.is_some_and(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
     }
 
+    /// A node that has copies which it may yet be able to read, however long it has failed to.
+    pub fn withholding_node(&self) -> Option<NodeId> {
+        let withholds = |node: &Node| node.session.as_ref().is_some_and(|it| it.withholds_since.is_some());
+        self.roster.iter().find(|(_, node)| withholds(node)).map(|(id, _)| id)
+    }
+
     /// Takes a node's word on whether it has copies that its disk fails to read.
     pub fn note_withholding(&mut self, id: NodeId, is_withholding: bool) {
         if let Some(session) = &mut self.roster.node_mut(id).session {

@@ -121,6 +121,31 @@ fn a_drain_waits_for_a_last_copy_that_is_withheld_but_not_for_ever_nor_for_anoth
 }
 
 #[test]
+fn a_job_whose_snapshot_is_withheld_is_told_which_node_to_look_at_and_runs_once_it_is_back() {
+    let mut rig = one_job_done(3);
+    let sound = rig.disks.clone();
+    rig.withholding = 0..3;
+    for node in 0..3 {
+        rig.disks[node].retain(|(object, _), _| object.kind == Kind::Output);
+        rig.tell(node, Report::Damage);
+    }
+    rig.wait(1);
+    rig.submit(vec![lone(1, "a")]);
+    rig.wait(100);
+    let error = rig.job(2).error.unwrap();
+    assert!(error.contains("node n0 holds back data that it cannot read, and its log says why"), "{error}");
+
+    rig.disks = sound;
+    rig.withholding = 0..0;
+    (0..3).for_each(|node| rig.tell(node, Report::Damage));
+    rig.wait(10);
+    assert!(!rig.cluster.graphs()[0].lost);
+    rig.act(|cluster| cluster.rerun(JobId(2))).unwrap();
+    rig.finish();
+    assert_eq!(rig.job(2).state, JobState::Done);
+}
+
+#[test]
 fn a_damaged_copy_is_made_whole() {
     let mut rig = one_job_done(4);
     let whole = rig.disks[2].clone();
