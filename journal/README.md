@@ -103,6 +103,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
+- [A load's scratch files may pass a quota that is near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
@@ -264,6 +265,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Overdue passes make a first turn late](bugs/overdue-passes-delay-first-turn.md)
 - [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
 - [A pack with a rotten table was discarded on the strength of old listings](bugs/pack-discarded-on-old-listings.md)
+- [A small packed file filled the disks past its user's quotas](bugs/packed-load-fills-disks-past-quota.md)
 - [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
 - [Wide NULLs in a Parquet file took a node past its limit](bugs/parquet-null-width-swells-node.md)
 - [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
@@ -361,6 +363,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A filter on a wide column took a node past its limit](bugs/wide-filter-passes-memory.md)
 - [A very wide snapshot took a node past `--memory` as it started or repaired](bugs/wide-table-passes-limit.md)
 - [A table of thousands of columns passed `--memory` before its load was refused](bugs/wide-tables-pass-memory-limit.md)
+- [A snapshot that was only held back was given up for good](bugs/withheld-snapshot-called-lost.md)
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
 - [A stranger's wrong tokens kept users from the leader](bugs/wrong-tokens-hold-the-lock.md)
