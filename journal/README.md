@@ -106,6 +106,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A load's scratch files may pass a quota that is near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
+- [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
 **Mended**
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)

@@ -17,7 +17,7 @@ the reason. [formats.md](../../docs/formats.md#loads-across-an-upgrade) has the 
 **Test.** The three tests in `crates/coordinator/src/cluster/tests/upgrades.rs` failed before.
 `the_fingerprint_of_files_is_of_what_is_read_and_keeps_its_form` in `source.rs` pins what is hashed.
 
-**Cost.** A batch on files that 9fc7536 surveyed must still be submitted again, if it needs a load after the upgrade. Its record has
+**Cost.** A batch on files that 9fc7536 surveyed [must still be submitted again](upgrade-strands-waiting-batch.md), if it needs a load after the upgrade. Its record has
 only the hash of a plan that this release cannot make, and to go by the snapshot's name would be to guess. So must a partly answered
 batch of any earlier release, since the readers have changed. A plan is hashed twice. No record gains a field.
 

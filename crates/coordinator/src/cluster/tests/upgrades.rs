@@ -54,6 +54,21 @@ fn a_batch_that_awaits_its_load_through_an_upgrade_goes_on() {
     }
 }
 
+/// An open bug: see `journal/bugs/upgrade-strands-waiting-batch.md`.
+#[test]
+#[should_panic = "it has failed"]
+fn so_does_one_of_a_release_whose_plans_had_other_fields() {
+    let (_file, request) = some_file();
+    let planned = crate::source::plan(request.load.source.clone()).unwrap();
+    let phantom_ingest::Source::Files(plan) = &*planned.source else { panic!("these are files") };
+    let mut other_plan = json!(plan.without_stamps());
+    other_plan["a_field_that_is_gone"] = true.into();
+    let mut rig = Rig::awaiting(&request);
+    rig.upgrade(|_| crate::fingerprint::Fingerprint::of(&other_plan).as_str().into());
+    rig.begin(&request).unwrap();
+    assert_ne!(rig.job(1).state, JobState::Failed, "it has failed");
+}
+
 #[test]
 fn a_batch_fails_at_once_when_its_name_goes_to_input_that_is_not_known_to_be_its_own() {
     let (_file, request) = some_file();
