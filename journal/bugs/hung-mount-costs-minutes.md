@@ -53,3 +53,7 @@ Reading confirmed that a late call has a draft of its own, and can only give it 
 - A sound load waited 81 s behind one whose mount hung after its first rows, where [a minute is promised](../../docs/recovery.md). Behind one whose S3 fell silent it waited 60 s, and a job 52 s. It was 60 s until the mount counted as hung,
   during which the owner's next load did not age, and 20 s for which the nodes waited for the memory. The first is now 20 s, and the sound load takes 41 s. The second stays, or the next work would start beside
   memory that a slow mount was about to give back.
+
+The yielding after 20 s was tried by itself. Three nodes loaded 2.7 million edges from a FUSE server that answered one read in the middle of each file after 25 s or 45 s, while small loads kept asking for the memory.
+Each slow load was suspended once. With integer ids it ended after 53 s, and read no late part again. With string ids it began again, waited 25 s once more without yielding, and ended after 89 s.
+All three had the counts and the degrees of a load from a local disk. No small load took over 38 s.

@@ -22,4 +22,13 @@ taken out. The four cases above now fail at once with the quota's message, at pe
 leader has heard. A gzipped file whose edges, at 16 bytes each, pass a quota is now refused as the same file is unpacked. So, by default, is a load that would store both more than its estimate
 and more than half of the room on the disks, in two copies. Scratch files [can still pass a quota that is near the estimate](scratch-passes-a-tight-quota.md).
 
-**Attempt to break it.** None has been made by anyone but its author.
+**Attempt to break it.** It found one fault. The default quota was halved for the edges that a load reads too, although an estimate may take all of it. Under a default of 31 MiB a gzipped file of 1.5 million edges,
+which stores under 3 MB, was refused while the same file loaded unpacked. Only what is stored and scratch files are now held to half.
+`by_default_a_packed_file_may_hold_as_many_edges_as_are_accepted_unpacked` failed before. That file is still refused under a chosen quota of 16 MiB, under which it used to load, as the cost above says.
+
+On three nodes of 128 MiB, ten other loads succeeded with both quotas at 1.1 times the larger of their snapshot and 16 bytes a row. They had up to 24 million rows, in gzipped text and in Parquet,
+with string ids of up to 200 bytes, with dictionaries, and with a filter that kept 3 rows in 100. With quotas 2% over the edges, four loads outlived the kill and return of a node, so nothing counted twice.
+A fifth was refused for memory while the node stayed away. A user's load that is suspended was not tried.
+
+By reading, a scratch file adds to the count and to its own size before it writes, so a failed write leaves them equal. The sums are of bytes and rows that have passed through the nodes, and cannot overflow.
+A node reports once in 10 ms at most, and only a change.

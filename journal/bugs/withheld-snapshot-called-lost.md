@@ -17,4 +17,5 @@ and `a_listing_does_not_give_a_snapshot_up_for_good_while_its_copies_may_return`
 **Cost.** Only words change. `lost` is still true in the API meanwhile, as it is while both holders are down, and jobs still fail after 90 s and must be rerun.
 Otherwise one unreadable pack would keep every snapshot that is really lost from being loaded again under its name. The node that is named may be holding back something else.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** By reading only, and it found no fault. Nothing in the clients, the tests or the documents depends on the listing's old words. Only a node that has a session is named.
+If several hold back data, only the first is, whichever snapshot is asked for.

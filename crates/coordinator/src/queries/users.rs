@@ -75,12 +75,14 @@ pub fn allowance(view: View, user: &str, source: &Source) -> Allowance {
     let left = storage_limit(view, Some(user)).saturating_sub(others);
     // The default limit falls by as much as the load stores, so the two meet half way.
     let follows_room = quotas.chosen_limit(Some(user), Resource::StoredBytes).is_none();
-    let left = if follows_room { left / 2 } else { left };
+    let on_disk = if follows_room { left / 2 } else { left };
     let accepted = source.bytes().max(LEAST);
     Allowance {
-        bytes: left.max(accepted),
+        bytes: on_disk.max(accepted),
+        // So many edges would have been accepted in a file that showed them all.
         edge_bytes: left.max(accepted.saturating_mul(ROWS_FACTOR)),
-        scratch_bytes: left.max(accepted.saturating_add(source.file_bytes()).saturating_mul(SCRATCH_FACTOR)),
+        scratch_bytes: on_disk
+            .max(accepted.saturating_add(source.file_bytes()).saturating_mul(SCRATCH_FACTOR)),
         load_bytes: quotas.limit(user, Resource::LoadBytes).max(accepted),
     }
 }

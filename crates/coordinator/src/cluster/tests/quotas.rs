@@ -246,6 +246,18 @@ fn by_default_a_load_may_fill_half_of_the_disks_or_store_its_estimate() {
     assert_eq!(allowed(1000, None), None);
 }
 
+#[test]
+fn by_default_a_packed_file_may_hold_as_many_edges_as_are_accepted_unpacked() {
+    let mut rig = Rig::new(2, None);
+    report_free_space(&mut rig, 64 << 20);
+    let (request, run, _) = begin_endless_load(&mut rig, 1000, Some("eve"));
+    for (edges, is_allowed) in [(4 << 20, true), ((4 << 20) + 1, false)] {
+        rig.tell(0, Report::Run(run, Event::Used(Usage { edges, ..Usage::default() })));
+        rig.wait(1);
+        assert_eq!(rig.cluster.load_status(&request).is_ok(), is_allowed, "{edges} edges");
+    }
+}
+
 /// An open bug: see `journal/bugs/scratch-passes-a-tight-quota.md`.
 #[test]
 #[should_panic = "scratch may pass the quota"]
