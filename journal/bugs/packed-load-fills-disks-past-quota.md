@@ -24,11 +24,12 @@ and more than half of the room on the disks, in two copies. Scratch files [can s
 
 **Attempt to break it.** It found one fault. The default quota was halved for the edges that a load reads too, although an estimate may take all of it. Under a default of 31 MiB a gzipped file of 1.5 million edges,
 which stores under 3 MB, was refused while the same file loaded unpacked. Only what is stored and scratch files are now held to half.
-`by_default_a_packed_file_may_hold_as_many_edges_as_are_accepted_unpacked` failed before. That file is still refused under a chosen quota of 16 MiB, under which it used to load, as the cost above says.
+`by_default_a_packed_file_may_hold_as_many_edges_as_are_accepted_unpacked` failed before. The file now loads, and one of 100 million repeated edges is still refused, with a disk of 400 MiB at 17.
+The first is still refused under a chosen quota of 16 MiB, under which it used to load, as the cost above says.
 
 On three nodes of 128 MiB, ten other loads succeeded with both quotas at 1.1 times the larger of their snapshot and 16 bytes a row. They had up to 24 million rows, in gzipped text and in Parquet,
-with string ids of up to 200 bytes, with dictionaries, and with a filter that kept 3 rows in 100. With quotas 2% over the edges, four loads outlived the kill and return of a node, so nothing counted twice.
-A fifth was refused for memory while the node stayed away. A user's load that is suspended was not tried.
+with string ids of up to 204 bytes, with dictionaries, and with a filter that kept 3 rows in 100. With quotas 2% over the edges, four loads outlived the kill and return of a node, so nothing counted twice.
+A fifth was refused for memory while the node stayed away. No user's load could be made to yield, since others ran beside it, so that case was only read.
 
 By reading, a scratch file adds to the count and to its own size before it writes, so a failed write leaves them equal. The sums are of bytes and rows that have passed through the nodes, and cannot overflow.
 A node reports once in 10 ms at most, and only a change.
