@@ -36,3 +36,17 @@ The comparison was repeated after the later mends, which send blobs in slices an
 | both | core-seconds | 354 (340 to 354) | 357 (353 to 357) |
 
 That is about 1% more processor time again, and perhaps 2 to 4% more memory, though the ranges overlap.
+
+And once more after the last mends:
+
+| graph | | `9fc7536` | `ee368ef` |
+|---|---|---|---|
+| payments | load, s | 2.41 (2.32 to 2.60) | 2.41 (2.32 to 2.51) |
+| | night, s | 3.99 (3.98 to 4.37) | 4.14 (3.99 to 4.22) |
+| | memory, MiB | 1,553 (1,535 to 1,564) | 1,537 (1,514 to 1,560) |
+| rough | load, s | 2.52 (2.44 to 2.64) | 2.50 (2.44 to 2.51) |
+| | night, s | 6.95 (6.64 to 7.16) | 6.95 (6.94 to 6.98) |
+| | memory, MiB | 1,733 (1,713 to 1,734) | 1,741 (1,701 to 1,743) |
+| both | core-seconds | 355 (347 to 365) | 355 (350 to 358) |
+
+None of that can be told from noise. The new checks on text input and on filters were not timed.
