@@ -16,5 +16,5 @@ which failed before. The tests in `guesses.rs` padded a table with such files. T
 **Cost.** One read of four bytes for each extension that empty files have. Hive's empty buckets, and a marker such as `DONE` beside Parquet files without an extension, are refused too, since nothing tells them from a lost part.
 
 **Attempt to break it.** An empty `.pq`, `.snappy`, `.zstd` or `.foo` beside Parquet is refused. Spark's outputs without rows load as before, as do folders in S3
-with placeholders and `_$folder$` objects. The helper `beyond_samples` still makes 600 files and the same text, so each sample is as small as it was; its tests still
+with placeholders and `_$folder$` objects. The function `beyond_samples` still makes 600 files and the same text, so each sample is as small as it was; its tests still
 ask for an error at line 40,002. Nothing was found.
