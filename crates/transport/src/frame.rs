@@ -77,6 +77,42 @@ pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io
     to.write_all_buf(&mut bytes::Buf::chain(&prefix(body)[..], body)).await
 }
 
+/// The frames that have passed one way on a connection. Each has its number mixed into its checksum, so that one which is
+/// repeated or left out is not taken for the next. Empty frames only show that their sender lives, and have no number.
+#[derive(Default)]
+pub(crate) struct Sequence(u32);
+
+impl Sequence {
+    /// As [`write`].
+    pub async fn write(&mut self, to: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io::Result<()> {
+        let prefix = u64::from_le_bytes(prefix(body)) ^ u64::from(self.number_for(body.len())) << 32;
+        to.write_all_buf(&mut bytes::Buf::chain(&prefix.to_le_bytes()[..], body)).await?;
+        self.count(body.len());
+        Ok(())
+    }
+
+    /// Appends the body of the next frame, of at most `limit` bytes, to `buffer`.
+    pub async fn read(
+        &mut self,
+        from: &mut (impl AsyncRead + Unpin),
+        limit: usize,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let Prefix { len, checksum } = Prefix::read(from, limit).await?;
+        Prefix { len, checksum: checksum ^ self.number_for(len) }.read_body(from, buffer).await?;
+        self.count(len);
+        Ok(())
+    }
+
+    fn number_for(&self, len: usize) -> u32 {
+        if len == 0 { 0 } else { self.0.wrapping_add(1) }
+    }
+
+    fn count(&mut self, len: usize) {
+        self.0 = self.0.wrapping_add(u32::from(len > 0));
+    }
+}
+
 /// Encodes a message as MessagePack with field names. That is self-describing, so that any Serde type survives the trip.
 pub(crate) fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     rmp_serde::to_vec_named(value).map_err(invalid)

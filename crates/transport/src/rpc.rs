@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
-use crate::frame::{self, MAX_MESSAGE_BYTES, Prefix, invalid};
+use crate::frame::{self, MAX_MESSAGE_BYTES, Sequence, invalid};
 use crate::network::Purpose;
 use crate::silence::{SilenceTimeout, TimeoutReader};
 use crate::sockets::{Connection, Reader, Writer};
@@ -71,11 +71,16 @@ pub(crate) type EncodedRequest = (String, Bytes);
 pub(crate) type EncodedResponse = Result<Bytes, String>;
 
 /// Sends an envelope, and then each part of `bulk` in frames of at most [`CHUNK`] bytes.
-pub(crate) async fn send(to: &mut Writer, content: impl Serialize, bulk: &[Bytes]) -> io::Result<()> {
+pub(crate) async fn send(
+    to: &mut Writer,
+    sent: &mut Sequence,
+    content: impl Serialize,
+    bulk: &[Bytes],
+) -> io::Result<()> {
     let envelope = frame::encode(&Envelope { content, parts: bulk.iter().map(Bytes::len).collect() })?;
-    frame::write(to, &envelope).await?;
+    sent.write(to, &envelope).await?;
     for chunk in bulk.iter().flat_map(|part| part.chunks(CHUNK)) {
-        frame::write(to, chunk).await?;
+        sent.write(to, chunk).await?;
     }
     to.flush().await
 }
@@ -88,12 +93,13 @@ pub(crate) async fn keep_alive(to: &mut Writer) -> io::Result<()> {
 /// Receives what [`send`] sent, skipping any keep-alives before it.
 pub(crate) async fn receive<T: DeserializeOwned>(
     from: &mut Reader,
+    received: &mut Sequence,
     silence_timeout: &SilenceTimeout,
 ) -> io::Result<(T, Vec<Bytes>)> {
     let from = &mut TimeoutReader::new(from, silence_timeout);
     let mut envelope = Vec::new();
     while envelope.is_empty() {
-        envelope = frame::read(from, MAX_MESSAGE_BYTES).await?;
+        received.read(from, MAX_MESSAGE_BYTES, &mut envelope).await?;
     }
     let Envelope { content, parts } = frame::decode(&envelope)?;
     let mut bulk = Vec::with_capacity(parts.len());
@@ -102,7 +108,7 @@ pub(crate) async fn receive<T: DeserializeOwned>(
         part.try_reserve_exact(len).map_err(invalid)?;
         while part.len() < len {
             let limit = CHUNK.min(len - part.len());
-            Prefix::read(from, limit).await?.read_body(from, &mut part).await?;
+            received.read(from, limit, &mut part).await?;
         }
         bulk.push(part.into());
     }
@@ -154,8 +160,8 @@ impl Client {
             let on_failure = CloseIdleOnDrop { client: self, peer };
             // The answer is read from the start, because the server's keep-alives are also what times out the sending.
             let ((), (answer, bulk)) = futures::try_join!(
-                send(&mut connection.writer, (R::NAME, request), bulk),
-                receive::<EncodedResponse>(&mut connection.reader, silence_timeout),
+                send(&mut connection.writer, &mut connection.sent, (R::NAME, request), bulk),
+                receive::<EncodedResponse>(&mut connection.reader, &mut connection.received, silence_timeout),
             )?;
             std::mem::forget(on_failure);
             self.keep(peer, connection);
@@ -207,6 +213,25 @@ mod tests {
     use super::*;
     use crate::sockets::Connection;
 
+    #[tokio::test]
+    async fn a_message_that_arrives_twice_is_not_taken_for_the_next() {
+        let (near, mut far) = tokio::io::duplex(1 << 10);
+        let mut writer: Writer = Box::new(near);
+        let mut sent = Sequence::default();
+        keep_alive(&mut writer).await.unwrap();
+        send(&mut writer, &mut sent, "first", &["blob".into()]).await.unwrap();
+        drop(writer);
+        let mut wire = Vec::new();
+        tokio::io::copy(&mut far, &mut wire).await.unwrap();
+
+        let Connection { mut reader, mut received, .. } =
+            Connection::new((io::Cursor::new(wire.repeat(2)), tokio::io::sink()));
+        let timeout = SilenceTimeout::new(IDLE_TIMEOUT);
+        assert_eq!(receive::<String>(&mut reader, &mut received, &timeout).await.unwrap().0, "first");
+        let again = receive::<String>(&mut reader, &mut received, &timeout).await;
+        assert_eq!(again.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
     /// The input is the bodies of frames, each after one byte of length. They get true checksums.
     #[test]
     fn fuzzed_requests_are_refused_or_decoded() {
@@ -217,12 +242,17 @@ mod tests {
         let example = [&[0, envelope.len() as u8][..], &envelope, b"\x02ab\x01c\x01d"].concat();
         phantom_harness::fuzz::fuzz([example], |mut rest| {
             let mut wire = Vec::new();
+            let mut sent = Sequence::default();
             while let Some(body) = rest.split_off_first().and_then(|&len| rest.split_off(..len.into())) {
-                wire.extend([&frame::prefix(body)[..], body].concat());
+                runtime.block_on(sent.write(&mut wire, body)).unwrap();
             }
-            let Connection { mut reader, .. } = Connection::new((io::Cursor::new(wire), tokio::io::sink()));
-            let asked =
-                runtime.block_on(receive::<EncodedRequest>(&mut reader, &SilenceTimeout::new(IDLE_TIMEOUT)));
+            let Connection { mut reader, mut received, .. } =
+                Connection::new((io::Cursor::new(wire), tokio::io::sink()));
+            let asked = runtime.block_on(receive::<EncodedRequest>(
+                &mut reader,
+                &mut received,
+                &SilenceTimeout::new(IDLE_TIMEOUT),
+            ));
             asked.is_ok_and(|((_, request), _)| frame::decode::<serde::de::IgnoredAny>(&request).is_ok())
         });
     }

@@ -186,11 +186,11 @@ impl Server {
         callers_timeout: Duration,
         own_timeout: &SilenceTimeout,
     ) -> io::Result<()> {
-        let Connection { mut reader, mut writer, .. } = connection;
+        let Connection { mut reader, mut writer, mut sent, mut received, .. } = connection;
         while !timeout(IDLE_TIMEOUT, reader.fill_buf()).await??.is_empty() {
             let reply = async {
                 let ((name, request), bulk) =
-                    rpc::receive::<EncodedRequest>(&mut reader, own_timeout).await?;
+                    rpc::receive::<EncodedRequest>(&mut reader, &mut received, own_timeout).await?;
                 if let Some(reason) = &refusal {
                     return Ok(Err(reason.clone()));
                 }
@@ -210,7 +210,7 @@ impl Server {
                 Ok((response, bulk)) => (Ok(response), bulk),
                 Err(reason) => (Err(reason), Vec::new()),
             };
-            rpc::send(&mut writer, answer, &bulk).await?;
+            rpc::send(&mut writer, &mut sent, answer, &bulk).await?;
         }
         Ok(())
     }

@@ -7,23 +7,27 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 
-use crate::frame::{self, MAX_MESSAGE_BYTES};
+use crate::frame::{self, MAX_MESSAGE_BYTES, Sequence};
 use crate::sockets::{Connection, Reader, Writer};
 
 /// The sending half of a session. Dropping it ends the other end's [`Receiver`].
 pub struct Sender<T> {
     writer: Writer,
+    sent: Sequence,
     message: PhantomData<fn(T)>,
 }
 
 /// The receiving half of a session. A silent peer is not an error: sessions bring their own heartbeats.
 pub struct Receiver<T> {
     reader: Reader,
+    received: Sequence,
     message: PhantomData<fn() -> T>,
 }
 
-pub(crate) fn halves<Out, In>(Connection { reader, writer, .. }: Connection) -> (Sender<Out>, Receiver<In>) {
-    (Sender { writer, message: PhantomData }, Receiver { reader, message: PhantomData })
+pub(crate) fn halves<Out, In>(
+    Connection { reader, writer, sent, received, .. }: Connection,
+) -> (Sender<Out>, Receiver<In>) {
+    (Sender { writer, sent, message: PhantomData }, Receiver { reader, received, message: PhantomData })
 }
 
 impl<T: Serialize> Sender<T> {
@@ -37,7 +41,7 @@ impl<T: Serialize> Sender<T> {
             let reason = format!("it has {} bytes, and a message may have {MAX_MESSAGE_BYTES}", body.len());
             return Err(io::Error::new(io::ErrorKind::FileTooLarge, reason));
         }
-        frame::write(&mut self.writer, &body).await?;
+        self.sent.write(&mut self.writer, &body).await?;
         self.writer.flush().await
     }
 }
@@ -45,7 +49,9 @@ impl<T: Serialize> Sender<T> {
 impl<T: DeserializeOwned> Receiver<T> {
     /// The next message, or an error once the connection has ended. If this is cancelled, drop the session.
     pub async fn receive(&mut self) -> io::Result<T> {
-        frame::decode(&frame::read(&mut self.reader, MAX_MESSAGE_BYTES).await?)
+        let mut body = Vec::new();
+        self.received.read(&mut self.reader, MAX_MESSAGE_BYTES, &mut body).await?;
+        frame::decode(&body)
     }
 }
 
@@ -56,10 +62,25 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn a_message_that_arrives_twice_ends_the_session() {
+        let mut wire = Vec::new();
+        Sequence::default().write(&mut wire, &frame::encode(&"once").unwrap()).await.unwrap();
+        let (_, mut receiver) =
+            halves::<(), String>(Connection::new((io::Cursor::new(wire.repeat(2)), tokio::io::sink())));
+        assert_eq!(receiver.receive().await.unwrap(), "once");
+        assert_eq!(receiver.receive().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
     async fn a_message_that_is_too_long_is_refused_by_its_sender_and_the_session_goes_on() {
         let (near, far) = tokio::io::duplex(64);
-        let mut sender = Sender::<Bytes> { writer: Box::new(near), message: PhantomData };
-        let mut receiver = Receiver::<Bytes> { reader: Reader::new(Box::new(far)), message: PhantomData };
+        let mut sender =
+            Sender::<Bytes> { writer: Box::new(near), sent: Sequence::default(), message: PhantomData };
+        let mut receiver = Receiver::<Bytes> {
+            reader: Reader::new(Box::new(far)),
+            received: Sequence::default(),
+            message: PhantomData,
+        };
         let send = async {
             let refusal = sender.send(&vec![0; MAX_MESSAGE_BYTES].into()).await.unwrap_err();
             assert_eq!(refusal.kind(), io::ErrorKind::FileTooLarge);

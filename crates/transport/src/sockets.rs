@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::Address;
+use crate::frame::Sequence;
 
 /// Enough to take a small frame in one system call. Longer reads bypass the buffer.
 const READ_AHEAD: usize = 2048;
@@ -24,6 +25,9 @@ pub(crate) type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 pub struct Connection {
     pub(crate) reader: Reader,
     pub(crate) writer: Writer,
+    /// The frames of its calls or its session.
+    pub(crate) sent: Sequence,
+    pub(crate) received: Sequence,
     /// The other end's address, if this is a real socket.
     pub(crate) peer: Option<IpAddr>,
 }
@@ -38,6 +42,8 @@ impl Connection {
         Self {
             reader: BufReader::with_capacity(READ_AHEAD, Box::new(reader)),
             writer: Box::new(writer),
+            sent: Sequence::default(),
+            received: Sequence::default(),
             peer: None,
         }
     }
