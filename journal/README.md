@@ -288,6 +288,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The ids of removed snapshots counted against no quota](bugs/removed-snapshots-escape-quota.md)
 - [A folder that was away for a second cost both copies](bugs/renamed-folder-deletes-data.md)
 - [Repair took nodes past their memory limit](bugs/repair-passes-memory-limit.md)
+- [Frames that arrived twice spoilt the results of done jobs](bugs/repeated-frames-spoil-result.md)
 - [A repeated `submit --out --key` deleted its own downloads](bugs/repeated-key-deletes-downloads.md)
 - [One `rm --graph` took effect twice, and deleted the snapshot that was loaded after it](bugs/repeated-rm-deletes-new-snapshot.md)
 - [A rerun that waited for its snapshot's load failed when the leader changed](bugs/rerun-during-load-and-new-leader.md)
