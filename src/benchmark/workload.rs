@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use phantom_format::jobs::Job;
+use phantom_generate::{Night, Spec};
 use phantom_harness::Command;
-use phantom_io::generate::{Night, Spec};
 use phantom_reference::Source;
 
 /// Where the graph comes from.
@@ -64,7 +64,7 @@ impl Input {
         };
         let text = |path: PathBuf| path.display().to_string();
         let vertices = Some(folder.join("vertices")).filter(|path| path.exists()).map(text);
-        Ok(Source::Files(phantom_io::tables::Input {
+        Ok(Source::Files(phantom_tables::Input {
             edges: vec![text(folder.join("edges"))],
             vertices: Vec::from_iter(vertices),
             ..Default::default()

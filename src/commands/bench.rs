@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::benchmark::{Bench, Failure, Figures, Input, Jobs, Mix};
 use anyhow::{Context, Result};
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 
 use super::load::MIRRORING;
 use crate::console::Console;

@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use phantom_api::{BatchReport, Files, LoadRequest, Source, Submission};
 use phantom_client::fresh_key;
 use phantom_format::jobs::Job;
-use phantom_io::generate::{Model, Spec};
-use phantom_io::tables::Input;
+use phantom_generate::{Model, Spec};
 use phantom_reference::{Graph, check_each, read_jobs, solve};
+use phantom_tables::Input;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 

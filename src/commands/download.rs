@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use phantom_api::{Blob, JobId, JobStatus, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Fetch, Resuming};
-use phantom_io::tables::output::{self, Origin};
+use phantom_publish::output::{self, Origin};
 use serde_json::json;
 
 /// Parses the folder that a command writes to.
@@ -21,7 +21,7 @@ pub fn destination(text: &str) -> Result<PathBuf> {
 
 /// Parses the folder of a command that cannot write to S3.
 pub fn local_destination(text: &str) -> Result<PathBuf> {
-    let is_url = phantom_io::tables::is_s3(text) || output::check_destination(text).is_err();
+    let is_url = phantom_store::is_s3(text) || output::check_destination(text).is_err();
     anyhow::ensure!(!is_url, "this command writes only to a folder on a disk");
     Ok(text.into())
 }
@@ -43,7 +43,7 @@ pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
 /// Makes a call on the folder `out` that blocks.
 pub async fn in_folder<T: Send + 'static>(
     out: &Path,
-    call: impl FnOnce(&str) -> Result<T, phantom_io::tables::Error> + Send + 'static,
+    call: impl FnOnce(&str) -> Result<T, phantom_tables::Error> + Send + 'static,
 ) -> Result<T> {
     let folder = out.to_str().with_context(|| format!("the path {} is not UTF-8", out.display()))?.to_owned();
     Ok(tokio::task::spawn_blocking(move || call(&folder)).await??)

@@ -34,8 +34,8 @@ pub struct Args {
 
 impl Args {
     pub async fn run(mut self, client: &Client, console: &Console) -> Result<()> {
-        phantom_io::tables::output::check_destination(&self.to)?;
-        if !phantom_io::tables::is_s3(&self.to) {
+        phantom_publish::output::check_destination(&self.to)?;
+        if !phantom_store::is_s3(&self.to) {
             self.to = std::path::absolute(&self.to)?.display().to_string();
         }
         let (wanted, removed) = self.wanted(client).await?;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use serde_json::json;
 
 use crate::console::Console;

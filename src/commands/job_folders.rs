@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use phantom_api::JobStatus;
-use phantom_io::tables::output::{self, Origin, Shape};
+use phantom_publish::output::{self, Origin, Shape};
 
 use super::download::in_folder;
 use crate::console::Console;

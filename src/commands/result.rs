@@ -8,7 +8,7 @@ use phantom_client::Client;
 use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
-use phantom_io::tables::output::{self, Shape};
+use phantom_publish::output::{self, Shape};
 use serde_json::json;
 
 use super::batch_file::has_no_result;

@@ -11,7 +11,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use phantom_format::columns::{Column, Field, Kind};
 use phantom_harness::eventually;
-use phantom_io::tables::ParquetWriter;
+use phantom_tables::ParquetWriter;
 use serde_json::{Value, json};
 
 use crate::site::Site;

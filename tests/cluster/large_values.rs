@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use phantom_format::columns::{Column, Field, Kind, Value};
-use phantom_io::tables::ParquetWriter;
+use phantom_tables::ParquetWriter;
 use serde_json::Value as Json;
 
 use crate::fixture::Fixture;

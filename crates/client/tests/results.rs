@@ -9,7 +9,7 @@ use phantom_api::{Blob, ErrorKind, Manifest, ManifestPart, Result};
 use phantom_client::results::{Fetch, Resuming, download, top};
 use phantom_format::columns::{Column, Kind, Value};
 use phantom_format::graph::{Order, Part, Values, build_shards, encode_keys};
-use phantom_io::tables::{Chunk, Input};
+use phantom_tables::{Chunk, Input};
 
 const VERTICES: i64 = 200;
 

@@ -12,8 +12,8 @@ use phantom_algorithms::Registry;
 use phantom_api::{
     ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES, Result,
 };
-use phantom_io::tables::staging::Folder;
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
+use phantom_publish::staging::Folder;
 use phantom_storage::Object;
 use serde_json::json;
 

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use phantom_api::{ErrorKind, Export, ExportRequest, Result};
-use phantom_io::tables::staging::{self, Folder, Outcome, Publishing};
-use phantom_io::tables::{self, Outage, owners};
 use phantom_protocol::{ExportFile, ExportPlan};
+use phantom_publish::owners;
+use phantom_publish::staging::{self, Folder, Outcome, Publishing};
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
+use phantom_store::Outage;
+use phantom_tables::{self as tables};
 use tokio::time::Instant;
 use tracing::{info, warn};
 

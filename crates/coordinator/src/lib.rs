@@ -58,10 +58,10 @@ use parking_lot::Mutex;
 use phantom_algorithms::Registry;
 use phantom_api::{Command, Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
-use phantom_io::tables::Reach;
 use phantom_protocol::Reaches;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
+use phantom_store::Reach;
 use phantom_transport::{Address, Client, Listener, Network, Server};
 use tokio::time::Instant;
 

@@ -11,9 +11,9 @@ use phantom_api::{
     Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
     QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
 };
-use phantom_io::tables::Outage;
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
+use phantom_store::Outage;
 use serde::Serialize;
 
 use crate::cluster::Cluster;

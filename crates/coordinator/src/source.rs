@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use phantom_api::{self as api, Files, Generated};
+use phantom_generate::Spec;
 use phantom_ingest::Source;
-use phantom_io::generate::Spec;
-use phantom_io::tables::{Input, READERS_VERSION};
+use phantom_tables::{Input, READERS_VERSION};
 
 use crate::fingerprint::Fingerprint;
 use crate::tables::Ticket;

@@ -8,11 +8,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use phantom_format::graph::{Piece, ShardId};
+use phantom_generate::Spec;
 use phantom_ingest::{Load, Saved, Sink, Source, load_topology};
-use phantom_io::generate::Spec;
-use phantom_io::tables::Input;
 use phantom_runtime::Workers;
 use phantom_storage::{MemoryDisk, Scratch};
+use phantom_tables::Input;
 
 static TOPOLOGY_BYTES: AtomicU64 = AtomicU64::new(0);
 

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Gathered, Outbox, Result};
-use phantom_io::tables::{self, Digest, Original, watching_access};
+use phantom_store::watching_access;
+use phantom_tables::{self as tables, Digest, Original};
 
 use crate::loader::{Loader, Rounds};
 use crate::reader::classify;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use phantom_bsp::{Error, Result, ShardMap};
 use phantom_format::graph::shard_of;
-use phantom_io::tables::Notes;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Reader;
+use phantom_tables::Notes;
 use phantom_transport::Address;
 
 use crate::budget::Budget;

@@ -2,7 +2,7 @@
 
 use futures::channel::oneshot;
 use phantom_bsp::{Error, Gathered, Host, Result, Sums};
-use phantom_io::tables::Warning;
+use phantom_tables::Warning;
 use phantom_transport::Exchange;
 use tracing::debug;
 

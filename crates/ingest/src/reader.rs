@@ -4,8 +4,9 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Result};
-use phantom_io::tables::{self, Chunk, watching_access};
 use phantom_runtime::mounts::Reader;
+use phantom_store::watching_access;
+use phantom_tables::{self as tables, Chunk};
 use phantom_transport::Address;
 
 use crate::loader::Loader;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::lock::{Mutex, OwnedMutexGuard};
-use phantom_io::tables::Notes;
+use phantom_tables::Notes;
 
 use crate::edges::Edges;
 use crate::loader::Loader;

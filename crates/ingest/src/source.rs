@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_io::tables::{Chunks, IdKind, Notes, Original, Plan};
+use phantom_tables::{Chunks, IdKind, Notes, Original, Plan};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -16,7 +16,7 @@ pub enum Source {
     /// Tables that every node can read.
     Files(Plan),
     /// A synthetic graph, of which every node makes its share.
-    Generated(#[serde(with = "as_spec")] Plan<phantom_io::generate::Split>),
+    Generated(#[serde(with = "as_spec")] Plan<phantom_generate::Split>),
     /// One node's [share](Self::share) of some tables.
     Share(Share),
 }
@@ -38,8 +38,8 @@ pub struct Share {
 
 /// A generator's plan runs to megabytes, and goes to every node. Each can make it again from a few numbers.
 mod as_spec {
-    use phantom_io::generate::{Spec, Split};
-    use phantom_io::tables::Plan;
+    use phantom_generate::{Spec, Split};
+    use phantom_tables::Plan;
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
     pub fn serialize<S: Serializer>(plan: &Plan<Split>, serializer: S) -> Result<S::Ok, S::Error> {

@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer};
-use phantom_io::tables::{Chunk, Ids};
+use phantom_tables::{Chunk, Ids};
 
 use crate::budget::Portion;
 use crate::loader::{Loader, Rounds};

@@ -13,10 +13,10 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow};
 use phantom_format::graph::{Link, ShardId, Topology, Way, pack_block, shard_of};
-use phantom_io::generate::Spec;
-use phantom_io::tables::{Chunk, Ids};
+use phantom_generate::Spec;
 use phantom_layout::{Assignment, Census, Layout, Mirroring, Rule, Side};
 use phantom_runtime::Workers;
+use phantom_tables::{Chunk, Ids};
 use rayon::prelude::*;
 
 /// A graph whose vertices are numbered in the generator's order.

@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::future::try_join_all;
 use phantom_format::columns::{Bitmap, Column, Field, Kind};
 use phantom_format::graph::ResultColumn;
-use phantom_io::tables::output::LABEL_KEY;
-use phantom_io::tables::{ColumnwiseWriter, Outage, ParquetWriter, RowGroup};
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
+use phantom_publish::output::LABEL_KEY;
 use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
+use phantom_store::Outage;
+use phantom_tables::{ColumnwiseWriter, ParquetWriter, RowGroup};
 
 use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};

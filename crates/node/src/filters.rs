@@ -9,9 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use phantom_filter::{self as filter, Filter, Predicate};
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::jobs::{UsedResult, as_written};
-use phantom_io::filter::{self, Filter, Predicate};
 use phantom_protocol::memory::FILTER_WINDOW;
 use phantom_protocol::{Directory, Fault, Snapshot};
 use serde::{Deserialize, Serialize};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use phantom_io::tables::Reach;
 use phantom_protocol::{Event, Reaches, SilentMount};
 use phantom_runtime::mounts::SILENCE;
+use phantom_store::Reach;
 use phantom_transport::Server;
 use tokio::time::Instant;
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_io::tables::staging::{Folder, StagedFile};
+use phantom_publish::staging::{Folder, StagedFile};
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
 use tokio::runtime::Handle;

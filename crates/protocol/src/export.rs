@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use phantom_io::tables::staging::Folder;
+use phantom_publish::staging::Folder;
 use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 

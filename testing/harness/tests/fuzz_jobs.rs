@@ -1,9 +1,9 @@
 //! Whatever a user submits, parsing it gives an error or something that can run, and never a panic.
 
+use phantom_filter::Filter;
 use phantom_format::columns::{Column, Field, Kind, Value};
 use phantom_format::jobs::{format_batch, parse_batch};
 use phantom_harness::fuzz::fuzz;
-use phantom_io::filter::Filter;
 
 #[test]
 fn batches() {

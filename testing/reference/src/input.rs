@@ -11,7 +11,7 @@ use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use phantom_format::columns::{self as columns, Kind};
 use phantom_format::jobs::Id;
-use phantom_io::tables::{Chunk, Chunks, Error, Ids};
+use phantom_tables::{Chunk, Chunks, Error, Ids};
 use rayon::prelude::*;
 
 use crate::graph::{Edge, Vertex};

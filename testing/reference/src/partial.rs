@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use foldhash::HashSet;
 use phantom_format::jobs::Id;
-use phantom_io::tables::{Chunk, Chunks, Ids, Plan};
+use phantom_tables::{Chunk, Chunks, Ids, Plan};
 use rayon::prelude::*;
 
 use crate::input::{build, each_id};
@@ -26,7 +26,7 @@ pub(crate) fn build_within<S: Sync>(
         "{filter:?} may keep vertices that have no row, so the whole graph must be read"
     );
 
-    let passing = |chunk: Result<Chunk, phantom_io::tables::Error>| -> Result<Vec<Id>> {
+    let passing = |chunk: Result<Chunk, phantom_tables::Error>| -> Result<Vec<Id>> {
         let graph = from_chunks(plan, vec![chunk?])?;
         let selected = filter::select(&graph, filter)?;
         Ok(graph.ids().iter().zip(selected).filter(|&(_, passes)| passes).map(|(id, _)| id.clone()).collect())
@@ -77,7 +77,7 @@ pub(crate) fn from_chunks<S>(plan: &Plan<S>, chunks: Vec<Chunk>) -> Result<Graph
 #[cfg(test)]
 mod tests {
     use phantom_format::jobs::Job;
-    use phantom_io::generate::{Model, Spec};
+    use phantom_generate::{Model, Spec};
 
     use super::*;
     use crate::Source;

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use phantom_format::jobs::Job;
-use phantom_io::generate::Spec;
-use phantom_io::tables::{Chunks, Plan};
+use phantom_generate::Spec;
+use phantom_tables::{Chunks, Plan};
 
 use crate::Graph;
 use crate::input::build;
@@ -12,7 +12,7 @@ use crate::partial::build_within;
 /// Where a graph comes from.
 pub enum Source {
     /// Parquet or CSV tables.
-    Files(phantom_io::tables::Input),
+    Files(phantom_tables::Input),
     /// A generator.
     Generated(Spec),
 }

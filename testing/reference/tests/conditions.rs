@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
 use parquet::arrow::ArrowWriter;
 use phantom_format::jobs::{Id, Job};
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_reference::{Cell, Graph, Source, prove, solve};
 use serde_json::json;
 

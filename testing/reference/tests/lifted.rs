@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use phantom_format::columns::{Column, Field};
 use phantom_format::jobs::{Id, Job, parse_job};
-use phantom_io::generate::{Model, Night, Spec};
+use phantom_generate::{Model, Night, Spec};
 use phantom_reference::{Cell, Expected, Graph, Quotient, Source, Tally, check_each, solve};
 use serde_json::json;
 

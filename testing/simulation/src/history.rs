@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use phantom_api::{ErrorKind, Service, Submission};
 use phantom_catalogue::{Backup, Catalogue, Memory, Store};
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, MemoryDisk};
 use phantom_transport::Routing;

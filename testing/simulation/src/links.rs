@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use phantom_catalogue::Catalogue;
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

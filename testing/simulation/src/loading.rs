@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use phantom_format::jobs::Job;
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use phantom_format::jobs::{Job, Target};
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_storage::disk::Fault;
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
@@ -237,7 +237,7 @@ impl Adversary for CrashAtStep {
 
 /// The jobs to draw from, in one pool for each algorithm: the standard night's, and label propagation.
 fn job_pools(spec: &Spec) -> Result<Pools> {
-    let mut jobs = spec.night(phantom_io::generate::Night::Standard)?;
+    let mut jobs = spec.night(phantom_generate::Night::Standard)?;
     jobs.push(serde_json::from_value(json!({"name": "", "algorithm": "communities", "iterations": 4}))?);
     jobs.sort_by_key(|job| job.algorithm.clone());
     Ok(jobs.chunk_by(|a, b| a.algorithm == b.algorithm).map(Vec::from).collect())
@@ -245,7 +245,7 @@ fn job_pools(spec: &Spec) -> Result<Pools> {
 
 /// One pool for each further kind of job, with the filters and sources of the standard night's searches.
 fn structure_pools(spec: &Spec) -> Result<Pools> {
-    let mut searches = spec.night(phantom_io::generate::Night::Standard)?;
+    let mut searches = spec.night(phantom_generate::Night::Standard)?;
     searches.retain(|job| job.algorithm == "bfs");
     let kinds = [
         json!({"algorithm": "scc"}),
@@ -292,7 +292,7 @@ fn restless_pools(spec: &Spec) -> Result<Pools> {
         json!({"name": "", "algorithm": "betweenness", "samples": 3, "where": "risk > 0.2"}),
         json!({"name": "", "algorithm": "betweenness", "uses": {"c": "cores"}, "sources_where": "c.core >= 2 AND risk > 0.9"}),
     ];
-    let night = spec.night(phantom_io::generate::Night::Standard)?;
+    let night = spec.night(phantom_generate::Night::Standard)?;
     let sources: Vec<_> = night.iter().flat_map(|job| job.sources.iter().flatten()).take(6).collect();
     sums.push(json!({"name": "", "algorithm": "betweenness", "sources": sources}));
     let ranks =

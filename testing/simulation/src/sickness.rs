@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use phantom_api::ProcessState;
 use phantom_format::jobs::Job;
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
 use phantom_storage::{Disk, MemoryDisk, Store};

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use phantom_io::generate::{Model, Spec};
+use phantom_generate::{Model, Spec};
 use phantom_transport::Routing;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

@@ -13,7 +13,7 @@ use phantom_api::{
 };
 use phantom_coordinator::Coordinator;
 use phantom_format::jobs::Job;
-use phantom_io::generate::Spec;
+use phantom_generate::Spec;
 use phantom_reference::{Graph, Source};
 use tracing::info;
 

@@ -6,9 +6,10 @@ use std::path::Path;
 
 use phantom_api::{Error, ErrorKind, Result};
 use phantom_format::columns::{Column, Field};
-use phantom_io::tables::output::{self, DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY};
-use phantom_io::tables::{ParquetWriter, is_s3};
+use phantom_publish::output::{self, DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY};
 use phantom_runtime::private;
+use phantom_store::is_s3;
+use phantom_tables::ParquetWriter;
 use tempfile::NamedTempFile;
 
 /// Where a result is saved.

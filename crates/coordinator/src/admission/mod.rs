@@ -13,8 +13,8 @@ use std::num::NonZeroU32;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, JobId, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
+use phantom_filter::Filter;
 use phantom_format::jobs::{Id, Job, check_name};
-use phantom_io::filter::Filter;
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_algorithms::Registry;
 use phantom_api::{JobId, Submission};
+use phantom_filter::Filter;
 use phantom_format::jobs::{Job, MAX_USES, Target};
-use phantom_io::filter::Filter;
 use phantom_protocol::Snapshot;
 
 use crate::job_line::JobLine;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result, Round, Sums};
-use phantom_io::tables::{Chunk, Ids};
+use phantom_tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
 use super::{Edges, Ends, Section, batch_size};

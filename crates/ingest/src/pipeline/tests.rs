@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_io::tables::Input;
 use phantom_runtime::Workers;
 use phantom_storage::{MemoryDisk, Scratch};
+use phantom_tables::Input;
 
 use super::*;
 use crate::Source;

@@ -1,7 +1,7 @@
 //! The part of a load that stores the properties, on an exchange of its own.
 
 use phantom_bsp::{Gathered, Result};
-use phantom_io::tables::Warning;
+use phantom_tables::Warning;
 use phantom_transport::Exchange;
 use tracing::debug;
 

@@ -13,7 +13,7 @@ mod shuffle;
 use parking_lot::Mutex;
 use phantom_bsp::{Host, Result, Sums};
 use phantom_format::graph::Order;
-use phantom_io::tables::Chunk;
+use phantom_tables::Chunk;
 
 use self::first::ArrivingRows;
 use self::later::{LaterChunks, LaterColumns};

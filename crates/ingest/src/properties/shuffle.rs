@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Round};
 use phantom_format::columns::Column;
-use phantom_io::tables::{Chunk, Ids};
 use phantom_runtime::memory::safe_point;
+use phantom_tables::{Chunk, Ids};
 
 use super::NumberedRows;
 use crate::budget::Portion;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Frame, FrameReader, Outbox, Result, Round, SpillBuffer};
-use phantom_io::tables::{Chunk, Ids};
+use phantom_tables::{Chunk, Ids};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
 use phantom_ingest::{Error, Load, NumberedRows, Saved, Sink, Source, Summary, load_topology};
-use phantom_io::tables::Input;
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
+use phantom_tables::Input;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cluster {

@@ -1,7 +1,7 @@
 //! An attempt that follows the loss of a node goes on from what the others have saved.
 
 use phantom_ingest::{Error, Saved, Source};
-use phantom_io::tables::Input;
+use phantom_tables::Input;
 
 use crate::common::{Cluster, SMALL};
 use crate::placement::towns;

@@ -4,7 +4,7 @@
 //! leads to another member of the same fibre, and the changes that such walks can make are a vector space over bits. A
 //! component of the quotient lifts to one component for each coset of that space.
 
-use phantom_io::generate::Place;
+use phantom_generate::Place;
 use serde::Deserialize;
 
 use super::Quotient;

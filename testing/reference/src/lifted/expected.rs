@@ -7,7 +7,7 @@ use std::ops::Add;
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_format::columns::{Column, Field};
-use phantom_io::generate::Place;
+use phantom_generate::Place;
 use rayon::prelude::*;
 
 use super::Quotient;

@@ -17,8 +17,8 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_format::jobs::{Id, Job};
-use phantom_io::generate::{Lift, Spec};
-use phantom_io::tables::Chunk;
+use phantom_generate::{Lift, Spec};
+use phantom_tables::Chunk;
 use rayon::prelude::*;
 
 use self::components::Components;

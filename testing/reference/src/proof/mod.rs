@@ -15,7 +15,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job};
-use phantom_io::tables::{Chunk, Chunks, Ids, Plan};
+use phantom_tables::{Chunk, Chunks, Ids, Plan};
 use rayon::prelude::*;
 
 use self::conditions::{Conditions, NO_ROW, OUTSIDE};

@@ -1,0 +1,179 @@
+//! Sorts what a folder holds into Phantom's own files and the user's.
+
+use std::io;
+
+use super::origin::{Origin, Shape};
+use super::place::{Entry, Kind, Place, for_each};
+use super::{
+    DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, RESULT_FILE, STAGED_PREFIX, SUCCESS_FILE, surroundings, turn,
+};
+use crate::owners;
+use phantom_store::Error;
+
+/// What follows the name of a file that is set aside. DuckDB looks into hidden folders, and would read `*.parquet` there.
+pub const ASIDE_SUFFIX: &str = ".phantom-aside";
+
+/// How often a folder is listed again, if it changes while its files are read.
+const RELISTINGS: usize = 8;
+
+/// What a folder holds of Phantom's.
+#[derive(Default)]
+pub struct Contents {
+    pub has_marker: bool,
+    /// Whether a publisher has begun to remove that marker, and may yet finish.
+    pub is_marker_buried: bool,
+    /// The files that readers see.
+    pub visible: Vec<OwnFile>,
+    /// The hidden files of exports, whole or not.
+    pub staged: Vec<String>,
+    /// The hidden files of downloads that were killed.
+    pub drafts: Vec<String>,
+    /// Whether a publisher is at work, or has stopped halfway.
+    pub has_turns: bool,
+    /// Something else that readers would take for part of a table here.
+    pub obstacle: Option<Error>,
+}
+
+pub struct OwnFile {
+    pub name: String,
+    /// Absent if the file is damaged, or half removed.
+    pub origin: Option<Origin>,
+}
+
+impl OwnFile {
+    /// The version and the shard, if it is part of an export.
+    pub fn part(&self) -> Option<(&str, u32)> {
+        exported_part(&self.name)
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.shape == Shape::Joined)
+    }
+}
+
+impl Contents {
+    /// Surveys a folder, and changes nothing. No other program could name a file after the `version` that is being
+    /// exported, so such a file is Phantom's even if it has lost its footer.
+    pub fn of(place: &Place, version: Option<&str>) -> io::Result<Self> {
+        let mut entries = place.entries()?;
+        for _ in 0..RELISTINGS {
+            let outcome = Self::sort(place, &entries, version);
+            if outcome.as_ref().is_ok_and(|contents| contents.obstacle.is_none()) {
+                return outcome;
+            }
+            let earlier = std::mem::replace(&mut entries, place.entries()?);
+            if earlier == entries {
+                return outcome;
+            }
+        }
+        Self::sort(place, &entries, version)
+    }
+
+    /// Fails unless a table of this `shape` may take the place of what is here.
+    pub fn admit(&self, place: &Place, shape: Shape) -> Result<(), Error> {
+        for file in &self.visible {
+            if let Some(objection) =
+                file.origin.as_ref().and_then(|it| shape.objection_to_replacing(it.shape))
+            {
+                let reason = format!("{objection}; remove it, or choose another folder");
+                return Err(Error::at(place.show(&file.name), reason));
+            }
+        }
+        self.obstacle.clone().map_or(Ok(()), Err)
+    }
+
+    /// The names of the visible files.
+    pub fn names(&self) -> Vec<String> {
+        self.visible.iter().map(|file| file.name.clone()).collect()
+    }
+
+    fn sort(place: &Place, entries: &[Entry], version: Option<&str>) -> io::Result<Self> {
+        let origin = |entry: &Entry| match is_table_name(&entry.name) {
+            true => Origin::of(place, entry),
+            false => Ok(None),
+        };
+        let mut contents = Self::default();
+        let mut marker = None;
+        let mut others = Vec::new();
+        for (entry, origin) in entries.iter().zip(for_each(place, entries, origin)?) {
+            let name = entry.name.clone();
+            let has_version = exported_part(&name).is_some_and(|(named, _)| Some(named) == version);
+            let is_buried = is_download(&name) && turn::is_tombstone(place, entry)?;
+            match entry.kind {
+                Kind::File if origin.is_some() || has_version || is_buried => {
+                    contents.visible.push(OwnFile { name, origin })
+                }
+                Kind::File if is_staged(&name) => contents.staged.push(name),
+                Kind::File if is_draft(&name) => {
+                    contents.drafts.extend((!is_being_written(place, &name)).then_some(name));
+                }
+                Kind::Folder if turn::is_turn(&name) => contents.has_turns = true,
+                _ if name == SUCCESS_FILE => marker = Some(entry),
+                _ if name.starts_with(owners::MARK_PREFIX) => {}
+                _ => others.push(entry),
+            }
+        }
+        contents.obstacle = surroundings::find_other_table(place, &others)?;
+        if let Some(marker) = marker {
+            // A marker that stands alone was left when someone moved the result away.
+            let marks_ours = !contents.visible.is_empty() || others.is_empty();
+            let is_empty = marker.kind == Kind::File && marker.len == 0;
+            contents.is_marker_buried = marks_ours && turn::is_tombstone(place, marker)?;
+            contents.has_marker = (marks_ours && is_empty) || contents.is_marker_buried;
+            if !contents.has_marker {
+                let reason = "this marks files that Phantom did not write; choose another folder";
+                contents.obstacle.get_or_insert(Error::at(place.show(SUCCESS_FILE), reason));
+            }
+        }
+        Ok(contents)
+    }
+}
+
+/// Whether Phantom gives this name to a file of a table.
+pub(super) fn is_table_name(name: &str) -> bool {
+    is_download(name) || exported_part(name).is_some()
+}
+
+pub(super) fn is_download(name: &str) -> bool {
+    without_aside_suffix(name) == RESULT_FILE
+}
+
+fn without_aside_suffix(name: &str) -> &str {
+    name.strip_suffix(ASIDE_SUFFIX).unwrap_or(name)
+}
+
+/// Reads `part-VERSION-SHARD.parquet`, or `part-VERSION-SHARD-TURN.parquet`.
+fn exported_part(name: &str) -> Option<(&str, u32)> {
+    let stem = without_aside_suffix(name).strip_prefix("part-")?.strip_suffix(".parquet")?;
+    let before_turn = || stem.rsplit_once('-').filter(|(_, turn)| is_hash(turn)).map(|(rest, _)| rest);
+    version_and_shard(stem).or_else(|| version_and_shard(before_turn()?))
+}
+
+/// Reads `VERSION-SHARD`.
+pub fn version_and_shard(text: &str) -> Option<(&str, u32)> {
+    let (version, shard) = text.split_once('-')?;
+    let number = shard.parse().ok().filter(|number| format!("{number:05}") == shard)?;
+    is_hash(version).then_some((version, number))
+}
+
+/// Whether `text` is sixteen hexadecimal digits.
+pub(super) fn is_hash(text: &str) -> bool {
+    text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+fn is_staged(name: &str) -> bool {
+    name.strip_prefix(STAGED_PREFIX).and_then(|rest| version_and_shard(rest.split('.').next()?)).is_some()
+}
+
+fn is_draft(name: &str) -> bool {
+    name.strip_prefix(DRAFT_PREFIX).is_some_and(|suffix| {
+        suffix.len() == DRAFT_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
+    })
+}
+
+/// A download locks its draft for as long as it runs.
+fn is_being_written(place: &Place, draft: &str) -> bool {
+    let is_locked =
+        |file: std::fs::File| matches!(file.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock));
+    !place.is_s3() && place.open_file(draft).is_ok_and(is_locked)
+}

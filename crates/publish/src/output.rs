@@ -1,0 +1,194 @@
+//! The folder, on a disk or in S3, that holds one downloaded result.
+//!
+//! A download is written as a draft, and then [published](publish) as [`RESULT_FILE`] in the place of whatever earlier
+//! download or export is there by then. [`withdraw`] removes an earlier table that has no replacement, so that a job that
+//! fails tonight does not seem to have last night's answer. Until it is known whether there will be one, the table is
+//! only [set aside](set_aside).
+
+use std::path::Path;
+use std::{io, thread};
+
+use crate::{
+    ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Place, Source, Turn, cannot_write, contested,
+};
+pub use crate::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape};
+use phantom_store::{Error, Outage, s3};
+
+/// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
+const ASIDE_PREFIX: &str = ".earlier-";
+
+/// Fails if `path` is meant as a URL, but is not one of S3. It would otherwise be taken for a local folder.
+pub fn check_destination(path: &str) -> Result<(), Error> {
+    let is_scheme = |text: &str| {
+        text.starts_with(|c: char| c.is_ascii_alphabetic())
+            && text.chars().all(|c| c.is_ascii_alphanumeric() || "+-._".contains(c))
+    };
+    match path.split_once(":/") {
+        Some((scheme, _)) if is_scheme(scheme) && !s3::is_s3(path) => {
+            Err(Error::at(path, "Phantom cannot write to such a URL; give a folder, or s3://BUCKET/PREFIX"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Durably makes a private folder, and any that are missing above it.
+pub fn create_folder(path: &str) -> io::Result<()> {
+    Place::at(path).create()
+}
+
+/// Makes the folder that is to hold a folder for each job. It fails if that is itself a table.
+pub fn create_parent(path: &str) -> Result<(), Error> {
+    let place = Place::at(path);
+    place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
+    Outage::wait_out(|| crate::refuse_enclosing_table(&place))?;
+    Outage::wait_out(|| crate::refuse_partitions(&place))
+}
+
+/// Fails if a download of this `shape` could not be published in `folder`, and changes nothing.
+pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
+    let place = Place::at(folder);
+    let absolute = if place.is_s3() { Ok(folder.into()) } else { std::path::absolute(folder) };
+    if let Some(parent) = absolute.as_deref().ok().and_then(Path::parent).and_then(Path::to_str) {
+        Outage::wait_out(|| crate::refuse_enclosing_table(&Place::at(parent)))?;
+    }
+    survey(&place)?.admit(&place, shape)
+}
+
+/// Makes `draft`, which is whole and has this `label`, the only table in `folder`. Unless that is in S3, the draft is in it.
+pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
+    let place = Place::at(folder);
+    change(&place, true, |_, contents| {
+        contents.admit(&place, Origin::from_label(label, &[]).shape)?;
+        let name =
+            draft.file_name().filter(|_| !place.is_s3()).map(|name| name.to_string_lossy().into_owned());
+        let source = name.clone().map_or_else(|| Source::Local(draft.into()), Source::Beside);
+        // On a file system without locks its own draft seems to be left over.
+        let litter = contents.drafts.iter().filter(|&other| Some(other) != name.as_ref()).cloned().collect();
+        Ok(Some(Change {
+            new: vec![(source, RESULT_FILE.to_owned())],
+            litter,
+            draft: name,
+            ..Change::default()
+        }))
+    })
+}
+
+/// Removes the download or export of one job from `folder`, if it `is_stale`. The folder need not exist.
+///
+/// It then fails if the folder holds another table, which a download could not replace.
+pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+    let place = Place::at(folder);
+    let decide = |contents: &Contents| {
+        let stays = |file: &OwnFile| file.is_joined() || file.origin.as_ref().is_some_and(|it| !is_stale(it));
+        let holds_any = contents.has_marker || !contents.visible.is_empty() || !contents.drafts.is_empty();
+        let change = Change { litter: contents.drafts.clone(), ..Change::default() };
+        (!contents.visible.iter().any(stays) && (holds_any || contents.has_turns)).then_some(change)
+    };
+    let contents = survey(&place)?;
+    if decide(&contents).is_some() {
+        change(&place, true, |_, contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
+            true => withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error)),
+            false => Err(error),
+        })?;
+    }
+    contents.admit(&place, Shape::Downloaded)
+}
+
+/// Where the earlier table of `folder` is once it has been [set aside](set_aside).
+pub fn aside(folder: &str) -> String {
+    let (parent, name) = folder.rsplit_once('/').unwrap_or((".", folder));
+    format!("{parent}/{ASIDE_PREFIX}{name}")
+}
+
+/// That place, unless it is a link, a file, or a folder with a table that was not set aside there.
+fn own_aside(folder: &str) -> Result<Option<Place>, Error> {
+    let place = Place::at(&aside(folder));
+    if !place.is_s3() && std::fs::symlink_metadata(&place.path).is_ok_and(|it| !it.is_dir()) {
+        return Ok(None);
+    }
+    let contents = survey(&place)?;
+    let is_own =
+        contents.obstacle.is_none() && contents.visible.iter().all(|file| file.name.ends_with(ASIDE_SUFFIX));
+    Ok(is_own.then_some(place))
+}
+
+/// Moves the whole table of one job out of its readers' sight, if it `is_stale`, and says whether there was one. It is
+/// whole in at least one of the two places throughout.
+pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<bool, Error> {
+    let place = Place::at(folder);
+    let contents = survey(&place)?;
+    let origins = Vec::from_iter(contents.visible.iter().filter_map(|file| file.origin.as_ref()));
+    let may_go = |origin: &&Origin| origin.shape != Shape::Joined && is_stale(origin);
+    if !contents.has_marker || origins.is_empty() || !origins.iter().all(may_go) {
+        return Ok(false);
+    }
+    let taken = || Error::at(aside(folder), "this is not a folder that Phantom made");
+    let aside = own_aside(folder)?.ok_or_else(taken)?;
+    aside.create().map_err(|error| cannot_write(&aside.path, error))?;
+    change(&aside, true, |turn, _| Ok(Some(copy_aside(&place, &contents, turn))))?;
+    withdraw(folder, |origin| origins.contains(&origin)).map(|()| true)
+}
+
+/// Removes the table that was set aside from `folder`, if it `is_stale`.
+pub fn forget_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+    own_aside(folder)?.map_or(Ok(()), |aside| withdraw_with_folder(&aside.path, is_stale))
+}
+
+/// As [`withdraw`], and removes the folder too if that leaves it empty.
+pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+    // Another command may remove the folder meanwhile, and a second look then finds nothing to do.
+    withdraw(folder, &is_stale).or_else(|_| withdraw(folder, &is_stale))?;
+    if !s3::is_s3(folder) {
+        // This fails, as it should, if the folder holds anything.
+        let _ = std::fs::remove_dir(folder);
+    }
+    Ok(())
+}
+
+/// The change by which a `turn` publishes the table that `place` holds, under names that no reader takes.
+fn copy_aside(place: &Place, contents: &Contents, turn: &Turn) -> Change {
+    let copy = |file: &OwnFile| {
+        let name =
+            file.part().map_or(RESULT_FILE.to_owned(), |(version, shard)| turn.name_part(version, shard));
+        (Source::Elsewhere(place.clone(), file.name.clone()), name + ASIDE_SUFFIX)
+    };
+    Change { new: contents.visible.iter().map(copy).collect(), ..Change::default() }
+}
+
+/// Whether a disk has no room even for a turn. Nobody else can then publish there either.
+fn is_full(place: &Place) -> bool {
+    let lacks_room = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
+    !place.is_s3() && Turn::open(place, true).is_err_and(|error| lacks_room.contains(&error.kind()))
+}
+
+fn withdraw_without_a_turn(place: &Place, contents: &Contents) -> io::Result<()> {
+    if contents.has_marker {
+        place.remove(SUCCESS_FILE)?;
+        place.sync()?;
+    }
+    contents.names().iter().chain(&contents.drafts).try_for_each(|name| place.remove(name))?;
+    place.sync()
+}
+
+fn survey(place: &Place) -> Result<Contents, Error> {
+    Outage::wait_out(|| Contents::of(place, None).map_err(|error| cannot_write(&place.path, error)))
+}
+
+/// A command that still runs is entitled to its turn, however long it has been frozen. After an outage it takes a new one.
+fn change(
+    place: &Place,
+    is_private: bool,
+    decide: impl Fn(&Turn, &Contents) -> Result<Option<Change>, Error>,
+) -> Result<(), Error> {
+    let take_turn = || {
+        let turn = Turn::open(place, is_private).map_err(|error| cannot_write(&place.path, error))?;
+        turn.take(None, &decide)
+    };
+    for attempt in 0..ATTEMPTS {
+        thread::sleep(crate::pause_before(attempt));
+        if Outage::wait_out(take_turn)? == Outcome::Done {
+            return Ok(());
+        }
+    }
+    Err(contested(&place.path))
+}

@@ -1,0 +1,96 @@
+//! Whose a folder in an export root is.
+//!
+//! The nodes write every user's files under one account, so the storage cannot keep users apart. Instead, each folder
+//! directly in a root belongs to the first user who exports into it, with all that lies below it. An empty file named
+//! `.owner-USER` in that folder says so. No job's name begins with a dot, and no destination may have such a name
+//! in it, so no export can make or remove one.
+
+use std::io;
+use std::path::Path;
+
+use parking_lot::Mutex;
+
+use crate::{Kind, Place, cannot_write};
+use phantom_store::Error;
+
+pub(super) const MARK_PREFIX: &str = ".owner-";
+
+/// Held while a folder is given to a user. Only the leader does that, so two users cannot both be first.
+static CLAIMING: Mutex<()> = Mutex::new(());
+
+/// The folder directly in `root` that is or holds `path`. There is none if `path` is the root itself.
+pub fn top_folder(root: &str, path: &str) -> Option<String> {
+    let name = Path::new(path).strip_prefix(root).ok()?.iter().next()?;
+    Some(format!("{}/{}", root.trim_end_matches('/'), name.display()))
+}
+
+/// Whether `user` may write in `folder`, which lies directly in a root. It becomes theirs if it is missing or empty.
+pub fn claim(folder: &str, user: &str) -> Result<bool, Error> {
+    let mark = format!("{MARK_PREFIX}{user}");
+    let (root, name) = folder.rsplit_once('/').unwrap_or_default();
+    let claim = || {
+        let root = Place::at(root);
+        root.create()?;
+        let place = root.create_child(name, true)?;
+        let is_marked = || {
+            io::Result::Ok(
+                place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File),
+            )
+        };
+        if is_marked()? {
+            return Ok(true);
+        }
+        let _claiming = CLAIMING.lock();
+        if place.entries()?.is_empty() {
+            place.create_empty(&mark, true)?;
+            place.sync()?;
+        }
+        is_marked()
+    };
+    claim().map_err(|error| cannot_write(folder, error))
+}
+
+/// The file that lets `user` write in `folder`.
+pub fn mark(folder: &str, user: &str) -> String {
+    format!("{folder}/{MARK_PREFIX}{user}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_many_users_who_ask_at_once_exactly_one_gets_a_folder() {
+        let root = tempfile::tempdir().unwrap();
+        for round in 0..50 {
+            let folder = &format!("{}/{round}", root.path().display());
+            let start = &std::sync::Barrier::new(8);
+            let ask = move |user: u32| {
+                start.wait();
+                claim(folder, &format!("user-{user}")).unwrap()
+            };
+            let granted = std::thread::scope(|scope| {
+                let threads = Vec::from_iter((0..8).map(|user| scope.spawn(move || ask(user))));
+                threads.into_iter().filter_map(|thread| thread.join().unwrap().then_some(())).count()
+            });
+            assert_eq!(granted, 1);
+        }
+    }
+
+    #[test]
+    fn a_folder_does_not_pass_for_the_mark_of_an_owner() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = format!("{}/night", root.path().display());
+        assert!(claim(&folder, "intruder").unwrap());
+        std::fs::create_dir(mark(&folder, "analyst")).unwrap();
+        assert!(!claim(&folder, "analyst").unwrap());
+    }
+
+    #[test]
+    fn every_spelling_of_a_path_has_the_same_top_folder() {
+        for path in ["s3://lake/out/a", "s3://lake/out/a/b/c", "s3://lake/out//a", "s3://lake/out/./a/"] {
+            assert_eq!(top_folder("s3://lake/out/", path).as_deref(), Some("s3://lake/out/a"), "{path}");
+        }
+        assert_eq!(top_folder("/out", "/out"), None);
+    }
+}

@@ -1,0 +1,272 @@
+//! A table that many nodes write into one folder, on a shared disk or in S3, with a file for each shard.
+//!
+//! Nodes only [stage](Folder::stage) files, under hidden names that readers skip. Once all are there, the leader
+//! [publishes](Folder::begin_publishing) them. So an earlier table stays whole until its successor is, and a node that wakes
+//! from a long pause can add nothing that a reader would see.
+//!
+//! Every name carries the table's *version*, a hash of all that decides its rows. A file of that version is therefore
+//! right whoever wrote it and whenever, and the folder itself records how far an interrupted export has come.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+
+pub use crate::{ATTEMPTS, Outcome, contested, pause_before};
+use crate::{
+    Change, Contents, OwnFile, Place, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard,
+};
+use phantom_store::{Error, s3};
+
+/// Where a table goes, and which table it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Folder {
+    /// An absolute path or an `s3://` prefix, with no slash at its end.
+    pub path: String,
+    /// How many of the path's last names lie in an export root. No link is followed at these, nor ever at the last.
+    pub depth_in_root: usize,
+    /// Sixteen hexadecimal digits.
+    pub version: String,
+    /// How many files the table has. With none, publishing only takes the earlier table away.
+    pub shards: u32,
+    /// Whether the table joins results, and lies in the export's destination itself and not in a folder of its job's name.
+    pub is_joined: bool,
+    /// The id and the time of submission of the table's job, if it has just one. Only the leader needs them.
+    #[serde(skip)]
+    pub job: Option<(u64, u64)>,
+}
+
+/// A folder at which the leader has a turn. Dropping it blocks.
+pub struct Publishing {
+    folder: Folder,
+    turn: Turn,
+}
+
+impl Folder {
+    /// The folder that the export was asked to write to.
+    pub fn destination(&self) -> &str {
+        self.path.rsplit_once('/').filter(|_| !self.is_joined).map_or(&self.path, |(parent, _)| parent)
+    }
+
+    /// Makes the destination of the export that has this table. It is private unless it exists. This fails if the table
+    /// would lie inside another.
+    pub fn create_destination(&self) -> Result<(), Error> {
+        let parent = self.create_parent().map_err(|error| cannot_write(&self.path, error))?;
+        crate::refuse_enclosing_table(&parent)?;
+        if self.is_joined { Ok(()) } else { crate::refuse_partitions(&parent) }
+    }
+
+    /// Makes the folder, and returns the shards that have yet to be staged. It fails if the folder holds a table that
+    /// this one may not replace, and changes no file.
+    pub fn prepare(&self) -> Result<Vec<u32>, Error> {
+        if self.shards == 0 {
+            return Ok(Vec::new());
+        }
+        let survey = || {
+            let place = match s3::is_s3(&self.path) {
+                true => Place::at(&self.path),
+                false => self.open_parent()?.create_child(self.name(), self.is_joined)?,
+            };
+            Ok((Contents::of(&place, Some(&self.version))?, place))
+        };
+        let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;
+        contents.admit(&place, self.shape())?;
+        let sources = self.sources(&contents);
+        Ok((0..self.shards).filter(|shard| !sources.contains_key(shard)).collect())
+    }
+
+    /// Begins one shard's file. No two writers may give the same `writer` number for a shard.
+    pub fn stage(&self, shard: u32, writer: u64) -> io::Result<StagedFile> {
+        let name = format!("{STAGED_PREFIX}{}-{shard:05}", self.version);
+        let place = self.open().map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => io::Error::other("the folder is not there; every node must share it"),
+            _ => error,
+        })?;
+        if place.is_s3() {
+            return Ok(StagedFile(Sink::S3(place.object(&name)?.writer())));
+        }
+        let draft_name = format!("{name}.{writer}");
+        let file = place.create_file(&draft_name, false)?;
+        Ok(StagedFile(Sink::Disk { file, draft: Draft { place, name: draft_name }, name }))
+    }
+
+    /// Takes a turn at the folder, unless it is already as it should be. This changes nothing that readers see.
+    ///
+    /// The caller must prove that it still leads after this, and before it [finishes](Publishing::finish). Any later leader
+    /// then finds the turn, and ends it.
+    pub fn begin_publishing(&self) -> Result<Option<Publishing>, Error> {
+        let begin = || {
+            let place = match self.open() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && self.shards == 0 => return Ok(None),
+                place => place?,
+            };
+            let contents = Contents::of(&place, Some(&self.version))?;
+            let is_settled = contents.staged.is_empty() && contents.drafts.is_empty() && !contents.has_turns;
+            if is_settled && self.is_in_place(&contents) {
+                return Ok(None);
+            }
+            Ok(Some(Publishing { folder: self.clone(), turn: Turn::open(&place, false)? }))
+        };
+        begin().map_err(|error| cannot_write(&self.path, error))
+    }
+
+    /// Removes what an export that failed has staged, as far as it can.
+    pub fn discard(&self) {
+        let Ok(place) = self.open() else { return };
+        let mut staged = place.entries().unwrap_or_default();
+        staged.retain(|entry| entry.name.starts_with(&format!("{STAGED_PREFIX}{}-", self.version)));
+        let _ = crate::for_each(&place, &staged, |entry| place.remove(&entry.name));
+    }
+
+    /// Whether a file is of no earlier run of the job that has failed. That job's own table may be the last copy of its result.
+    fn spares(&self, file: &OwnFile) -> bool {
+        file.is_joined()
+            || file.origin.as_ref().zip(self.job).is_some_and(|(it, job)| !it.is_superseded_by(job))
+    }
+
+    fn is_in_place(&self, contents: &Contents) -> bool {
+        let mut shards = Vec::from_iter(contents.visible.iter().map(|file| self.shard_in(file)));
+        shards.sort();
+        shards.into_iter().eq((0..self.shards).map(Some))
+            && contents.has_marker == (self.shards > 0)
+            && (self.shards == 0 || contents.obstacle.is_none())
+    }
+
+    /// The name of a whole file for each shard that has one. A visible file is preferred to a staged one.
+    fn sources<'a>(&self, contents: &'a Contents) -> BTreeMap<u32, &'a str> {
+        let staged = contents.staged.iter().filter_map(|name| {
+            Some((self.own_shard(version_and_shard(name.strip_prefix(STAGED_PREFIX)?))?, name.as_str()))
+        });
+        let visible =
+            contents.visible.iter().filter_map(|file| Some((self.shard_in(file)?, file.name.as_str())));
+        let mut sources = BTreeMap::from_iter(staged);
+        sources.extend(visible);
+        sources
+    }
+
+    /// Which shard of this table a file holds, if it holds one and is whole.
+    fn shard_in(&self, file: &OwnFile) -> Option<u32> {
+        self.own_shard(file.part()).filter(|_| file.origin.is_some())
+    }
+
+    fn own_shard(&self, named: Option<(&str, u32)>) -> Option<u32> {
+        named
+            .filter(|&(version, shard)| version == self.version && shard < self.shards)
+            .map(|(_, shard)| shard)
+    }
+
+    fn shape(&self) -> Shape {
+        if self.is_joined { Shape::Joined } else { Shape::Exported }
+    }
+
+    fn name(&self) -> &str {
+        self.path.rsplit('/').next().unwrap_or_default()
+    }
+
+    fn open(&self) -> io::Result<Place> {
+        if s3::is_s3(&self.path) { Ok(Place::at(&self.path)) } else { self.open_parent()?.child(self.name()) }
+    }
+
+    fn open_parent(&self) -> io::Result<Place> {
+        let (root, names) = self.way_to_parent();
+        names.into_iter().try_fold(root, |place, name| place.child(name))
+    }
+
+    fn create_parent(&self) -> io::Result<Place> {
+        let (root, names) = self.way_to_parent();
+        root.create()?;
+        names.into_iter().try_fold(root, |place, name| place.create_child(name, true))
+    }
+
+    /// The last folder on the path that may be reached through links, and the names that lead from it to this one's parent.
+    fn way_to_parent(&self) -> (Place, Vec<&str>) {
+        let mut names = Vec::from_iter(self.path.rsplitn(self.depth_in_root.max(1) + 1, '/').skip(1));
+        let root = names.pop().unwrap_or_default();
+        names.reverse();
+        (Place::at(root), names)
+    }
+}
+
+impl Publishing {
+    /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
+    ///
+    /// A file that is missing is an error only once the export `has_staged_twice`. Before that, a download may have removed
+    /// one that was in place when the folder was [prepared](Folder::prepare).
+    pub fn finish(self, has_staged_twice: bool) -> Result<Outcome, Error> {
+        let Self { folder, turn } = self;
+        let mut lacks_a_file = false;
+        let outcome = turn.take(Some(&folder.version), |turn, contents| {
+            let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
+            let mut change = Change { litter, ..Change::default() };
+            if folder.shards == 0 {
+                return Ok((!contents.visible.iter().any(|file| folder.spares(file))).then_some(change));
+            }
+            contents.admit(&turn.place, folder.shape())?;
+            let sources = folder.sources(contents);
+            for shard in 0..folder.shards {
+                let missing = || {
+                    lacks_a_file = true;
+                    let reason = format!(
+                        "the file that a node wrote for shard {shard} is not there; every node must share the folder"
+                    );
+                    Error::at(&folder.path, reason)
+                };
+                let source = *sources.get(&shard).ok_or_else(missing)?;
+                let name = turn.name_part(&folder.version, shard);
+                match source == name {
+                    true => _ = change.kept.insert(name),
+                    false => change.new.push((Source::Beside(source.to_owned()), name)),
+                }
+            }
+            Ok(Some(change))
+        });
+        if lacks_a_file && !has_staged_twice { Ok(Outcome::Overtaken) } else { outcome }
+    }
+}
+
+/// A shard's file while it is written. Unless it is [committed](Self::commit), nothing of it remains.
+pub struct StagedFile(Sink);
+
+enum Sink {
+    Disk { file: fs::File, draft: Draft, name: String },
+    S3(s3::Writer),
+}
+
+/// A file that is not whole yet.
+struct Draft {
+    place: Place,
+    name: String,
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = self.place.remove(&self.name);
+    }
+}
+
+impl StagedFile {
+    /// Makes the file durable, and gives it its staged name.
+    pub fn commit(self) -> io::Result<()> {
+        match self.0 {
+            Sink::Disk { file, draft, name } => {
+                file.sync_all()?;
+                fs::rename(draft.place.reach(&draft.name), draft.place.reach(&name))
+            }
+            Sink::S3(writer) => writer.finish(),
+        }
+    }
+}
+
+impl Write for StagedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.0 {
+            Sink::Disk { file, .. } => file.write(bytes),
+            Sink::S3(writer) => writer.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

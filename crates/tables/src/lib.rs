@@ -1,0 +1,197 @@
+//! Edge and vertex tables in Parquet and CSV, on disk or in S3.
+//!
+//! Reading has two steps, and every call blocks.
+//!
+//! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read, as
+//!    `unfinished` does those that are still being written.
+//!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
+//!    into [`Split`]s, and `warnings` says which of its guesses may be wrong.
+//! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
+//!    `phantom_store` fetches the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
+//!    that was planned, and [`Notes`] gather the doubts that only a whole reading can raise. Machines that may have
+//!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
+
+mod csv;
+mod lake;
+mod listing;
+mod memory;
+mod notes;
+mod original;
+mod packed;
+mod parquet;
+mod plan;
+mod split;
+mod survey;
+mod surveys;
+mod unfinished;
+mod warnings;
+
+use std::collections::BTreeMap;
+
+use phantom_format::columns::{Column, Field, Kind, Strings};
+use serde::{Deserialize, Serialize};
+
+pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
+pub use notes::Notes;
+pub use original::Original;
+pub use phantom_store::{Digest, Error};
+pub use split::Split;
+pub use warnings::Warning;
+
+/// The files of a graph, and how to read them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Input {
+    /// The files and folders that together make the edge table. Each is a path, or `s3://bucket/key`.
+    pub edges: Vec<String>,
+    /// Those that make the vertex table. There may be none.
+    pub vertices: Vec<String>,
+    /// The edges' source column, if it is not `src`.
+    pub src: Option<String>,
+    /// The edges' destination column, if it is not `dst`.
+    pub dst: Option<String>,
+    /// The vertices' id column, if it is not `id`.
+    pub id: Option<String>,
+    /// A SQL boolean over edge columns. Other rows are passed over as if they were not in the files.
+    pub edge_filter: Option<String>,
+    /// Reads ids as strings even if they look like integers.
+    pub string_ids: bool,
+    /// The kinds of columns that should not be inferred.
+    pub types: BTreeMap<String, Kind>,
+    /// How to read a text file that has no header. Without this, one that could be read in two ways is refused.
+    pub missing_header: Option<MissingHeader>,
+    /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
+    pub roots: Option<Vec<String>>,
+}
+
+/// How to read a text file that has no header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissingHeader {
+    /// It has the columns of the table's other files, as when one big file has been cut up.
+    Shared,
+    /// Its ids come first, and its other columns are named by position.
+    Positions,
+}
+
+impl std::str::FromStr for MissingHeader {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "shared" => Ok(Self::Shared),
+            "positions" => Ok(Self::Positions),
+            _ => Err("--missing-header is `shared` or `positions`".to_owned()),
+        }
+    }
+}
+
+/// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
+pub const READERS_VERSION: u32 = 1;
+
+/// The type of a graph's ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdKind {
+    /// Any int64.
+    Int,
+    /// Any UTF-8 string.
+    Text,
+}
+
+impl IdKind {
+    /// The kind of a column of such ids.
+    pub fn kind(self) -> Kind {
+        match self {
+            Self::Int => Kind::Int,
+            Self::Text => Kind::Text,
+        }
+    }
+}
+
+/// A graph's schema, and the pieces in which it can be read.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan<S = Split> {
+    /// The type of `src`, `dst` and `id`.
+    pub ids: IdKind,
+    /// The vertices' properties, without their id.
+    pub fields: Vec<Field>,
+    /// Splits that give [`Chunk::Edges`].
+    pub edges: Vec<S>,
+    /// Splits that give [`Chunk::Vertices`].
+    pub vertices: Vec<S>,
+    /// About how many rows the edge table has, before any filter.
+    pub edge_rows: u64,
+    /// About how many rows the vertex table has.
+    pub vertex_rows: u64,
+    /// About how many bytes the vertex table takes, uncompressed.
+    pub property_bytes: u64,
+    /// For the user: columns that are left out, and guesses that may be wrong.
+    pub warnings: Vec<String>,
+}
+
+impl Plan {
+    /// The size of its files, each of which counts once.
+    pub fn file_bytes(&self) -> u64 {
+        let files = self.edges.iter().chain(&self.vertices).map(|split| (&split.file.path, split.file.len));
+        BTreeMap::from_iter(files).into_values().fold(0, u64::saturating_add)
+    }
+}
+
+/// A column of ids.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ids {
+    /// For [`IdKind::Int`].
+    Int(Vec<i64>),
+    /// For [`IdKind::Text`].
+    Text(Strings),
+}
+
+impl Ids {
+    /// The number of ids.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Int(ids) => ids.len(),
+            Self::Text(ids) => ids.len(),
+        }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl From<Ids> for Column {
+    fn from(ids: Ids) -> Self {
+        match ids {
+            Ids::Int(ids) => Self::ints(ids),
+            Ids::Text(ids) => ids.into(),
+        }
+    }
+}
+
+/// Some consecutive rows of a table: at most [`CHUNK_ROWS`], and about [`CHUNK_BYTES`] at most.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Chunk {
+    /// Rows of the edge table.
+    Edges {
+        /// Where each edge starts.
+        src: Ids,
+        /// Where each edge ends.
+        dst: Ids,
+    },
+    /// Rows of the vertex table.
+    Vertices {
+        /// Each vertex's id.
+        ids: Ids,
+        /// One for each of [`Plan::fields`].
+        columns: Vec<Column>,
+    },
+}
+
+/// The most rows in a [`Chunk`].
+pub const CHUNK_ROWS: usize = 1 << 15;
+/// The size at which a [`Chunk`] of wide rows ends.
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+/// A split's rows, in order. It ends after an error.
+pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, Error>> + Send>;

@@ -1,0 +1,32 @@
+//! Parquet, through the `parquet` crate and its Arrow decoder, in bounded memory.
+//!
+//! Left to itself the decoder holds a whole page and a dictionary for every column at once, and nothing limits the
+//! size of a page, the number of columns, or how far a dictionary expands. So it is given one column at a time, and
+//! its pages are handed to it from here:
+//!
+//! - `footer` reads the schema once `outline` has measured it, and `read` turns a split's row groups into chunks.
+//! - `layout` reads a column chunk's page headers, from which its need for memory is known before it is decoded.
+//! - `column` decodes a column into a buffer. If all the decoders do not fit at once, they take turns.
+//! - `pages` feeds the decoder. `slicer` cuts a very large page into small ones as `inflate` decompresses it.
+//! - `convert` turns Arrow's types into Phantom's kinds, and `contain` turns the decoder's panics into errors.
+//!   `calendar` finds the dates that cannot be taken at face value.
+//! - `write` writes results and generated graphs.
+
+mod calendar;
+mod column;
+mod contain;
+mod convert;
+mod delta;
+mod durations;
+mod footer;
+mod inflate;
+mod layout;
+mod outline;
+mod pages;
+mod read;
+mod slicer;
+mod write;
+
+pub use footer::{LABEL_KEY, result_label, survey};
+pub use read::Reader;
+pub use write::{ColumnwiseWriter, ParquetWriter, RowGroup};

@@ -1,0 +1,268 @@
+//! From paths to splits: each file is surveyed, and the surveys are reconciled into one schema.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_format::columns::{Field, Kind, decimal};
+
+use crate::csv::value::{Sample, wider};
+use crate::split::{Format, Table, bad_filter};
+use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
+use crate::surveys::{MOST_COLUMN_BYTES, survey_table};
+use crate::warnings::Warning;
+use crate::{Error, IdKind, Input, Notes, Plan, Split, listing, warnings};
+use phantom_filter::Filter;
+use phantom_store::file::File;
+use phantom_store::outage;
+
+impl Input {
+    /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
+    pub fn plan(&self) -> Result<Plan, Error> {
+        outage::await_descriptors(|| self.plan_once())
+    }
+
+    fn plan_once(&self) -> Result<Plan, Error> {
+        let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
+        let id = [IdColumn::new("id", &self.id)];
+        if ends[0].name == ends[1].name {
+            return Err(Error::Options(format!("--src and --dst are both `{}`", ends[0].name)));
+        }
+        if let Some(column) = ends.iter().chain(&id).find(|column| decimal::owner(column.name).is_some()) {
+            return Err(Error::Options(format!("--{}: a column of that name cannot hold ids", column.flag)));
+        }
+        let filter = self.edge_filter.as_deref().map(Filter::parse).transpose().map_err(bad_filter)?;
+        if self.edges.is_empty() {
+            return Err(Error::Options("--edges: give at least one path".to_owned()));
+        }
+        let notes = Notes::default();
+        let reading = |ids| Reading { ids, missing_header: self.missing_header, notes: &notes };
+        let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        let list = |paths| listing::list(paths, self.roots.as_deref());
+        let mut room = MOST_COLUMN_BYTES;
+        let edges =
+            survey_table(&list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name), &mut room)?;
+        let vertices = survey_table(&list(&self.vertices)?, &reading(&id), |_| true, &mut room)?;
+        if let Some(name) =
+            self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
+        {
+            return Err(Error::Options(format!("--type: there is no column `{name}`")));
+        }
+
+        let end_columns = ends.iter().flat_map(|end| found(&edges, end.name));
+        let id_columns: Vec<_> = end_columns.chain(found(&vertices, id[0].name)).collect();
+        let chosen_ids = self.chosen_id_kind(&id_columns)?;
+        let ids = id_kind(chosen_ids, &id_columns)?;
+        let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
+        if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
+            let (all, _) = self.fields(&edges, &ends, ids)?;
+            filter.check(&all).map_err(bad_filter)?;
+            let read = filter.columns_in(&all);
+            edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
+        }
+        let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
+        let mut warnings = warnings::about_left_out(&skipped);
+        // In filters and results, `id` is the vertex's id, whatever the file calls that column.
+        let is_called_id = |field: &mut Field| decimal::owner(&field.name).unwrap_or(&field.name) == "id";
+        if vertex_fields.extract_if(1.., is_called_id).count() > 0 {
+            let ids = id[0].name;
+            warnings.push(format!(
+                "the column `id` was left out, because `id` stands for `{ids:.200}` in filters and results; rename it to keep it"
+            ));
+        }
+        for (surveys, properties) in [(&edges, &edge_fields[2..]), (&vertices, &vertex_fields[1..])] {
+            for Field { name, .. } in properties.iter().filter(|field| field.is_visible()) {
+                let columns = Vec::from_iter(found(surveys, name));
+                refuse_mixed_units(&columns)?;
+                refuse_bare_uuids(&columns)?;
+            }
+        }
+        warnings::note_null_ids(&edges, &ends, ids, &notes);
+        warnings::note_null_ids(&vertices, &id, ids, &notes);
+        warnings.extend(Warning::first_of_each(notes.warnings()));
+        warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
+        warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
+        warnings.extend(warnings::about_uuids(&id_columns));
+        warnings.extend(warnings::about_case(&edges, &edge_fields[2..]));
+        warnings.extend(warnings::about_case(&vertices, &vertex_fields[1..]));
+        let table = |fields: Vec<Field>, ids, filter| {
+            let decimals = BTreeSet::from_iter(fields.iter().filter_map(|field| decimal::owner(&field.name)));
+            let is_chosen = |number, name: &String| match number < ids {
+                true => chosen_ids.is_some(),
+                false => self.types.contains_key(name) || decimals.contains(name.as_str()),
+            };
+            let names = fields.iter().map(|field| &field.name).enumerate();
+            let chosen = names
+                .filter(|&(number, name)| is_chosen(number, name))
+                .map(|(_, name)| name.clone())
+                .collect();
+            let warned = notes.warnings().iter().map(|warning| warning.doubt).collect();
+            Table { fields, ids, filter, chosen, warned }
+        };
+        Ok(Plan {
+            ids,
+            fields: vertex_fields[1..].to_vec(),
+            edge_rows: total(&edges, |survey| survey.rows),
+            vertex_rows: total(&vertices, |survey| survey.rows),
+            property_bytes: total(&vertices, |survey| survey.bytes),
+            edges: splits(edges, table(edge_fields, 2, self.edge_filter.clone())),
+            vertices: splits(vertices, table(vertex_fields, 1, None)),
+            warnings,
+        })
+    }
+
+    /// The kind of ids that `--string-ids` asks for, or a `--type` of one of their `columns`.
+    fn chosen_id_kind(&self, columns: &[(&File, &Found)]) -> Result<Option<IdKind>, Error> {
+        let mut chosen = self.string_ids.then_some(IdKind::Text);
+        for (name, kind) in columns.iter().filter_map(|(_, found)| self.types.get_key_value(&found.name)) {
+            let wanted = [IdKind::Int, IdKind::Text].into_iter().find(|ids| ids.kind() == *kind);
+            if wanted.is_none() || chosen.is_some_and(|chosen| Some(chosen) != wanted) {
+                return Err(Error::Options(format!(
+                    "--type {name}={kind}: `{name}` holds ids, and a graph's ids are all integers or all text"
+                )));
+            }
+            chosen = wanted;
+        }
+        Ok(chosen)
+    }
+
+    /// The id fields, the others and then the decimals' digits, and the names of those that cannot be held.
+    fn fields(
+        &self,
+        surveys: &[Survey],
+        id_columns: &[IdColumn],
+        ids: IdKind,
+    ) -> Result<(Vec<Field>, Vec<String>), Error> {
+        let mut fields: Vec<_> =
+            id_columns.iter().map(|column| Field::new(column.name, ids.kind())).collect();
+        let mut skipped = Vec::new();
+        for name in names(surveys) {
+            if id_columns.iter().all(|column| column.name != name) {
+                match self.kind(surveys, name)? {
+                    Some(kind) => fields.push(Field::new(name, kind)),
+                    None => skipped.push(name.to_owned()),
+                }
+            }
+        }
+        let floats = fields[id_columns.len()..].iter().filter(|field| field.kind == Kind::Float);
+        let decimals = floats.filter(|field| self.is_decimal(surveys, &field.name));
+        let digits = decimals.map(|field| Field::new(decimal::digits_name(&field.name), Kind::Text));
+        fields.extend(Vec::from_iter(digits));
+        Ok((fields, skipped))
+    }
+
+    /// Whether some file has decimals in a column, and neither another nor the user says that it has floats.
+    fn is_decimal(&self, surveys: &[Survey], name: &str) -> bool {
+        let evidence = || found(surveys, name).map(|(_, found)| &found.kind);
+        !self.types.contains_key(name)
+            && evidence().any(|evidence| matches!(evidence, Evidence::Decimal))
+            && !evidence().any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float)))
+    }
+
+    /// The narrowest kind that holds the column's values in every file.
+    fn kind(&self, surveys: &[Survey], name: &str) -> Result<Option<Kind>, Error> {
+        if decimal::owner(name).is_some() {
+            return Ok(None);
+        }
+        let mut kinds = Vec::new();
+        let sampled = sampled(surveys, name);
+        for (file, found) in found(surveys, name) {
+            match &found.kind {
+                Evidence::Declared(kind) => kinds.push((file, *kind)),
+                Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Uuid => kinds.push((file, Kind::Text)),
+                Evidence::Duration(_) => kinds.push((file, Kind::Int)),
+                Evidence::Sampled(_) => {}
+                Evidence::Unsupported => return Ok(None),
+            }
+        }
+        if let Some(&chosen) = self.types.get(name) {
+            return Ok(Some(chosen));
+        }
+        let Some(&(first, first_kind)) = kinds.first() else {
+            return Ok(Some(sampled.kind().unwrap_or(Kind::Text)));
+        };
+        let declared = kinds.iter().try_fold(first_kind, |all, &(file, kind)| {
+            let clash = || Error::at(file, format!("`{name}` is {kind} here, but {first_kind} in {first}"));
+            wider(all, kind).ok_or_else(clash)
+        })?;
+        Ok(sampled.kind().and_then(|kind| wider(declared, kind)).or(Some(declared)))
+    }
+}
+
+/// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.
+fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind, Error> {
+    refuse_bare_uuids(columns)?;
+    let mut int_file = None;
+    let mut text_file = None;
+    let mut sampled = Sample::default();
+    for &(file, Found { name, kind, .. }) in columns {
+        match kind {
+            Evidence::Declared(Kind::Int) | Evidence::Duration(_) => int_file = Some(file),
+            Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
+            Evidence::Sampled(sample) => sampled.merge(sample),
+            _ => {
+                return Err(Error::at(file, format!("the ids in `{name}` are neither integers nor strings")));
+            }
+        }
+    }
+    if let Some(chosen) = chosen {
+        return Ok(chosen);
+    }
+    match (int_file, text_file) {
+        (Some(ints), Some(texts)) => Err(Error::Options(format!(
+            "ids are integers in {ints} but strings in {texts}; --string-ids reads them all as strings"
+        ))),
+        (Some(_), None) => Ok(IdKind::Int),
+        (None, Some(_)) => Ok(IdKind::Text),
+        (None, None) => Ok(sampled.id_kind()),
+    }
+}
+
+/// Fails if some of the `columns` that become one hold durations in different units.
+fn refuse_mixed_units(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let mut durations = columns.iter().filter_map(|(file, found)| match found.kind {
+        Evidence::Duration(unit) => Some((file, &found.name, unit)),
+        _ => None,
+    });
+    let Some((first, name, its_unit)) = durations.next() else { return Ok(()) };
+    let Some((file, _, unit)) = durations.find(|&(.., unit)| unit != its_unit) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` counts {unit} here, but {its_unit} in {first}")))
+}
+
+/// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.
+fn refuse_bare_uuids(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let uuids = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid));
+    let bytes = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Declared(Kind::Bytes)));
+    let Some(((first, _), (file, Found { name, .. }))) = uuids.zip(bytes) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` is bytes here, which would not equal the UUIDs in {first}")))
+}
+
+fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {
+    surveys.iter().map(amount).fold(0, u64::saturating_add)
+}
+
+fn splits(surveys: Vec<Survey>, table: Table) -> Vec<Split> {
+    let table = Arc::new(table);
+    let mut splits = Vec::new();
+    let read: BTreeSet<_> = table.fields.iter().map(|field| &field.name).collect();
+    // By the list that some files share. It is kept too, so that no other list can come to have its address.
+    let mut blanked = BTreeMap::new();
+    for Survey { file, mut format, ranges, .. } in surveys {
+        if let Format::Csv(dialect) = &mut format {
+            // Every node is sent these, and each file may have others.
+            let names = &mut Arc::make_mut(dialect).names;
+            let (_, blanked) = blanked.entry(Arc::as_ptr(names)).or_insert_with(|| {
+                let if_read = |name: &String| if read.contains(name) { name.clone() } else { String::new() };
+                let is_all_read = names.iter().all(|name| read.contains(name));
+                (
+                    names.clone(),
+                    if is_all_read { names.clone() } else { Arc::new(names.iter().map(if_read).collect()) },
+                )
+            });
+            *names = blanked.clone();
+        }
+        let split = |range| Split { file: file.clone(), format: format.clone(), range, table: table.clone() };
+        splits.extend(ranges.into_iter().map(split));
+    }
+    splits
+}

@@ -1,0 +1,225 @@
+//! A piece of a file that one thread can read by itself.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use phantom_format::columns::{Column, Field, decimal};
+use serde::{Deserialize, Serialize};
+
+use crate::warnings::Doubt;
+use crate::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
+use phantom_filter::{Filter, Predicate};
+use phantom_store::file::File;
+
+/// This holds the usual row group, of 128 MiB, and its decoders.
+const AMPLE_ALLOWANCE: usize = 512 << 20;
+
+/// Some row groups of a Parquet file, or some bytes of a CSV file, with all that is needed to read them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Split {
+    pub(crate) file: File,
+    pub(crate) format: Format,
+    pub(crate) range: Range<u64>,
+    pub(crate) table: Arc<Table>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Format {
+    Parquet,
+    Csv(Arc<csv::Dialect>),
+}
+
+/// What to read from every file of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Table {
+    /// Ids come first. A file that lacks one of the others has NULLs there.
+    pub fields: Vec<Field>,
+    /// How many of the fields are ids, which are never NULL in a row that is kept: one for vertices, two for edges.
+    pub ids: usize,
+    pub filter: Option<String>,
+    /// The columns whose kinds the user chose, and the decimals, whose digits are kept apart. Only in those may a value lose
+    /// something, such as a leading zero.
+    pub chosen: BTreeSet<String>,
+    /// The doubts that the plan has warned of already.
+    pub warned: BTreeSet<Doubt>,
+}
+
+/// Rows of one file, as one column for each of a [`Table`]'s fields.
+pub(crate) trait Batches: Send {
+    fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error>;
+}
+
+impl Split {
+    /// Streams the rows, in as much memory as a process with no limit would want to spend.
+    pub fn read(&self) -> Chunks {
+        self.read_within(AMPLE_ALLOWANCE)
+    }
+
+    /// Streams the rows, and holds about `allowance` bytes at most beside the chunk that it returns. The same allowance
+    /// always gives the same chunks.
+    ///
+    /// A Parquet page or a row that cannot be read in so little is read if the process's memory limit has room for it,
+    /// and is otherwise an [`Error::Memory`].
+    pub fn read_within(&self, allowance: usize) -> Chunks {
+        self.read_noting(allowance, &Notes::default())
+    }
+
+    /// As [`read_within`](Self::read_within), with the `notes` that this process keeps for all splits of the plan.
+    pub fn read_noting(&self, allowance: usize, notes: &Notes) -> Chunks {
+        let mut reading = match self.open(allowance, notes) {
+            Ok(reading) => Some(reading),
+            Err(error) => return Box::new(std::iter::once(Err(error))),
+        };
+        let table = self.table.clone();
+        let file = self.file.clone();
+        Box::new(std::iter::from_fn(move || {
+            let (batches, filter) = reading.as_mut()?;
+            let keep = |columns| table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why));
+            let chunk = batches.next_batch().transpose()?.and_then(keep);
+            if chunk.is_err() {
+                reading = None;
+            }
+            Some(chunk)
+        }))
+    }
+
+    /// The same rows of a vertex table with only the properties that have these numbers. A split of the edge table is
+    /// left as it is.
+    pub fn with_properties(&self, numbers: &[usize]) -> Self {
+        if self.table.ids != 1 {
+            return self.clone();
+        }
+        let (id, properties) = self.table.fields.split_at(1);
+        let fields = id.iter().chain(numbers.iter().map(|&number| &properties[number])).cloned().collect();
+        let table = self.table.with_fields(fields);
+        Self { table: Arc::new(table), ..self.clone() }
+    }
+
+    /// The split's file, as a value that can only be compared with that of another split.
+    pub fn file(&self) -> &impl PartialEq {
+        &self.file
+    }
+
+    /// Where its file is.
+    pub fn path(&self) -> &str {
+        &self.file.path
+    }
+
+    fn open(&self, allowance: usize, notes: &Notes) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
+        let pinned = Self { file: notes.pin(&self.file)?, ..self.clone() };
+        let batches: Box<dyn Batches> = match &self.format {
+            Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
+            Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect, notes)?),
+        };
+        let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
+        Ok((batches, self.table.filter.as_deref().map(bind).transpose().map_err(bad_filter)?))
+    }
+}
+
+/// The error of an edge filter that does not suit the files.
+pub(crate) fn bad_filter(error: phantom_filter::Error) -> Error {
+    Error::Options(format!("--edge-where: {error}"))
+}
+
+impl fmt::Display for Split {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.file.fmt(f)
+    }
+}
+
+impl Table {
+    fn with_fields(&self, fields: Vec<Field>) -> Self {
+        let Self { ids, filter, chosen, warned, .. } = self;
+        Self { fields, ids: *ids, filter: filter.clone(), chosen: chosen.clone(), warned: warned.clone() }
+    }
+
+    /// The advice that ends the error for a row with no id in the column `name`.
+    pub fn advice_on_missing(&self, name: &str) -> String {
+        match self.ids {
+            1 => String::new(),
+            _ => format!("; to leave such edges out, use --edge-where '\"{name}\" IS NOT NULL'"),
+        }
+    }
+
+    /// Applies the filter to a batch, and separates its ids from its properties.
+    fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Predicate>) -> Result<Chunk, String> {
+        if let Some(filter) = filter {
+            let position = |name: &str| self.fields.iter().position(|field| field.name == name);
+            let keep =
+                filter.select(columns[0].len(), |name| &columns[position(name).expect("it was planned")]);
+            let keep = keep.map_err(|error| bad_filter(error).to_string())?;
+            columns = columns[..self.ids].iter().map(|ids| ids.filter(&keep)).collect();
+            if let Some((_, Field { name, .. })) =
+                columns.iter().zip(&self.fields).find(|(ids, _)| ids.null_count() > 0)
+            {
+                return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
+            }
+        }
+        let mut next_ids = || match columns.remove(0) {
+            Column::Int(ids) => Ids::Int(ids.into_parts().1.into()),
+            ids => Ids::Text(ids.to_strings().expect("ids are planned as integers or text")),
+        };
+        Ok(match self.ids {
+            1 => Chunk::Vertices { ids: next_ids(), columns },
+            _ => Chunk::Edges { src: next_ids(), dst: next_ids() },
+        })
+    }
+}
+
+impl Plan {
+    /// Which files are read, and for what. It leaves out warnings, estimates and cuts, and is the same on any machine. Its
+    /// hash is stored, so its JSON must not change from one release to the next.
+    pub fn identity(&self) -> impl Serialize {
+        [&self.edges, &self.vertices].map(|splits| {
+            let mut files = Vec::from_iter(splits.iter().map(|split| &split.file));
+            files.dedup();
+            let files = Vec::from_iter(files.into_iter().map(|file| (&file.path, file.len, &file.version)));
+            let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
+                Format::Csv(dialect) => Some(&dialect.names),
+                Format::Parquet => None,
+            }));
+            let table = splits.first().map(|Split { table, .. }| {
+                let columns = table.fields.iter().map(|field| (&field.name, field.kind.to_string()));
+                (Vec::from_iter(columns), &table.filter, &table.chosen)
+            });
+            (files, headers, table)
+        })
+    }
+
+    /// The plan as any machine would have made it, for comparing with another. It is not fit to be read.
+    pub fn without_stamps(&self) -> Self {
+        let mut plan = self.clone();
+        plan.edges
+            .iter_mut()
+            .chain(&mut plan.vertices)
+            .for_each(|split| (split.file.stamp, split.file.root) = (None, None));
+        plan
+    }
+
+    /// The same plan with each text file as one split, unless it is so already. Where a later split's first row starts is a
+    /// guess, and a wrong one can show as any mistake in the rows. So a reading that fails is repeated with this.
+    pub fn uncut(&self) -> Option<Self> {
+        let mut plan = self.clone();
+        for splits in [&mut plan.edges, &mut plan.vertices] {
+            splits.dedup_by(|later, first| {
+                let is_joined = first.format != Format::Parquet && first.file == later.file;
+                if is_joined {
+                    first.range.end = later.range.end;
+                }
+                is_joined
+            });
+        }
+        (plan.edges.len() + plan.vertices.len() < self.edges.len() + self.vertices.len()).then_some(plan)
+    }
+
+    /// Leaves out the properties whose names are not `wanted`, so that they are never read.
+    pub fn keep_columns(&mut self, wanted: impl Fn(&str) -> bool) {
+        self.fields.retain(|field| wanted(decimal::owner(&field.name).unwrap_or(&field.name)));
+        let Some(first) = self.vertices.first() else { return };
+        let fields = [&first.table.fields[..1], &self.fields].concat();
+        let table = Arc::new(first.table.with_fields(fields));
+        self.vertices.iter_mut().for_each(|split| split.table = table.clone());
+    }
+}

@@ -1,0 +1,120 @@
+//! What is learned of each file before any is read in full.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use phantom_format::columns::Kind;
+
+use crate::csv::value::Sample;
+use crate::split::Format;
+use crate::{Error, MissingHeader, Notes};
+use phantom_store::file::File;
+
+/// What one file holds.
+pub struct Survey {
+    pub file: File,
+    pub format: Format,
+    /// Among the [surveys](super::surveys) of a table, only those that no earlier file has in the same form.
+    pub columns: Vec<Found>,
+    pub ranges: Vec<Range<u64>>,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+/// How much memory a survey may take. Light ones run side by side. One that finds its file too heavy for that ends with
+/// any outcome, and is repeated by itself.
+#[derive(Clone)]
+pub struct Weight(Option<Arc<AtomicBool>>);
+
+impl Weight {
+    pub fn light() -> Self {
+        Self(Some(Arc::default()))
+    }
+
+    pub fn any() -> Self {
+        Self(None)
+    }
+
+    /// Fails in a light survey, which has found that its file is not.
+    pub fn allow_heavy(&self, file: &File) -> Result<(), Error> {
+        let Some(was_exceeded) = &self.0 else { return Ok(()) };
+        was_exceeded.store(true, Relaxed);
+        Err(Error::at(file, "it must be surveyed by itself"))
+    }
+
+    pub fn was_exceeded(&self) -> bool {
+        self.0.as_ref().is_some_and(|was_exceeded| was_exceeded.load(Relaxed))
+    }
+}
+
+/// What the surveys of one table's files share.
+pub struct Reading<'a> {
+    pub ids: &'a [IdColumn<'a>],
+    pub missing_header: Option<MissingHeader>,
+    /// Where they put their doubts.
+    pub notes: &'a Notes,
+}
+
+/// One column of one file, and of the later files that have it in the same form.
+pub struct Found {
+    pub name: String,
+    pub kind: Evidence,
+    /// Where its first word for NULL was sampled, if that was in one of the later files.
+    pub null_spelled_in: Option<Arc<File>>,
+}
+
+/// What is known of a column's kind.
+pub enum Evidence {
+    /// The file says so.
+    Declared(Kind),
+    /// The file declares decimals that have a fraction.
+    Decimal,
+    /// The file declares integers, and its writer says that they count this unit of time.
+    Duration(&'static str),
+    /// The file declares UUIDs, which are read as text.
+    Uuid,
+    /// Values were sampled; there may have been none.
+    Sampled(Sample),
+    /// The file declares a type that no [`Kind`] holds.
+    Unsupported,
+}
+
+/// A column of ids, which every file of its table must have.
+pub struct IdColumn<'a> {
+    /// The flag that names the column, which is also its name if that flag is not given.
+    pub flag: &'static str,
+    pub name: &'a str,
+}
+
+impl<'a> IdColumn<'a> {
+    pub fn new(flag: &'static str, chosen: &'a Option<String>) -> Self {
+        Self { flag, name: chosen.as_deref().unwrap_or(flag) }
+    }
+}
+
+/// Every column's name, in order of first appearance.
+pub fn names(surveys: &[Survey]) -> Vec<&str> {
+    let mut seen = BTreeSet::new();
+    let all = surveys.iter().flat_map(|survey| &survey.columns).map(|column| column.name.as_str());
+    all.filter(|name| seen.insert(*name)).collect()
+}
+
+/// The column called `name` in each file that is the first to have it in some form.
+pub fn found<'a>(surveys: &'a [Survey], name: &'a str) -> impl Iterator<Item = (&'a File, &'a Found)> {
+    surveys
+        .iter()
+        .filter_map(move |survey| Some((&survey.file, survey.columns.iter().find(|c| c.name == name)?)))
+}
+
+/// All that was sampled of the column called `name`.
+pub fn sampled(surveys: &[Survey], name: &str) -> Sample {
+    let mut all = Sample::default();
+    for (_, found) in found(surveys, name) {
+        if let Evidence::Sampled(sample) = &found.kind {
+            all.merge(sample);
+        }
+    }
+    all
+}

@@ -1,0 +1,177 @@
+//! The surveys of all of a table's files, in memory that does not grow with both files and columns.
+//!
+//! Files are surveyed several at a time, and each survey is at once folded into the earlier ones. Text files with the same
+//! names share one list of them, and a survey keeps only the columns that it is the first to have in that form.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use crate::split::Format;
+use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight};
+use crate::{Error, csv, parquet};
+use phantom_store::file::File;
+
+/// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
+const SAMPLE_BYTES: u64 = 32 << 20;
+/// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
+const SURVEY_THREADS: usize = 16;
+/// What the columns of a load's tables may take. One heavy survey fits beside this in the 128 MiB of a load's request.
+pub const MOST_COLUMN_BYTES: usize = 40 << 20;
+/// A file may take so much of its own beside that, as it does for its path.
+const FILE_BYTES: usize = 1 << 10;
+/// What a short string takes apart from its letters.
+const STRING_BYTES: usize = size_of::<String>() + 16;
+
+/// Surveys the files that have anything in them. `is_read` says whether a column other than the ids is wanted. What
+/// their columns take is subtracted from `room`.
+pub fn survey_table(
+    files: &[File],
+    reading: &Reading,
+    is_read: impl Fn(&str) -> bool,
+    room: &mut usize,
+) -> Result<Vec<Survey>, Error> {
+    let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
+    let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
+    let survey = |file: &File, weight: &Weight| {
+        if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
+            parquet::survey(file, weight).map(Some)
+        } else {
+            csv::survey(file, reading, if is_small { share.max(file.len) } else { share }, weight)
+        }
+    };
+    let survey_if_light = |file: &File| {
+        let weight = Weight::light();
+        Some(survey(file, &weight)).filter(|_| !weight.was_exceeded())
+    };
+    let mut folded = Folded::default();
+    for files in files.chunks(SURVEY_THREADS) {
+        let outcomes = std::thread::scope(|scope| {
+            let threads = Vec::from_iter(files.iter().map(|file| scope.spawn(|| survey_if_light(file))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect("a survey does not panic")))
+        });
+        for (file, outcome) in files.iter().zip(outcomes) {
+            let Some(survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
+            if survey.format == Format::Parquet {
+                check_names(file, survey.columns.iter().map(|column| &column.name), reading.ids)?;
+            }
+            *room = room.checked_sub(folded.add(survey)).ok_or_else(|| {
+                let advice = "give them the same header, or fewer columns or shorter names";
+                Error::at(
+                    file,
+                    format!("the table's files list too many or too long columns in all; {advice}"),
+                )
+            })?;
+        }
+    }
+    let mut surveys = folded.surveys;
+    csv::agree_on_nulls(&mut surveys);
+    csv::headers::settle(&mut surveys, reading, is_read)?;
+    let mut checked = BTreeSet::new();
+    for Survey { file, format, .. } in &surveys {
+        if let Format::Csv(dialect) = format
+            && checked.insert(Arc::as_ptr(&dialect.names))
+        {
+            check_names(file, dialect.names.iter(), reading.ids)?;
+        }
+    }
+    Ok(surveys)
+}
+
+#[derive(Default)]
+struct Folded {
+    surveys: Vec<Survey>,
+    names: BTreeSet<Arc<Vec<String>>>,
+    /// For each column that is kept, a hash of its name, the number of its survey, and its number there.
+    columns: BTreeSet<(u64, u32, u32)>,
+    hasher: RandomState,
+}
+
+impl Folded {
+    /// Adds the survey of the next file, and returns how many bytes of it are kept.
+    fn add(&mut self, mut survey: Survey) -> usize {
+        let mut bytes = 0;
+        if let Format::Csv(dialect) = &mut survey.format {
+            bytes += dialect.names.len().saturating_sub(FILE_BYTES);
+            match self.names.get(&dialect.names) {
+                Some(known) => Arc::make_mut(dialect).names = known.clone(),
+                None => {
+                    bytes += dialect.names.iter().map(|name| STRING_BYTES + name.len()).sum::<usize>();
+                    self.names.insert(dialect.names.clone());
+                }
+            }
+        }
+        let file = Arc::new(survey.file.clone());
+        let unnamed = unnamed_width(&survey);
+        let number = self.surveys.len() as u32;
+        let mut kept = Vec::new();
+        for column in std::mem::take(&mut survey.columns) {
+            let hash = self.hasher.hash_one((&column.name, unnamed));
+            let alike = self.columns.range((hash, 0, 0)..(hash, number, 0));
+            let mut alike = alike.map(|&(_, survey, column)| (survey as usize, column as usize));
+            let is_same = |&(earlier, position): &(usize, usize)| {
+                let earlier: &Survey = &self.surveys[earlier];
+                unnamed_width(earlier) == unnamed && earlier.columns[position].is_like(&column)
+            };
+            if let Some((earlier, position)) = alike.find(is_same) {
+                self.surveys[earlier].columns[position].absorb(&column, &file);
+            } else {
+                bytes += size_of::<Found>() + 2 * STRING_BYTES + column.name.len();
+                self.columns.insert((hash, number, kept.len() as u32));
+                kept.push(column);
+            }
+        }
+        kept.shrink_to_fit();
+        self.surveys.push(Survey { columns: kept, ..survey });
+        bytes
+    }
+}
+
+/// How many columns a file has, if it has no header. All such files of one width are later given the same names.
+fn unnamed_width(survey: &Survey) -> Option<usize> {
+    match &survey.format {
+        Format::Csv(dialect) if !dialect.has_header => Some(dialect.names.len()),
+        _ => None,
+    }
+}
+
+impl Found {
+    fn is_like(&self, other: &Self) -> bool {
+        self.name == other.name
+            && match (&self.kind, &other.kind) {
+                (Evidence::Declared(mine), Evidence::Declared(theirs)) => mine == theirs,
+                (Evidence::Duration(mine), Evidence::Duration(theirs)) => mine == theirs,
+                (mine, theirs) => discriminant(mine) == discriminant(theirs),
+            }
+    }
+
+    /// Adds what was sampled of a like column in a later `file`.
+    fn absorb(&mut self, other: &Self, file: &Arc<File>) {
+        if let (Evidence::Sampled(mine), Evidence::Sampled(theirs)) = (&mut self.kind, &other.kind) {
+            if mine.spelled_null.is_none() && theirs.spelled_null.is_some() {
+                self.null_spelled_in = Some(file.clone());
+            }
+            mine.merge(theirs);
+        }
+    }
+}
+
+fn check_names<'a>(
+    file: &File,
+    names: impl Iterator<Item = &'a String>,
+    ids: &[IdColumn],
+) -> Result<(), Error> {
+    let names: Vec<_> = names.map(String::as_str).collect();
+    let mut seen = BTreeSet::new();
+    if let Some(name) = names.iter().find(|&&name| !seen.insert(name)) {
+        return Err(Error::at(file, format!("two columns are called `{name}`")));
+    }
+    match ids.iter().find(|id| !seen.contains(id.name)) {
+        None => Ok(()),
+        Some(IdColumn { flag, name }) => Err(Error::at(
+            file,
+            format!("there is no column `{name}`; choose one with --{flag} from: {}", names.join(", ")),
+        )),
+    }
+}

@@ -1,0 +1,77 @@
+//! Files are read as their authors meant them, and a bad one is an error that says where.
+
+mod csv;
+mod decimals;
+mod folders;
+mod forged_errors;
+mod guesses;
+mod parquet;
+mod parquet_types;
+mod versions;
+
+use std::fs;
+
+use phantom_format::columns::{Column, Value};
+use phantom_tables::{Chunk, Error, Input, Plan, Split};
+use tempfile::TempDir;
+
+/// A temporary folder of input files.
+struct Files(TempDir);
+
+impl Files {
+    fn new(files: &[(&str, &[u8])]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, bytes) in files {
+            let path = folder.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        Self(folder)
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.0.path().join(name).display().to_string()
+    }
+
+    /// The input whose edges are at `e` and whose vertices, if there are any, are at `v`.
+    fn input(&self) -> Input {
+        let vertices = Some(self.path("v")).filter(|path| fs::exists(path).unwrap());
+        Input { edges: vec![self.path("e")], vertices: Vec::from_iter(vertices), ..Input::default() }
+    }
+}
+
+/// Every edge and then every vertex, as its values with spaces between. Strings are in quotes.
+fn rows(input: &Input) -> Result<Vec<String>, Error> {
+    rows_of(&input.plan()?)
+}
+
+fn rows_of(plan: &Plan) -> Result<Vec<String>, Error> {
+    let mut rows = Vec::new();
+    for chunk in plan.edges.iter().chain(&plan.vertices).flat_map(Split::read) {
+        let columns: Vec<Column> = match chunk? {
+            Chunk::Edges { src, dst } => vec![src.into(), dst.into()],
+            Chunk::Vertices { ids, columns } => {
+                let visible = columns.into_iter().zip(&plan.fields).filter(|(_, field)| field.is_visible());
+                std::iter::once(ids.into()).chain(visible.map(|(column, _)| column)).collect()
+            }
+        };
+        let row = |row| columns.iter().map(|column| show(column.get(row))).collect::<Vec<_>>().join(" ");
+        rows.extend((0..columns[0].len()).map(row));
+    }
+    Ok(rows)
+}
+
+fn show(value: Value) -> String {
+    match value {
+        Value::Null => "NULL".to_owned(),
+        Value::Int(value) => value.to_string(),
+        Value::Float(value) => format!("{value:?}"),
+        Value::String(text) => format!("'{}'", String::from_utf8_lossy(text)),
+    }
+}
+
+#[track_caller]
+fn assert_refused(input: &Input, clue: &str) {
+    let error = rows(input).map(|rows| rows.len()).unwrap_err().to_string();
+    assert!(error.contains(clue), "{error:?} does not say {clue:?}");
+}
