@@ -1,7 +1,5 @@
 //! Calls over real sockets, and who may make them.
 
-mod simulated;
-
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -133,7 +131,8 @@ async fn a_session_carries_messages_both_ways_and_shows_its_end() {
 #[test]
 fn a_call_waits_for_a_slow_server_but_not_for_a_silent_one() {
     let network = || {
-        Network::over(simulated::Turmoil, Secret::new(SECRET)).with_silence_timeout(Duration::from_secs(1))
+        Network::over(crate::simulated::Turmoil, Secret::new(SECRET))
+            .with_silence_timeout(Duration::from_secs(1))
     };
     let mut sim = turmoil::Builder::new().simulation_duration(Duration::from_secs(60)).rng_seed(0).build();
     sim.host("server", move || async move {

@@ -1,7 +1,5 @@
 //! The exchange on a simulated network that goes wrong.
 
-mod simulated;
-
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -55,7 +53,7 @@ where
             let outcomes = outcomes.clone();
             let listening = listening.clone();
             async move {
-                let network = Network::over(simulated::Turmoil, Secret::new("test"));
+                let network = Network::over(crate::simulated::Turmoil, Secret::new("test"));
                 let mesh = Mesh::new(network.clone(), MeshConfig::default());
                 tokio::spawn(Server::new().mesh(&mesh).serve(network.listen(&"0.0.0.0:7000".into()).await?));
                 // As in a real cluster, no member is named in an exchange before it listens.

@@ -1,0 +1,5 @@
+//! The tests of the stored formats, in one binary so that they are linked once.
+
+mod columns;
+mod graph;
+mod versions;

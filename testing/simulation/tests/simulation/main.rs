@@ -1,0 +1,5 @@
+//! The simulation's tests, in one binary so that they are linked once.
+
+mod links;
+mod seeds;
+mod sick_disks;
