@@ -172,7 +172,8 @@ impl CommonFlags {
             .name
             .clone()
             .unwrap_or_else(|| format!("{machine}-{}", dir.file_name().unwrap_or_default().display()));
-        Ok(Process { id, machine, pid: std::process::id(), dir: dir.display().to_string(), command, url })
+        let dir = dir.display().to_string();
+        Ok(Process { id, machine, pid: std::process::id(), dir, command, url, ..Process::default() })
     }
 }
 

@@ -42,6 +42,12 @@ pub struct Process {
     pub id: String,
     /// Its failure domain.
     pub machine: String,
+    /// The rack or zone of that machine, if it was given one.
+    #[serde(default)]
+    pub rack: Option<String>,
+    /// Whether the machine may be taken away at any time, with all of its kind.
+    #[serde(default)]
+    pub spot: bool,
     /// Its process id on that machine.
     pub pid: u32,
     /// Its folder.
