@@ -44,13 +44,21 @@ class Cluster:
         string_ids: bool = False,
         types: Mapping[str, str] | None = None,
         missing_header: str | None = None,
+        header: bool | None = None,
+        delimiter: str | None = None,
+        comment: str | None = None,
+        quote: str | None = None,
+        escape: str | None = None,
+        null: str | Iterable[str] = (),
+        allow_empty: bool = False,
+        allow_unmatched: bool = False,
         mirroring: Mirroring | None = None,
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
 
         A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
         or a list of any of these. `edges` may also be a NetworkX graph.
-        The other arguments are the flags of `phantom load`.
+        The other arguments are the flags of `phantom load`, and `header=False` is `--no-header`.
         """
         if not isinstance(edge_where, str | None):
             # False, or a list with nothing in it, would leave the flag out and load every edge.
@@ -76,6 +84,15 @@ class Cluster:
                 string_ids=string_ids,
                 type=[f"{column}={kind}" for column, kind in (types or {}).items()],
                 missing_header=missing_header,
+                header=bool(header),
+                no_header=header is not None and not header,
+                delimiter=delimiter,
+                comment=comment,
+                quote=quote,
+                escape=escape,
+                null=null if isinstance(null, str) else list(null),
+                allow_empty=allow_empty,
+                allow_unmatched=allow_unmatched,
                 mirroring=mirroring,
             )
         for warning in described["warnings"]:

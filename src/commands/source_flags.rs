@@ -44,12 +44,39 @@ struct Tables {
     /// Read CSV ids as strings, even if they look like numbers
     #[arg(long)]
     string_ids: bool,
-    /// Give a column's type instead of having it guessed, such as zip=text
+    /// Give a column's type instead of having it inferred, such as zip=text
     #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_pair)]
     types: Vec<(String, String)>,
     /// Where it is in doubt, whether a CSV file without a header shares that of the others, or has its ids first
     #[arg(long, value_name = "HOW", value_parser = ["shared", "positions"])]
     missing_header: Option<String>,
+    /// The first line of each text file is a header
+    #[arg(long, conflicts_with = "no_header")]
+    header: bool,
+    /// The first line of a text file is a row, and its ids come first
+    #[arg(long)]
+    no_header: bool,
+    /// The character between fields, such as ';', '\t' or '\x01'
+    #[arg(long, value_name = "C")]
+    delimiter: Option<String>,
+    /// Lines that start with this character are comments; with '', none is
+    #[arg(long, value_name = "C")]
+    comment: Option<String>,
+    /// The character that quotes a field; with '', none does [default: "]
+    #[arg(long, value_name = "C")]
+    quote: Option<String>,
+    /// The character before a quote, a delimiter or a line break that is part of a field, such as '\'
+    #[arg(long, value_name = "C")]
+    escape: Option<String>,
+    /// A word for NULL in text files; may be repeated. With '', no word is
+    #[arg(long, value_name = "TEXT", allow_negative_numbers = true)]
+    null: Vec<String>,
+    /// Load even if --edge-where keeps no row
+    #[arg(long)]
+    allow_empty: bool,
+    /// Load even if no id in the vertex table is an end of any edge
+    #[arg(long)]
+    allow_unmatched: bool,
 }
 
 impl SourceFlags {
@@ -91,6 +118,14 @@ impl Tables {
             string_ids: self.string_ids,
             types,
             missing_header: self.missing_header,
+            header: (self.header || self.no_header).then_some(self.header),
+            delimiter: self.delimiter,
+            comment: self.comment,
+            quote: self.quote,
+            escape: self.escape,
+            null: self.null,
+            allow_empty: self.allow_empty,
+            allow_unmatched: self.allow_unmatched,
             roots: None,
         })
     }

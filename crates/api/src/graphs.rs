@@ -60,6 +60,30 @@ pub struct Files {
     /// other files, and `positions` has ids come first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_header: Option<String>,
+    /// Whether the first line of a CSV file is a header, if it does not name the id columns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub header: Option<bool>,
+    /// The character between a CSV file's fields. A space stands for any run of spaces and tabs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delimiter: Option<String>,
+    /// The character that starts a comment in a CSV file, or the empty string if no line is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
+    /// The character that quotes a field, or the empty string if none does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quote: Option<String>,
+    /// The character before a quote, a delimiter or a line break that is part of a field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escape: Option<String>,
+    /// The words for NULL in CSV files. One may be given without a list, and the empty one says that there is none.
+    #[serde(default, deserialize_with = "one_or_many", skip_serializing_if = "Vec::is_empty")]
+    pub null: Vec<String>,
+    /// Loads a graph even if `edge_where` keeps none of its rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_empty: bool,
+    /// Loads a graph even if no id in its vertex table is an end of any edge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_unmatched: bool,
     /// The folders in which every file on a disk must lie, unless the operator asks. No client can send them.
     #[serde(skip)]
     pub roots: Option<Vec<String>>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::Source;
-use phantom_tables::{Input, READERS_VERSION};
+use phantom_tables::{Input, READERS_VERSION, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::tables::Ticket;
@@ -39,10 +39,15 @@ pub struct Planned {
 
 impl Planned {
     /// The next leader may be on another machine, or of another release, and must know the input again.
-    fn new(source: Source, missing_header: Option<&str>) -> Self {
+    fn new(source: Source, missing_header: Option<&str>, text: &TextOptions) -> Self {
         let (fingerprint, former_fingerprint) = match &source {
             Source::Files(plan) => (
-                Fingerprint::of(&(plan.identity(), missing_header)).read_by(READERS_VERSION),
+                // Without options it is what releases stored that had none.
+                match *text == TextOptions::default() {
+                    true => Fingerprint::of(&(plan.identity(), missing_header)),
+                    false => Fingerprint::of(&(plan.identity(), missing_header, text)),
+                }
+                .read_by(READERS_VERSION),
                 Fingerprint::of(&Source::Files(plan.without_stamps())),
             ),
             other => (Fingerprint::of(other), Fingerprint::of(other)),
@@ -54,10 +59,13 @@ impl Planned {
 /// Blocks on files, or on S3.
 pub fn plan(source: api::Source) -> Result<Planned, String> {
     let mut missing_header = None;
+    let mut text = TextOptions::default();
     let source = match source {
         api::Source::Files(files) => {
             missing_header = files.missing_header.clone();
-            input(files)?.plan().map(Source::Files).map_err(|error| error.to_string())?
+            let input = input(files)?;
+            text = input.text.clone();
+            input.plan().map(Source::Files).map_err(|error| error.to_string())?
         }
         api::Source::Generated(generated) => {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
@@ -70,7 +78,7 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
-    Ok(Planned::new(source, missing_header.as_deref()))
+    Ok(Planned::new(source, missing_header.as_deref(), &text))
 }
 
 /// The generator that a client asked for.
@@ -92,6 +100,14 @@ pub fn input(files: Files) -> Result<Input, String> {
         string_ids,
         types,
         missing_header,
+        header,
+        delimiter,
+        comment,
+        quote,
+        escape,
+        null: nulls,
+        allow_empty,
+        allow_unmatched,
         roots,
     } = files;
     let types = types.into_iter().map(|(column, kind)| match kind.parse() {
@@ -108,6 +124,9 @@ pub fn input(files: Files) -> Result<Input, String> {
         string_ids,
         types: types.collect::<Result<_, _>>()?,
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,
+        text: TextOptions { header, delimiter, comment, quote, escape, nulls },
+        allow_empty,
+        allow_unmatched,
         roots,
     })
 }
@@ -130,9 +149,12 @@ mod tests {
         let table = json!([[["src", "integer"], ["dst", "integer"]], null, []]);
         assert_eq!(identity, json!([[[[path, 12, version]], [["src", "dst"]], table], [[], [], null]]));
 
-        let before = Planned::new(Source::Files(plan.clone()), None);
+        let plain = TextOptions::default();
+        let before = Planned::new(Source::Files(plan.clone()), None, &plain);
+        let told = TextOptions { nulls: vec!["2".into()], ..TextOptions::default() };
+        assert_ne!(Planned::new(Source::Files(plan.clone()), None, &told).fingerprint, before.fingerprint);
         plan.warnings.push("a new warning".into());
         plan.edge_rows += 1;
-        assert_eq!(Planned::new(Source::Files(plan), None).fingerprint, before.fingerprint);
+        assert_eq!(Planned::new(Source::Files(plan), None, &plain).fingerprint, before.fingerprint);
     }
 }

@@ -138,6 +138,7 @@ impl Spec {
             edge_rows: self.edges,
             vertex_rows: vertices,
             property_bytes: vertices * self.row_bytes(Table::Vertices),
+            checks: Default::default(),
             warnings: Vec::new(),
         })
     }

@@ -2,7 +2,6 @@
 
 use futures::channel::oneshot;
 use phantom_bsp::{Error, Gathered, Host, Result, Sums};
-use phantom_tables::Warning;
 use phantom_transport::Exchange;
 use tracing::debug;
 
@@ -202,9 +201,9 @@ async fn summarise(
             },
         )
     });
-    let gathered = (Gathered(local_shards.collect()), Gathered(loader.notes.warnings()));
+    let gathered = Gathered(local_shards.collect());
     let contribution = (gathered, Sums([&counts[..], &[packed.distinct_edges]].concat()));
-    let ((Gathered(mut shards), Gathered(warnings)), Sums(sums)) = rounds.reduce(contribution).await?;
+    let (Gathered(mut shards), Sums(sums)) = rounds.reduce(contribution).await?;
     let [rows, self_loops, edges] = sums.try_into().map_err(|_| Error::malformed())?;
     shards.sort_unstable_by_key(|&(shard, _)| shard);
     Ok(Summary {
@@ -213,7 +212,6 @@ async fn summarise(
         repeated_edges: rows - self_loops - edges,
         self_loops,
         by_community: false,
-        warnings: Warning::first_of_each(warnings),
         shards: shards.into_iter().map(|(_, summary)| summary).collect(),
     })
 }

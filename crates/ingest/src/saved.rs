@@ -19,7 +19,7 @@ pub const EDGES_READ: f64 = 0.4;
 #[derive(Clone, Default)]
 pub struct Saved {
     work: Arc<Mutex<Option<SavedWork>>>,
-    /// These outlast an attempt too, since a later one does not read again the lines that raised a doubt.
+    /// These outlast an attempt too, so that a later one reads the same versions of the files.
     pub(crate) notes: Notes,
 }
 
@@ -55,9 +55,7 @@ impl Saved {
     pub(crate) async fn resume(self, loader: &Loader) -> OwnedMutexGuard<Option<SavedWork>> {
         let mut guard = self.work.lock_owned().await;
         let split_count = loader.source.split_count();
-        if guard.take_if(|work| work.split_count != split_count).is_some() {
-            self.notes.forget_warnings();
-        }
+        guard.take_if(|work| work.split_count != split_count);
         let work = guard.get_or_insert_with(|| SavedWork {
             edges: Edges::new(loader),
             placement: Backup::default(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_tables::{Chunks, IdKind, Notes, Original, Plan};
+use phantom_tables::{Checks, Chunks, IdKind, Notes, Original, Plan};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -126,6 +126,11 @@ impl Source {
     /// What its user should know of how it is read.
     pub fn warnings(&self) -> &[String] {
         with_plan!(self, plan => &plan.warnings)
+    }
+
+    /// What must hold once all ids have been read.
+    pub(crate) fn checks(&self) -> Checks {
+        with_plan!(self, plan => plan.checks)
     }
 
     /// Whether ids are strings.

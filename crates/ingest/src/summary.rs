@@ -15,9 +15,6 @@ pub struct Summary {
     pub self_loops: u64,
     /// Whether vertices were placed by their communities, and not by the hash of their keys.
     pub by_community: bool,
-    /// What its user should know of lines that the plan's samples did not meet.
-    #[serde(default)]
-    pub warnings: Vec<String>,
     /// One for each shard, in order.
     pub shards: Vec<ShardSummary>,
 }

@@ -5,7 +5,7 @@
 //! where each of its rows is to go.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Sums};
 use phantom_tables::{Chunk, Ids};
 
 use crate::budget::Portion;
@@ -30,13 +30,15 @@ pub struct RowLocations {
     replies: SpillBuffer,
 }
 
-/// Reads the ids, adds their vertices to `vertices`, and refuses an id that is repeated.
+/// Reads the ids, adds their vertices to `vertices`, which has the ends of all edges, and refuses an id that is repeated.
+/// Then it makes the plan's checks.
 pub async fn read(
     loader: &Loader,
     rounds: &mut Rounds,
     vertices: &VertexTables<'_>,
     string_ids: Option<&StringIds>,
 ) -> Result<Requests> {
+    let ends = vertices.sizes();
     let round = ReadIds {
         loader,
         reader: SplitReader::new(loader.splits(Table::Vertices)),
@@ -49,6 +51,20 @@ pub async fn read(
         },
     };
     rounds.run(&round).await?;
+    let checks = loader.source.checks();
+    if checks.are_needed() {
+        let mut counts = vec![0; 3];
+        for (has_row, ends) in round.has_row.iter().zip(ends) {
+            let has_row = has_row.lock();
+            // Ordinals are given in order of arrival, so the ends have the first.
+            let rows_among = |first: usize| has_row.iter().take(first).filter(|&&has_row| has_row).count();
+            let own = [ends, rows_among(usize::MAX), rows_among(ends)];
+            counts.iter_mut().zip(own).for_each(|(count, own)| *count += own as u64);
+        }
+        let Sums(sums) = rounds.reduce(Sums(counts)).await?;
+        let [ends, rows, shared] = sums.try_into().map_err(|_| Error::malformed())?;
+        checks.judge(ends, rows, shared).map_err(|error| Error::Input(error.to_string()))?;
+    }
     Ok(round.requests)
 }
 

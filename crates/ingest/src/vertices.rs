@@ -60,6 +60,11 @@ impl<'a> VertexTables<'a> {
         self.loader.check_shard_size(table.len())
     }
 
+    /// How many vertices each local shard has so far.
+    pub fn sizes(&self) -> Vec<usize> {
+        self.tables.iter().map(|table| table.lock().len()).collect()
+    }
+
     /// Ranks the vertices, once all have arrived.
     pub async fn rank(self, rounds: &mut Rounds) -> Result<Vertices> {
         let Self { loader, tables } = self;

@@ -5,12 +5,13 @@
 //! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read, as
 //!    `unfinished` does those that are still being written.
 //!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
-//!    into [`Split`]s, and `warnings` says which of its guesses may be wrong.
+//!    into [`Split`]s, and `ambiguities` refuses columns that could be read in two ways.
 //! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
 //!    `phantom_store` fetches the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
-//!    that was planned, and [`Notes`] gather the doubts that only a whole reading can raise. Machines that may have
+//!    that was planned, and [`Notes`] keep it for each process. Machines that may have
 //!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
 
+mod ambiguities;
 mod csv;
 mod lake;
 mod listing;
@@ -23,8 +24,8 @@ mod plan;
 mod split;
 mod survey;
 mod surveys;
+mod text_options;
 mod unfinished;
-mod warnings;
 
 use std::collections::BTreeMap;
 
@@ -36,7 +37,7 @@ pub use notes::Notes;
 pub use original::Original;
 pub use phantom_store::{Digest, Error};
 pub use split::Split;
-pub use warnings::Warning;
+pub use text_options::TextOptions;
 
 /// The files of a graph, and how to read them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,6 +61,12 @@ pub struct Input {
     pub types: BTreeMap<String, Kind>,
     /// How to read a text file that has no header. Without this, one that could be read in two ways is refused.
     pub missing_header: Option<MissingHeader>,
+    /// How text files are written.
+    pub text: TextOptions,
+    /// Whether `edge_filter` may keep none of the rows.
+    pub allow_empty: bool,
+    /// Whether the vertex table may have none of the edges' ends.
+    pub allow_unmatched: bool,
     /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
     pub roots: Option<Vec<String>>,
 }
@@ -86,7 +93,7 @@ impl std::str::FromStr for MissingHeader {
 }
 
 /// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
-pub const READERS_VERSION: u32 = 1;
+pub const READERS_VERSION: u32 = 2;
 
 /// The type of a graph's ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,8 +131,40 @@ pub struct Plan<S = Split> {
     pub vertex_rows: u64,
     /// About how many bytes the vertex table takes, uncompressed.
     pub property_bytes: u64,
-    /// For the user: columns that are left out, and guesses that may be wrong.
+    /// What must hold once all ids have been read.
+    pub checks: Checks,
+    /// For the user: what is left out, which changes no answer.
     pub warnings: Vec<String>,
+}
+
+/// Mistakes that only all of a graph's ids together can show.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checks {
+    /// Whether some edge must pass the filter.
+    pub keeps_an_edge: bool,
+    /// Whether, if there are edges and vertices, one of those must be an end.
+    pub shares_an_id: bool,
+}
+
+impl Checks {
+    /// Whether there is anything to check.
+    pub fn are_needed(self) -> bool {
+        self.keeps_an_edge || self.shares_an_id
+    }
+
+    /// Fails unless they hold of a graph whose edges have so many `ends` and whose vertex table has so many `rows`, of
+    /// which so many are `shared`.
+    pub fn judge(self, ends: u64, rows: u64, shared: u64) -> Result<(), Error> {
+        let reason = if self.keeps_an_edge && ends == 0 {
+            "--edge-where keeps none of the edge table's rows; if the graph is to have no edges, pass --allow-empty"
+        } else if self.shares_an_id && ends > 0 && rows > 0 && shared == 0 {
+            "no id in the vertex table is an end of any edge; name the column that has the same ids, spelled the same way, \
+             with --id, or pass --allow-unmatched"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Options(reason.to_owned()))
+    }
 }
 
 impl Plan {

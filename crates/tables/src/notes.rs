@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::warnings::{Doubt, Warning};
 use crate::{Digest, Error, Original};
 use phantom_store::file::File;
 use phantom_store::stamp::Stamp;
 
-/// The versions of the files that a process has read for one plan, and its doubts about their lines. Clones share them.
+/// The versions of the files that a process has read for one plan. Clones share them.
 #[derive(Clone, Default)]
 pub struct Notes(Arc<Mutex<Noted>>);
 
@@ -20,21 +19,9 @@ struct Noted {
     stamps: BTreeMap<String, Stamp>,
     /// By path, for the files that have been hashed whole.
     digests: BTreeMap<String, Digest>,
-    /// The first line, by file and offset, that has raised each doubt.
-    doubts: BTreeMap<Doubt, Warning>,
 }
 
 impl Notes {
-    /// What the lines that have been read give cause to warn of, beyond [`Plan::warnings`](super::Plan::warnings).
-    pub fn warnings(&self) -> Vec<Warning> {
-        self.0.lock().doubts.values().cloned().collect()
-    }
-
-    /// Forgets the doubts, because the lines that raised them may not have been rows at all.
-    pub fn forget_warnings(&self) {
-        self.0.lock().doubts.clear();
-    }
-
     /// The digest of this process's copy of a `file`, if it has been [kept](Self::keep_digest).
     pub fn digest_of(&self, file: &Original) -> Option<Digest> {
         self.0.lock().digests.get(&file.to_string()).copied()
@@ -43,13 +30,6 @@ impl Notes {
     /// Keeps the `digest` of all blocks of a `file`. It stays true, since no other version is read with these notes.
     pub fn keep_digest(&self, file: &Original, digest: Digest) {
         self.0.lock().digests.insert(file.to_string(), digest);
-    }
-
-    pub(crate) fn add(&self, warning: Warning) {
-        let doubts = &mut self.0.lock().doubts;
-        if doubts.get(&warning.doubt).is_none_or(|known| warning < *known) {
-            doubts.insert(warning.doubt, warning);
-        }
     }
 
     /// `file`, with the stamp that it had when this process first read it. The plan's may be of another machine.

@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{IdKind, Plan, Split};
+use crate::{Checks, IdKind, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,7 @@ struct PackedPlan {
     edge_rows: u64,
     vertex_rows: u64,
     property_bytes: u64,
+    checks: Checks,
     warnings: Vec<String>,
 }
 
@@ -103,6 +104,7 @@ impl Serialize for Plan {
             edge_rows: self.edge_rows,
             vertex_rows: self.vertex_rows,
             property_bytes: self.property_bytes,
+            checks: self.checks,
             warnings: self.warnings.clone(),
         };
         packed.serialize(serializer)
@@ -111,10 +113,10 @@ impl Serialize for Plan {
 
 impl<'de> Deserialize<'de> for Plan {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let PackedPlan { ids, fields, edges, vertices, edge_rows, vertex_rows, property_bytes, warnings } =
+        let PackedPlan { ids, fields, edges, vertices, edge_rows, vertex_rows, property_bytes, checks, warnings } =
             PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
-        Ok(Self { ids, fields, edges, vertices, edge_rows, vertex_rows, property_bytes, warnings })
+        Ok(Self { ids, fields, edges, vertices, edge_rows, vertex_rows, property_bytes, checks, warnings })
     }
 }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use phantom_format::columns::{Field, Kind, decimal};
 
-use crate::csv::value::{Sample, wider};
+use crate::csv::sample::{Sample, wider};
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::surveys::{MOST_COLUMN_BYTES, survey_table};
-use crate::warnings::Warning;
-use crate::{Error, IdKind, Input, Notes, Plan, Split, listing, warnings};
+use crate::{Checks, Error, IdKind, Input, Plan, Split, ambiguities, listing};
 use phantom_filter::Filter;
 use phantom_store::file::File;
 use phantom_store::outage;
@@ -34,14 +33,29 @@ impl Input {
         if self.edges.is_empty() {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
-        let notes = Notes::default();
-        let reading = |ids| Reading { ids, missing_header: self.missing_header, notes: &notes };
+        let marks = self.text.marks()?;
         let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        // A filter that asks whether a column is NULL says what becomes of the rows of a file that lacks it.
+        let mut needed = filtered.clone();
+        needed.retain(|name| !filter.as_ref().is_some_and(|filter| filter.asks_for_null(name)));
         let list = |paths| listing::list(paths, self.roots.as_deref());
-        let mut room = MOST_COLUMN_BYTES;
-        let edges =
-            survey_table(&list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name), &mut room)?;
-        let vertices = survey_table(&list(&self.vertices)?, &reading(&id), |_| true, &mut room)?;
+        let edge_files = list(&self.edges)?;
+        let vertex_files = list(&self.vertices)?;
+        let survey_both = |has_no_headers| {
+            let Self { missing_header, ref text, .. } = *self;
+            let reading = |ids| Reading { ids, missing_header, text, marks, has_no_headers };
+            let mut room = MOST_COLUMN_BYTES;
+            let is_filtered = |name: &str| filtered.contains(&name);
+            let edges = survey_table(&edge_files, &reading(&ends), is_filtered, &needed, &mut room)?;
+            Ok::<_, Error>((edges, survey_table(&vertex_files, &reading(&id), |_| true, &[], &mut room)?))
+        };
+        let (mut edges, mut vertices) = survey_both(false)?;
+        let lacks_header = |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
+        if self.text.header == Some(false) && !edges.iter().chain(&vertices).any(lacks_header) {
+            // The flag is for no other file, so it is for those whose first lines name the ids.
+            drop((edges, vertices));
+            (edges, vertices) = survey_both(true)?;
+        }
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
         {
@@ -52,6 +66,11 @@ impl Input {
         let id_columns: Vec<_> = end_columns.chain(found(&vertices, id[0].name)).collect();
         let chosen_ids = self.chosen_id_kind(&id_columns)?;
         let ids = id_kind(chosen_ids, &id_columns)?;
+        if chosen_ids.is_none() {
+            ambiguities::refuse_respelled_uuids(&id_columns)?;
+        }
+        let is_typed = id_columns.iter().any(|(_, found)| self.types.contains_key(&found.name));
+        let doubts_points = ids == IdKind::Text && !is_typed && ambiguities::may_be_integers(&id_columns);
         let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
             let (all, _) = self.fields(&edges, &ends, ids)?;
@@ -60,7 +79,7 @@ impl Input {
             edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
-        let mut warnings = warnings::about_left_out(&skipped);
+        let mut warnings = left_out(&skipped);
         // In filters and results, `id` is the vertex's id, whatever the file calls that column.
         let is_called_id = |field: &mut Field| decimal::owner(&field.name).unwrap_or(&field.name) == "id";
         if vertex_fields.extract_if(1.., is_called_id).count() > 0 {
@@ -69,21 +88,8 @@ impl Input {
                 "the column `id` was left out, because `id` stands for `{ids:.200}` in filters and results; rename it to keep it"
             ));
         }
-        for (surveys, properties) in [(&edges, &edge_fields[2..]), (&vertices, &vertex_fields[1..])] {
-            for Field { name, .. } in properties.iter().filter(|field| field.is_visible()) {
-                let columns = Vec::from_iter(found(surveys, name));
-                refuse_mixed_units(&columns)?;
-                refuse_bare_uuids(&columns)?;
-            }
-        }
-        warnings::note_null_ids(&edges, &ends, ids, &notes);
-        warnings::note_null_ids(&vertices, &id, ids, &notes);
-        warnings.extend(Warning::first_of_each(notes.warnings()));
-        warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
-        warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
-        warnings.extend(warnings::about_uuids(&id_columns));
-        warnings.extend(warnings::about_case(&edges, &edge_fields[2..]));
-        warnings.extend(warnings::about_case(&vertices, &vertex_fields[1..]));
+        ambiguities::refuse_properties(self, &edges, &edge_fields[2..])?;
+        ambiguities::refuse_properties(self, &vertices, &vertex_fields[1..])?;
         let table = |fields: Vec<Field>, ids, filter| {
             let decimals = BTreeSet::from_iter(fields.iter().filter_map(|field| decimal::owner(&field.name)));
             let is_chosen = |number, name: &String| match number < ids {
@@ -95,13 +101,18 @@ impl Input {
                 .filter(|&(number, name)| is_chosen(number, name))
                 .map(|(_, name)| name.clone())
                 .collect();
-            let warned = notes.warnings().iter().map(|warning| warning.doubt).collect();
-            Table { fields, ids, filter, chosen, warned }
+            Table { fields, ids, filter, chosen, nulls: self.text.nulls.clone(), doubts_points }
+        };
+        let edge_rows = total(&edges, |survey| survey.rows);
+        let checks = Checks {
+            keeps_an_edge: self.edge_filter.is_some() && edge_rows > 0 && !self.allow_empty,
+            shares_an_id: !vertices.is_empty() && !self.allow_unmatched,
         };
         Ok(Plan {
             ids,
             fields: vertex_fields[1..].to_vec(),
-            edge_rows: total(&edges, |survey| survey.rows),
+            edge_rows,
+            checks,
             vertex_rows: total(&vertices, |survey| survey.rows),
             property_bytes: total(&vertices, |survey| survey.bytes),
             edges: splits(edges, table(edge_fields, 2, self.edge_filter.clone())),
@@ -138,7 +149,7 @@ impl Input {
         for name in names(surveys) {
             if id_columns.iter().all(|column| column.name != name) {
                 match self.kind(surveys, name)? {
-                    Some(kind) => fields.push(Field::new(name, kind)),
+                    Some(kind) => fields.push(Field { is_untyped: self.is_untyped(surveys, name), ..Field::new(name, kind) }),
                     None => skipped.push(name.to_owned()),
                 }
             }
@@ -148,6 +159,12 @@ impl Input {
         let digits = decimals.map(|field| Field::new(decimal::digits_name(&field.name), Kind::Text));
         fields.extend(Vec::from_iter(digits));
         Ok((fields, skipped))
+    }
+
+    /// Whether nothing says what kind a column is, since no value of it has been seen.
+    fn is_untyped(&self, surveys: &[Survey], name: &str) -> bool {
+        let is_blank = |found: &Found| matches!(&found.kind, Evidence::Sampled(sample) if sample.kind().is_none());
+        !self.types.contains_key(name) && found(surveys, name).all(|(_, found)| is_blank(found))
     }
 
     /// Whether some file has decimals in a column, and neither another nor the user says that it has floats.
@@ -191,13 +208,14 @@ impl Input {
 
 /// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.
 fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind, Error> {
-    refuse_bare_uuids(columns)?;
+    ambiguities::refuse_bare_uuids(columns)?;
     let mut int_file = None;
     let mut text_file = None;
     let mut sampled = Sample::default();
     for &(file, Found { name, kind, .. }) in columns {
         match kind {
-            Evidence::Declared(Kind::Int) | Evidence::Duration(_) => int_file = Some(file),
+            // pandas holds integers as floats once one is missing. Any that is not whole is refused when it is read.
+            Evidence::Declared(Kind::Int | Kind::Float) | Evidence::Decimal | Evidence::Duration(_) => int_file = Some(file),
             Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
@@ -218,23 +236,14 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
     }
 }
 
-/// Fails if some of the `columns` that become one hold durations in different units.
-fn refuse_mixed_units(columns: &[(&File, &Found)]) -> Result<(), Error> {
-    let mut durations = columns.iter().filter_map(|(file, found)| match found.kind {
-        Evidence::Duration(unit) => Some((file, &found.name, unit)),
-        _ => None,
-    });
-    let Some((first, name, its_unit)) = durations.next() else { return Ok(()) };
-    let Some((file, _, unit)) = durations.find(|&(.., unit)| unit != its_unit) else { return Ok(()) };
-    Err(Error::at(file, format!("`{name}` counts {unit} here, but {its_unit} in {first}")))
-}
-
-/// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.
-fn refuse_bare_uuids(columns: &[(&File, &Found)]) -> Result<(), Error> {
-    let uuids = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid));
-    let bytes = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Declared(Kind::Bytes)));
-    let Some(((first, _), (file, Found { name, .. }))) = uuids.zip(bytes) else { return Ok(()) };
-    Err(Error::at(file, format!("`{name}` is bytes here, which would not equal the UUIDs in {first}")))
+/// Names the first few columns that no property can hold. A snapshot's warnings are in the catalogue and in every list of
+/// snapshots, so each quotes only the start of a name too.
+fn left_out(names: &[String]) -> Vec<String> {
+    const MOST_NAMED: usize = 50;
+    let warn = |name| format!("the column `{name:.200}` was left out; a property cannot have its type");
+    let others = names.len().checked_sub(MOST_NAMED).filter(|&others| others > 0);
+    let others = others.map(|count| format!("{count} more columns were left out, since a property cannot have their types"));
+    names.iter().take(MOST_NAMED).map(warn).chain(others).collect()
 }
 
 fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {

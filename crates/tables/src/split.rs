@@ -8,7 +8,6 @@ use std::sync::Arc;
 use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
-use crate::warnings::Doubt;
 use crate::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
 use phantom_filter::{Filter, Predicate};
 use phantom_store::file::File;
@@ -42,8 +41,10 @@ pub(crate) struct Table {
     /// The columns whose kinds the user chose, and the decimals, whose digits are kept apart. Only in those may a value lose
     /// something, such as a leading zero.
     pub chosen: BTreeSet<String>,
-    /// The doubts that the plan has warned of already.
-    pub warned: BTreeSet<Doubt>,
+    /// The words for NULL in text.
+    pub nulls: Vec<String>,
+    /// Whether ids are strings of which some are integers, so that `2.0` may be meant as `2`.
+    pub doubts_points: bool,
 }
 
 /// Rows of one file, as one column for each of a [`Table`]'s fields.
@@ -111,7 +112,7 @@ impl Split {
         let pinned = Self { file: notes.pin(&self.file)?, ..self.clone() };
         let batches: Box<dyn Batches> = match &self.format {
             Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
-            Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect, notes)?),
+            Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect)?),
         };
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
         Ok((batches, self.table.filter.as_deref().map(bind).transpose().map_err(bad_filter)?))
@@ -131,8 +132,15 @@ impl fmt::Display for Split {
 
 impl Table {
     fn with_fields(&self, fields: Vec<Field>) -> Self {
-        let Self { ids, filter, chosen, warned, .. } = self;
-        Self { fields, ids: *ids, filter: filter.clone(), chosen: chosen.clone(), warned: warned.clone() }
+        let Self { ids, filter, chosen, nulls, doubts_points, .. } = self;
+        Self {
+            fields,
+            ids: *ids,
+            filter: filter.clone(),
+            chosen: chosen.clone(),
+            nulls: nulls.clone(),
+            doubts_points: *doubts_points,
+        }
     }
 
     /// The advice that ends the error for a row with no id in the column `name`.

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use phantom_format::columns::Kind;
 
-use crate::csv::value::Sample;
+use crate::csv::sample::Sample;
 use crate::split::Format;
-use crate::{Error, MissingHeader, Notes};
+use crate::text_options::Marks;
+use crate::{Error, MissingHeader, TextOptions};
 use phantom_store::file::File;
 
 /// What one file holds.
@@ -53,16 +54,16 @@ impl Weight {
 pub struct Reading<'a> {
     pub ids: &'a [IdColumn<'a>],
     pub missing_header: Option<MissingHeader>,
-    /// Where they put their doubts.
-    pub notes: &'a Notes,
+    pub text: &'a TextOptions,
+    pub marks: Marks,
+    /// Whether even a first line that names the ids is a row.
+    pub has_no_headers: bool,
 }
 
 /// One column of one file, and of the later files that have it in the same form.
 pub struct Found {
     pub name: String,
     pub kind: Evidence,
-    /// Where its first word for NULL was sampled, if that was in one of the later files.
-    pub null_spelled_in: Option<Arc<File>>,
 }
 
 /// What is known of a column's kind.

@@ -9,7 +9,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use crate::split::Format;
-use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight};
+use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight, found};
 use crate::{Error, csv, parquet};
 use phantom_store::file::File;
 
@@ -19,17 +19,16 @@ const SAMPLE_BYTES: u64 = 32 << 20;
 const SURVEY_THREADS: usize = 16;
 /// What the columns of a load's tables may take. One heavy survey fits beside this in the 128 MiB of a load's request.
 pub const MOST_COLUMN_BYTES: usize = 40 << 20;
-/// A file may take so much of its own beside that, as it does for its path.
-const FILE_BYTES: usize = 1 << 10;
 /// What a short string takes apart from its letters.
 const STRING_BYTES: usize = size_of::<String>() + 16;
 
-/// Surveys the files that have anything in them. `is_read` says whether a column other than the ids is wanted. What
-/// their columns take is subtracted from `room`.
+/// Surveys the files that have anything in them. `is_read` says whether a column other than the ids is wanted, and a
+/// file with rows must have those that are `needed`. What their columns take is subtracted from `room`.
 pub fn survey_table(
     files: &[File],
     reading: &Reading,
     is_read: impl Fn(&str) -> bool,
+    needed: &[&str],
     room: &mut usize,
 ) -> Result<Vec<Survey>, Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
@@ -46,6 +45,7 @@ pub fn survey_table(
         Some(survey(file, &weight)).filter(|_| !weight.was_exceeded())
     };
     let mut folded = Folded::default();
+    let mut lacking = None;
     for files in files.chunks(SURVEY_THREADS) {
         let outcomes = std::thread::scope(|scope| {
             let threads = Vec::from_iter(files.iter().map(|file| scope.spawn(|| survey_if_light(file))));
@@ -55,6 +55,7 @@ pub fn survey_table(
             let Some(survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
             if survey.format == Format::Parquet {
                 check_names(file, survey.columns.iter().map(|column| &column.name), reading.ids)?;
+                check_needed(&survey, survey.columns.iter().map(|column| &column.name), needed, &mut lacking);
             }
             *room = room.checked_sub(folded.add(survey)).ok_or_else(|| {
                 let advice = "give them the same header, or fewer columns or shorter names";
@@ -66,7 +67,7 @@ pub fn survey_table(
         }
     }
     let mut surveys = folded.surveys;
-    csv::agree_on_nulls(&mut surveys);
+    csv::agree_on_quotes(&mut surveys);
     csv::headers::settle(&mut surveys, reading, is_read)?;
     let mut checked = BTreeSet::new();
     for Survey { file, format, .. } in &surveys {
@@ -76,7 +77,35 @@ pub fn survey_table(
             check_names(file, dialect.names.iter(), reading.ids)?;
         }
     }
-    Ok(surveys)
+    for survey in &surveys {
+        if let Format::Csv(dialect) = &survey.format {
+            check_needed(survey, dialect.names.iter(), needed, &mut lacking);
+        }
+    }
+    // A column that no file has is a mistake in the filter, and is reported as one.
+    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some()) {
+        Some((file, name)) => Err(Error::at(
+            file,
+            format!(
+                "it has no column `{name}`, which --edge-where reads; say what becomes of its rows, as with \
+                 '\"{name}\" IS NULL OR …' to keep them, or '\"{name}\" IS NOT NULL AND …'"
+            ),
+        )),
+        None => Ok(surveys),
+    }
+}
+
+/// Notes the first file that has rows, and among whose `names` one of the `needed` is `lacking`.
+fn check_needed<'a, 'n>(
+    survey: &Survey,
+    names: impl Iterator<Item = &'a String> + Clone,
+    needed: &[&'n str],
+    lacking: &mut Option<(String, &'n str)>,
+) {
+    if lacking.is_none() && survey.rows > 0 {
+        let name = needed.iter().find(|&needed| !names.clone().any(|name| name == needed));
+        *lacking = name.map(|&name| (survey.file.path.clone(), name));
+    }
 }
 
 #[derive(Default)]
@@ -93,7 +122,6 @@ impl Folded {
     fn add(&mut self, mut survey: Survey) -> usize {
         let mut bytes = 0;
         if let Format::Csv(dialect) = &mut survey.format {
-            bytes += dialect.names.len().saturating_sub(FILE_BYTES);
             match self.names.get(&dialect.names) {
                 Some(known) => Arc::make_mut(dialect).names = known.clone(),
                 None => {
@@ -102,7 +130,6 @@ impl Folded {
                 }
             }
         }
-        let file = Arc::new(survey.file.clone());
         let unnamed = unnamed_width(&survey);
         let number = self.surveys.len() as u32;
         let mut kept = Vec::new();
@@ -115,7 +142,7 @@ impl Folded {
                 unnamed_width(earlier) == unnamed && earlier.columns[position].is_like(&column)
             };
             if let Some((earlier, position)) = alike.find(is_same) {
-                self.surveys[earlier].columns[position].absorb(&column, &file);
+                self.surveys[earlier].columns[position].absorb(&column);
             } else {
                 bytes += size_of::<Found>() + 2 * STRING_BYTES + column.name.len();
                 self.columns.insert((hash, number, kept.len() as u32));
@@ -146,12 +173,9 @@ impl Found {
             }
     }
 
-    /// Adds what was sampled of a like column in a later `file`.
-    fn absorb(&mut self, other: &Self, file: &Arc<File>) {
+    /// Adds what was sampled of a like column in a later file.
+    fn absorb(&mut self, other: &Self) {
         if let (Evidence::Sampled(mine), Evidence::Sampled(theirs)) = (&mut self.kind, &other.kind) {
-            if mine.spelled_null.is_none() && theirs.spelled_null.is_some() {
-                self.null_spelled_in = Some(file.clone());
-            }
             mine.merge(theirs);
         }
     }

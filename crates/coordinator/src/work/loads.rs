@@ -233,7 +233,7 @@ impl Load {
             repeated_edges: summary.repeated_edges,
             self_loops: summary.self_loops,
             columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),
-            warnings: [self.source.warnings(), &summary.warnings].concat(),
+            warnings: self.source.warnings().to_vec(),
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,

@@ -78,12 +78,16 @@ pub struct Field {
     pub name: String,
     /// What its values mean.
     pub kind: Kind,
+    /// Whether its files neither declare a kind nor have shown a value. It is held as text, and compares with anything
+    /// for as long as it is NULL.
+    #[serde(default)]
+    pub is_untyped: bool,
 }
 
 impl Field {
     /// A field called `name`.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
-        Self { name: name.into(), kind }
+        Self { name: name.into(), kind, is_untyped: false }
     }
 
     /// Whether users know of it, as they do not of a [`decimal`]'s digits.

@@ -25,15 +25,17 @@ pub fn parse_date(text: &str) -> Option<i64> {
 }
 
 /// Microseconds since 1970-01-01 00:00 UTC of `YYYY-MM-DD[ hh:mm[:ss[.fraction]]][Z|±hh[[:]mm]]`, where a
-/// `T` may stand for the space. A time without a zone is UTC.
+/// `T` may stand for the space. The zone may follow a space, and may be `UTC`. A time without one is UTC.
 pub fn parse_timestamp(text: &str) -> Option<i64> {
     let (date, rest) =
         text.split_at_checked(DATE_LENGTH).filter(|_| text.as_bytes().get(4) == Some(&b'-'))?;
     let time = if rest.is_empty() { "00:00" } else { rest.strip_prefix([' ', 'T'])? };
-    let zone_start = time.bytes().position(|byte| matches!(byte, b'Z' | b'+' | b'-'));
+    let zone_start = time.bytes().position(|byte| matches!(byte, b'Z' | b'+' | b'-' | b' '));
     let (clock, zone) = time.split_at(zone_start.unwrap_or(time.len()));
     let seconds = if clock.len() == MINUTES_LENGTH { ":00" } else { "" };
+    let zone = zone.strip_prefix(' ').unwrap_or(zone);
     let zone = match zone.len() {
+        _ if zone == "UTC" => ["Z", "", ""],
         0 => ["Z", "", ""],
         3 => [zone, ":00", ""],
         5 => [zone.get(..3)?, ":", zone.get(3..)?],

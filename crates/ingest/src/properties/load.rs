@@ -1,7 +1,6 @@
 //! The part of a load that stores the properties, on an exchange of its own.
 
 use phantom_bsp::{Gathered, Result};
-use phantom_tables::Warning;
 use phantom_transport::Exchange;
 use tracing::debug;
 
@@ -31,8 +30,6 @@ pub struct PropertyLoad {
 /// What the properties add to a snapshot.
 pub struct StoredProperties {
     shards: Vec<(usize, Stored)>,
-    /// Those of the topology too, since all of its lines were read first.
-    warnings: Vec<Warning>,
 }
 
 impl NumberedRows {
@@ -83,9 +80,8 @@ impl PropertyLoad {
         }
         debug!("the rows have reached their shards");
         let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));
-        let contribution = (Gathered(own.collect()), Gathered(loader.notes.warnings()));
-        let (Gathered(shards), Gathered(warnings)) = rounds.reduce(contribution).await?;
-        Ok(StoredProperties { shards, warnings })
+        let Gathered(shards) = rounds.reduce(Gathered(own.collect())).await?;
+        Ok(StoredProperties { shards })
     }
 }
 
@@ -97,6 +93,6 @@ impl StoredProperties {
             shard.pieces += stored.pieces;
             shard.bytes += stored.bytes;
         }
-        Summary { warnings: Warning::first_of_each(self.warnings), ..summary }
+        summary
     }
 }

@@ -1,88 +1,195 @@
-//! Files in which no header was recognised.
+//! What a file's columns are called, and whether its first line says so.
 //!
-//! Such a file has its ids first, and its other columns are named by position. But it may be a piece of a file whose
-//! header is in another piece, or its header may start with `#`. Where that would give other rows, it is refused until
-//! `--missing-header` says how to read it.
+//! A first line that names the ids is a header, and one that starts with numbers is a row. Any other is refused until
+//! `--header` or `--no-header` is given. Without a header the ids come first, and the other columns are named by position.
+//! But such a file may be a piece of one whose header is in another piece. Where that would give other rows, it is refused
+//! until `--missing-header` says how to read it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::comments::Comment;
-use super::records::{Cell, Records, excerpt};
-use super::value;
-use crate::split::Format;
-use crate::survey::{IdColumn, Reading, Survey};
-use crate::warnings::Warning;
-use crate::{Error, MissingHeader};
 use phantom_store::file::File;
 
-/// The name of a column that has none.
-pub fn numbered(position: usize) -> String {
-    format!("column{}", position + 1)
+use super::line::{Line, Shape};
+use super::records::{Records, comment_or_row, excerpt};
+use super::sample::Sample;
+use super::{Syntax, preface, value};
+use crate::split::Format;
+use crate::survey::{IdColumn, Reading, Survey};
+use crate::{Error, MissingHeader};
+
+/// What headers usually call the two ends of an edge.
+const USUAL_ENDS: [[&str; 2]; 5] =
+    [["src", "dst"], ["source", "target"], ["from", "to"], ["sender", "receiver"], ["payer", "payee"]];
+
+/// Where a file's columns have their names from.
+pub enum Header {
+    FirstLine,
+    /// A comment above the first row has these, as `#,src,dst` does.
+    Comment(Vec<String>),
+    Missing,
 }
 
-/// The names of so many columns that have no header.
-pub fn by_position(width: usize, ids: &[IdColumn]) -> Vec<String> {
-    (0..width).map(|i| ids.get(i).map_or_else(|| numbered(i), |id| id.flag.to_owned())).collect()
-}
-
-/// Judges the comments from `records` on, which are above the first row of a file that seems to have no header. Returns
-/// the names in the last of them if that is the header after all, as `#,src,dst` is.
-pub fn in_comments(
-    mut records: Records,
+/// Decides what a file's `first` line is, given the samples of the `rest`, and the `comments` above it if there are any.
+pub fn find(
     file: &File,
-    delimiter: u8,
-    numeric: &[bool],
+    first: &[String],
+    rest: &[Sample],
+    comments: Option<(Records, u64)>,
     reading: &Reading,
-) -> Result<Option<Vec<String>>, Error> {
+) -> Result<Header, Error> {
     let ids = reading.ids;
-    let own_names = by_position(numeric.len(), ids);
-    let own_names: Vec<_> = own_names.iter().map(String::as_bytes).collect();
-    let mut header = None;
-    while let Some((offset, line)) = records.next_comment()? {
-        let comment = Comment::new(line, delimiter);
-        let named = |names: &[&[u8]]| positions(names, ids).filter(|_| names.len() == numeric.len());
-        let is_open_to_choice = reading.missing_header != Some(MissingHeader::Positions);
-        if is_open_to_choice && !comment.is_prose() && named(&comment.fields).is_some() {
-            header = Some(comment.fields.iter().map(|name| String::from_utf8_lossy(name).into()).collect());
-        } else if let Some(places) = named(&comment.names()) {
-            if is_open_to_choice && positions(&own_names, ids).is_some_and(|own| own != places) {
-                let reason = format!(
-                    "{:?} is a comment, and without a header ids come first; if it is the header, remove its `#`, \
-                     and if not, pass --missing-header positions",
-                    excerpt(line)
-                );
-                return Err(Error::at(file, reason));
+    if positions(first, ids).is_some() && !reading.has_no_headers {
+        return Ok(Header::FirstLine);
+    }
+    let first_ids = || first[..ids.len()].iter().map(String::as_bytes);
+    let has_number = first_ids().any(value::is_number);
+    let is_row = has_number && first_ids().all(value::may_be_number);
+    let mut is_known_to_lack_one = is_row || reading.text.header == Some(false) || reading.missing_header.is_some();
+    if let Some((mut records, end)) = comments.filter(|_| reading.marks.comment.is_none()) {
+        let shape = Shape { width: first.len(), integers: Vec::from_iter((0..ids.len()).filter(|_| is_row)) };
+        let syntax = records.syntax;
+        let mut last = Comment::Remark;
+        while let Some(line) = records.next_line(end)? {
+            let line = line.trim_ascii();
+            match preface::is_comment(line, reading).then(|| Comment::new(line, &syntax, &shape, reading)) {
+                Some(Comment::Doubtful(reason)) => return Err(records.error(reason)),
+                Some(Comment::Remark) | None => {}
+                Some(telling) => last = telling,
             }
-        } else if is_open_to_choice && names_ids_elsewhere(line, numeric.len(), ids) {
-            reading.notes.add(Warning::commented_header(ids.len(), file, offset, &excerpt(line)));
-        } else if comment.looks_like_row(numeric) && !is_caption(&comment, numeric) {
-            reading.notes.add(Warning::comment(ids.len(), file, offset, &excerpt(line)));
+        }
+        match last {
+            Comment::Header(names) => return Ok(Header::Comment(names)),
+            Comment::Caption => is_known_to_lack_one = true,
+            Comment::Remark | Comment::Doubtful(_) => {}
         }
     }
-    Ok(header)
+    let is_above_numbers = rest[..ids.len()].iter().all(Sample::is_mostly_numbers);
+    match reading.text.header {
+        Some(true) => Ok(Header::FirstLine),
+        None if !is_row && ids.iter().any(|id| first.iter().any(|name| name == id.name)) => Ok(Header::FirstLine),
+        _ if is_known_to_lack_one || (is_above_numbers && has_number) => Ok(Header::Missing),
+        // Its names are then refused, unless they tell where the ids are.
+        _ if is_above_numbers => Ok(Header::FirstLine),
+        _ => {
+            let shown = Vec::from_iter(first.iter().take(4).map(|field| excerpt(field.as_bytes())));
+            let flags = Vec::from_iter(ids.iter().map(|id| format!("--{}", id.flag))).join(" and ");
+            Err(Error::at(file, format!(
+                "its first line starts with the fields {shown:?}, which may be a header or a row; if it is a header, \
+                 pass --header or name its ids with {flags}, and if not, pass --no-header"
+            )))
+        }
+    }
 }
 
-/// Whether the last `width` words of a `comment` could name the columns, with the ids in other places than the first.
-fn names_ids_elsewhere(comment: &[u8], width: usize, ids: &[IdColumn]) -> bool {
-    const USUAL_ENDS: [[&str; 2]; 3] = [["source", "target"], ["from", "to"], ["sender", "receiver"]];
-    let words = comment.rsplit(|byte| byte.is_ascii_whitespace() || b"#\",;|".contains(byte));
+/// What a comment above the first row says of the columns.
+enum Comment {
+    Remark,
+    /// It names the ids where they would be read from anyway, as `# src dst` does.
+    Caption,
+    Header(Vec<String>),
+    /// Why it is refused.
+    Doubtful(String),
+}
+
+impl Comment {
+    fn new(text: &[u8], syntax: &Syntax, shape: &Shape, reading: &Reading) -> Self {
+        let ids = reading.ids;
+        let whole = Line::new(text, syntax.delimiter, syntax.quote);
+        let unmarked = Line::new(&text[1..], syntax.delimiter, syntax.quote);
+        let is_prose = text.get(1).is_none_or(|&next| next == b' ');
+        let places = |line: &Line| positions(&line.fields, ids).filter(|_| line.fields.len() == shape.width);
+        let header = |line: &Line| Self::Header(line.fields.iter().map(|name| String::from_utf8_lossy(name).into()).collect());
+        let has_none = reading.text.header == Some(false) || reading.missing_header == Some(MissingHeader::Positions);
+        let has_one = reading.text.header == Some(true);
+        let could_be_names = unmarked.fields.len() == shape.width && !unmarked.starts_with_numbers(1);
+        let shown = excerpt(text);
+        if let Some(line) = [&unmarked, &whole].into_iter().find(|line| places(line).is_some()) {
+            let own_places = positions(&by_position(shape.width, ids), ids);
+            return match has_none || (own_places == places(line) && !has_one) {
+                true => Self::Caption,
+                false => header(line),
+            };
+        }
+        if has_one && could_be_names && !shape.integers.is_empty() {
+            header(&unmarked)
+        } else if !is_prose && whole.fits(shape) {
+            Self::Doubtful(comment_or_row(text))
+        } else if has_one && could_be_names {
+            Self::Doubtful(format!(
+                "{shown:?} may be the header; if so, remove its first character, and if it is a comment, pass --comment '{}'",
+                char::from(text[0])
+            ))
+        } else if !has_none && !has_one && may_move_ids(text, &whole, shape.width, ids) {
+            Self::Doubtful(format!(
+                "the comment {shown:?} may name the columns, and without a header ids come first; if they do, pass \
+                 --no-header, and if not, give the file a header"
+            ))
+        } else {
+            Self::Remark
+        }
+    }
+}
+
+/// Whether a `comment` could name `width` columns, with the ids in other places than the first. A first column that is
+/// called `#` numbers the rows.
+fn may_move_ids(comment: &[u8], line: &Line, width: usize, ids: &[IdColumn]) -> bool {
+    let words = comment.rsplit(|byte| byte.is_ascii_whitespace() || b"#%\",;|".contains(byte));
     let mut words = Vec::from_iter(words.filter(|word| !word.is_empty()).take(width));
     words.reverse();
-    let is_elsewhere = |names: &[&str]| {
-        let place = |name: &&str| words.iter().position(|word| word.eq_ignore_ascii_case(name.as_bytes()));
-        let places: Option<Vec<_>> = names.iter().map(place).collect();
-        places.is_some_and(|places| !places.into_iter().eq(0..names.len()))
+    let numbers_rows = line.fields.len() == width && width > ids.len() && matches!(comment, [b'#', b',' | b';' | b'|' | b'\t', ..]);
+    numbers_rows || names_ids_elsewhere(&words, ids)
+}
+
+/// Whether some `names` have those of the ids, or their usual ones, in other places than the first.
+fn names_ids_elsewhere(names: &[impl AsRef<[u8]>], ids: &[IdColumn]) -> bool {
+    let is_elsewhere = |wanted: &[&str]| {
+        let place = |id: &&str| names.iter().position(|name| name.as_ref().eq_ignore_ascii_case(id.as_bytes()));
+        let places: Option<Vec<_>> = wanted.iter().map(place).collect();
+        places.is_some_and(|places| !places.into_iter().eq(0..wanted.len()))
     };
     is_elsewhere(&Vec::from_iter(ids.iter().map(|id| id.name)))
         || (ids.len() == 2 && USUAL_ENDS.iter().any(|ends| is_elsewhere(ends)))
 }
 
-/// Whether `comment` has two words above two columns of numbers, as `#FromNodeId ToNodeId` has. It is no row, and
-/// there is no other column that it could put the ids in.
-fn is_caption(comment: &Comment, numeric: &[bool]) -> bool {
-    let is_word = |text| !value::may_be_number(Cell { text, quoted: false });
-    numeric == [true; 2] && comment.names().len() == 2 && comment.names().into_iter().all(is_word)
+/// The names of the columns under a `header`. If it names no id, and shows where they are, those get their usual names.
+pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> Vec<String> {
+    let ids = reading.ids;
+    if ids.iter().all(|id| id.name == id.flag && !header.iter().any(|name| name == id.name)) {
+        let (first, others) = samples.split_at(ids.len());
+        let is_rival = |other: &Sample| {
+            other.could_hold().is_some_and(|kind| first.iter().all(|id| id.could_hold().is_none_or(|its| its == kind)))
+        };
+        let come_first = reading.text.header == Some(true)
+            && !others.iter().any(is_rival)
+            && !names_ids_elsewhere(&header, ids)
+            && (others.is_empty() || first.iter().all(|id| id.could_hold() == first[0].could_hold()));
+        // LDBC calls both ends of an edge after the vertices' id, as in `Person.id|Person.id`.
+        let is_twin = |pair: &[String]| ids.len() == 2 && pair[0] == pair[1] && pair[0].ends_with(".id");
+        if let Some(start) = header.windows(2).position(is_twin).or(come_first.then_some(0)) {
+            header[start..].iter_mut().zip(ids).for_each(|(name, id)| id.name.clone_into(name));
+        }
+    }
+    let name = |(position, name): (_, String)| if name.is_empty() { numbered(position) } else { name };
+    header.into_iter().enumerate().map(name).collect()
+}
+
+/// The name of a column that has none.
+fn numbered(position: usize) -> String {
+    format!("column{}", position + 1)
+}
+
+/// The names of so many columns that have no header. The ids come first, unless they are named by their positions.
+pub fn by_position(width: usize, ids: &[IdColumn]) -> Vec<String> {
+    let mut names = Vec::from_iter((0..width).map(numbered));
+    let is_chosen = |name: &String| ids.iter().any(|id| id.name == name);
+    let unplaced = Vec::from_iter(ids.iter().map(|id| !names.iter().any(|name| name == id.name)));
+    for ((name, id), is_unplaced) in names.iter_mut().zip(ids).zip(unplaced) {
+        if is_unplaced && !is_chosen(name) {
+            id.flag.clone_into(name);
+        }
+    }
+    names
 }
 
 /// Where each id is among `names`, if all are there.

@@ -1,17 +1,23 @@
-//! Delimited text: CSV, TSV and space-separated, with or without a header, perhaps gzipped.
+//! Delimited text: CSV, TSV and space-separated, with or without a header, perhaps compressed.
 //!
-//! A line ends in LF, CR LF or CR. One that starts with `#` is a comment. Quoting follows RFC 4180. Spaces around a field are dropped,
-//! and an empty field is NULL.
+//! Nothing is guessed. Each part of a file's [`Dialect`] is given by the user or shown by the file, and a file or a line
+//! that could be read in two ways is refused with the flag that settles it.
 //!
-//! `records` cuts text into fields, and `value` turns a field into a value. `survey` works a file's [`Dialect`] and
-//! types out from samples, and `read` streams one split of it, from the record that `boundary` finds. `comments` and
-//! `headers` deal with lines and files that could be read in two ways.
+//! `compression` gives a file's text, `records` cuts that into fields, and `value` and `nulls` turn a field into a value.
+//! `survey` finds the dialect with `preface`, `delimiter` and `headers`, and the types from a `sample`. `read` streams
+//! one split, from the record that `boundary` finds, and `doubts` stops it at a row that may be something else.
 
 mod boundary;
-mod comments;
+mod compression;
+mod delimiter;
+mod doubts;
 pub mod headers;
+mod line;
+mod nulls;
+mod preface;
 mod read;
 mod records;
+pub mod sample;
 mod survey;
 pub mod value;
 
@@ -19,27 +25,54 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use compression::Compression;
 pub use read::Reader;
-pub use survey::{agree_on_nulls, survey};
+pub use survey::{agree_on_quotes, survey};
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// How a file's bytes become records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Syntax {
+    /// If there is one, offsets count uncompressed bytes, and the file is one split.
+    compression: Option<Compression>,
+    /// The byte between fields. A space stands for any run of spaces and tabs.
+    delimiter: u8,
+    quote: Option<u8>,
+    escape: Option<Escape>,
+    /// The byte that starts a comment.
+    comment: Option<u8>,
+    /// Whether the user has said that. If not, a line that could be a row is no comment.
+    is_comment_given: bool,
+}
+
+/// A byte that takes the meaning from the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Escape {
+    byte: u8,
+    /// Spark escapes only within quotes, and MySQL, Postgres and Redshift outside them too.
+    is_only_in_quotes: bool,
+}
 
 /// How one file is written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dialect {
-    /// The byte between fields. A space stands for any run of spaces and tabs.
-    delimiter: u8,
-    /// Whether it is gzipped. If so, offsets count uncompressed bytes, and the file is one split.
-    gzip: bool,
+    syntax: Syntax,
     pub(super) has_header: bool,
+    /// If its first line is its header, how to know a repeat of that.
+    header_mark: Option<doubts::Mark>,
+    /// Whether the user has said that it has a header.
+    is_header_given: bool,
     /// The offset just past the header, or of the first row if there is none.
     first_row: u64,
     /// In a split, that of a column which is not read is empty.
     pub(super) names: Arc<Vec<String>>,
-    /// Which columns had only numbers in the samples.
-    numeric: Vec<bool>,
+    /// Whether the file says that each of its rows stands for an edge both ways.
+    is_symmetric: bool,
+    /// Whether the user has said, or some file of the table has shown, that quotes are no part of a field's text.
+    means_quotes: bool,
     /// Whether its first line has every field in quotes.
+    quotes_first_line: bool,
+    /// Whether every sampled field has, so that quotes do not tell a NULL from a word.
     quotes_all: bool,
-    /// Whether `""` is NULL: it `quotes_all`, and no such file of its table has a sampled field that is empty without them.
+    /// Whether `""` is NULL: it `quotes_first_line`, and no such file of its table has a sampled NULL without quotes.
     quotes_nulls: bool,
 }

@@ -1,23 +1,20 @@
 //! Reads one split: the records that start within its range of bytes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
 use phantom_runtime::memory::with_room;
-
-use super::comments::Comment;
-use super::records::{Cell, Records, excerpt};
-use super::{BYTE_ORDER_MARK, Dialect, boundary, value};
-use crate::split::{Batches, Table};
-use crate::warnings::{Doubt, Topic, Warning};
-use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Notes, Split};
 use phantom_store::file::File;
+
+use super::line::Shape;
+use super::nulls::{self, Nulls};
+use super::records::{Cell, Records, excerpt};
+use super::{Dialect, boundary, doubts, value};
+use crate::split::{Batches, Table};
+use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
 /// The most that a column takes apart from its values, while it is built and once it is finished.
 const COLUMN_BYTES: usize = 512;
-/// A row is taken for a header if it has the ids' names and so many of the first, in any order.
-const NAMES_COMPARED: usize = 8;
 
 pub struct Reader {
     records: Records,
@@ -26,192 +23,123 @@ pub struct Reader {
     table: Arc<Table>,
     /// Where each of the table's fields is in a record, if this file has it.
     positions: Vec<Option<usize>>,
+    /// Where the ids are.
+    id_positions: Vec<usize>,
     /// Whether the user chose the kind of each field.
     chosen: Vec<bool>,
     /// How many fields come before the first that is a decimal's digits.
     visible: usize,
-    /// The fields of floats that might round a value unasked.
-    rounding: Vec<usize>,
-    /// The properties that are text though the user did not say so.
-    guessed_text: Vec<usize>,
+    shape: Shape,
     end: u64,
     is_finished: bool,
-    notes: Notes,
-    /// The doubts that the plan or this reader has raised.
-    raised: BTreeSet<Doubt>,
 }
 
 impl Reader {
-    pub fn open(split: &Split, dialect: &Arc<Dialect>, notes: &Notes) -> Result<Self, Error> {
+    pub fn open(split: &Split, dialect: &Arc<Dialect>) -> Result<Self, Error> {
         let Split { file, range, table, .. } = split;
         let mut records = match range.start > dialect.first_row {
             true => boundary::records_from(file, dialect, range.start)?,
-            false => Records::open(file, dialect.gzip, dialect.delimiter, range.start)?,
+            false => Records::open(file, dialect.syntax, range.start)?,
         };
-        records.numeric = Some(dialect.numeric.clone());
         let position = |field: &Field| {
             let wanted = decimal::owner(&field.name).unwrap_or(&field.name);
             dialect.names.iter().position(|name| name == wanted)
         };
-        let may_round = |Field { name, kind }: &Field| *kind == Kind::Float && !table.chosen.contains(name);
-        let is_guessed_text = |field: &Field| {
-            field.kind == Kind::Text && field.is_visible() && !table.chosen.contains(&field.name)
-        };
+        let positions = Vec::from_iter(table.fields.iter().map(position));
+        let id_positions = Vec::from_iter(positions[..table.ids].iter().flatten().copied());
+        let integers = if table.fields[0].kind == Kind::Int { id_positions.clone() } else { Vec::new() };
+        let shape = Shape { width: dialect.names.len(), integers };
+        records.width = shape.width;
+        records.shape = Some(shape.clone());
         Ok(Self {
             records,
             file: file.clone(),
             dialect: dialect.clone(),
             table: table.clone(),
-            positions: table.fields.iter().map(position).collect(),
+            positions,
+            id_positions,
             chosen: table.fields.iter().map(|field| table.chosen.contains(&field.name)).collect(),
             visible: table.fields.iter().take_while(|field| field.is_visible()).count(),
-            rounding: (0..table.fields.len()).filter(|&number| may_round(&table.fields[number])).collect(),
-            guessed_text: (table.ids..table.fields.len())
-                .filter(|&number| is_guessed_text(&table.fields[number]))
-                .collect(),
+            shape,
             end: range.end,
             is_finished: false,
-            notes: notes.clone(),
-            raised: table.warned.clone(),
         })
     }
 
-    fn push_record(&self, columns: &mut [ColumnBuilder]) -> Result<(), String> {
-        let width = self.dialect.names.len();
-        if self.records.width() != width {
-            return Err(format!("expected {width} fields, found {}", self.records.width()));
+    /// Whether the current record is a row, and not the header again where files have been joined.
+    #[inline]
+    fn is_row(&self) -> Result<bool, String> {
+        let Self { records, dialect, shape, .. } = self;
+        if records.len() != shape.width {
+            let has_backslash = records.cells().any(|cell| cell.text.ends_with(b"\\"));
+            let advice = if has_backslash { "; if a backslash escapes what follows it, pass --escape '\\'" } else { "" };
+            return Err(format!("expected {} fields, found {}{advice}", shape.width, records.len()));
         }
+        if records.last_line > records.start
+            && !dialect.means_quotes
+            && let Some(line) = doubts::row_in_quotes(records, shape)
+        {
+            return Err(format!(
+                "{line:?} may be part of a quoted field, or a row after a stray quote; pass --quote '\"' if fields \
+                 are quoted, and --quote '' if quotes are part of the text"
+            ));
+        }
+        let has_integers = !shape.integers.is_empty();
+        let first_id = records.cell(self.id_positions[0]).text;
+        if has_integers && first_id.first().is_none_or(u8::is_ascii_digit) {
+            return Ok(true);
+        }
+        let Some(header) = &dialect.header_mark else { return Ok(true) };
+        match header.is_of(records) {
+            true if has_integers || dialect.is_header_given => Ok(false),
+            false if has_integers || !doubts::is_like_header(records, &dialect.names, &self.id_positions) => Ok(true),
+            _ => Err("it may be a row or repeat the header; if files were joined here, load them as a folder, or pass \
+                      --header if their headers are the same, and if it is a row, put its fields in quotes"
+                .to_owned()),
+        }
+    }
+
+    /// Adds the current record to `columns`, perhaps with its ids the other way round.
+    #[inline]
+    fn push_record(&self, columns: &mut [ColumnBuilder], nulls: &Nulls, is_mirrored: bool) -> Result<(), String> {
+        let ids = self.table.ids;
         for (i, (field, column)) in self.table.fields.iter().zip(columns).enumerate() {
-            let cell = self.positions[i].map(|position| self.records.cell(position));
-            if i >= self.visible {
-                let digits = cell.and_then(|cell| decimal::digits(str::from_utf8(cell.text).ok()?));
-                column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
+            let position = self.positions[if is_mirrored && i < ids { 1 - i } else { i }];
+            let Some(cell) = position.map(|position| self.records.cell(position)) else {
+                column.push(Value::Null);
                 continue;
+            };
+            if i < ids {
+                column.push(id(cell, field, self.chosen[i], nulls, &self.table)?);
+            } else if nulls.has(cell) {
+                column.push(Value::Null);
+            } else if i < self.visible {
+                column.push(property(cell, field, self.chosen[i], nulls)?);
+            } else {
+                let digits = str::from_utf8(cell.text).ok().and_then(decimal::digits);
+                column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
             }
-            column.push(match cell {
-                Some(cell) if i < self.table.ids => id(cell, field, self.chosen[i], &self.table)?,
-                Some(cell) if self.dialect.quotes_nulls && cell.text.is_empty() => Value::Null,
-                Some(cell) => property(cell, field, self.chosen[i])?,
-                None => Value::Null,
-            });
         }
         Ok(())
     }
 
-    /// Looks for string ids in the current record that may have been meant as something else.
-    fn doubt_ids(&mut self) {
-        let ids = self.table.ids;
-        let Self { records, file, dialect, .. } = self;
-        for (number, field) in self.table.fields[..ids].iter().enumerate() {
-            let Some(Cell { text, .. }) = self.positions[number].map(|position| records.cell(position))
-            else {
-                continue;
-            };
-            if text.starts_with(BYTE_ORDER_MARK) {
-                if self.raised.insert(Doubt { ids, topic: Topic::ByteOrderMark }) {
-                    self.notes.add(Warning::byte_order_mark(ids, &file, records.start));
-                }
-            } else if !text.is_empty()
-                && value::may_mean_null(text)
-                && self.raised.insert(Doubt { ids, topic: Topic::NullId(number) })
-            {
-                self.notes.add(Warning::null_id(
-                    ids,
-                    &file,
-                    records.start,
-                    (number, &field.name),
-                    &excerpt(text),
-                ));
-            }
+    /// Adds the rows that the current record stands for, and returns how many those are.
+    #[inline]
+    fn push_rows(&self, columns: &mut [ColumnBuilder], nulls: &Nulls) -> Result<usize, String> {
+        if !self.is_row()? {
+            return Ok(0);
         }
-        let is_there =
-            |name: &String| records.cells().any(|cell| cell.text.eq_ignore_ascii_case(name.as_bytes()));
-        let names = dialect.names.iter().filter(|name| !name.is_empty()).take(NAMES_COMPARED);
-        if self.table.fields[..ids].iter().map(|field| &field.name).chain(names).all(is_there)
-            && self.raised.insert(Doubt { ids, topic: Topic::RepeatedHeader })
-        {
-            self.notes.add(Warning::repeated_header(ids, &file, records.start));
+        self.push_record(columns, nulls, false)?;
+        let end = |number: usize| self.records.cell(self.id_positions[number]).text;
+        if self.dialect.is_symmetric && end(0) != end(1) {
+            return self.push_record(columns, nulls, true).map(|()| 2);
         }
-    }
-
-    /// Looks for a line in a quoted field of the current record that would be a row, had the quotes been meant as text.
-    fn doubt_quotes(&mut self) {
-        let ids = self.table.ids;
-        let Dialect { delimiter, numeric, .. } = &*self.dialect;
-        let row_in = |(position, cell): (usize, Cell)| {
-            let mut lines = cell.text.split(|byte| b"\r\n".contains(byte));
-            lines.next();
-            let is_row = |line: &[u8], width: usize| {
-                let line = Comment::new(line, *delimiter);
-                width > 1 && line.fields.len() == width && line.has_numbers(numeric)
-            };
-            // The row in which the field ends goes on after it.
-            let last = lines.next_back().filter(|line| is_row(line, position + 1));
-            lines.find(|line| is_row(line, numeric.len())).or(last).map(excerpt)
-        };
-        if let Some(line) = self.records.cells().enumerate().find_map(row_in)
-            && self.raised.insert(Doubt { ids, topic: Topic::QuotedRow })
-        {
-            self.notes.add(Warning::quoted_row(ids, &self.file, self.records.start, &line));
-        }
-    }
-
-    /// Looks for a database's word for NULL in the current record, in a column that was only guessed to be text.
-    fn doubt_text(&mut self) {
-        let ids = self.table.ids;
-        let null = |&number: &usize| {
-            let cell = self.records.cell(self.positions[number]?);
-            (!cell.quoted && matches!(cell.text, b"\\N" | b"NULL" | b"null"))
-                .then(|| (number, excerpt(cell.text)))
-        };
-        let Some((number, word)) = self.guessed_text.iter().find_map(null) else { return };
-        self.guessed_text.clear();
-        if self.raised.insert(Doubt { ids, topic: Topic::NullText }) {
-            let name = &self.table.fields[number].name;
-            self.notes.add(Warning::null_text(ids, &self.file, self.records.start, name, &word));
-        }
-    }
-
-    /// Looks for `""` in the current record where it is read as NULL, and may have been meant as the empty string.
-    fn doubt_nulls(&mut self) {
-        let ids = self.table.ids;
-        let is_doubtful = |(field, position): &(&Field, &Option<usize>)| {
-            let is_quoted_empty = |cell: Cell| cell.quoted && cell.text.is_empty();
-            matches!(field.kind, Kind::Text | Kind::Bytes)
-                && field.is_visible()
-                && position.is_some_and(|position| is_quoted_empty(self.records.cell(position)))
-        };
-        if let Some((field, _)) = self.table.fields.iter().zip(&self.positions).skip(ids).find(is_doubtful)
-            && self.raised.insert(Doubt { ids, topic: Topic::QuotedNull })
-        {
-            self.notes.add(Warning::quoted_null(ids, &self.file, self.records.start, &field.name));
-        }
-    }
-
-    /// Looks for a number in the current record that has more digits than any float needs.
-    fn doubt_floats(&mut self) {
-        let ids = self.table.ids;
-        let long = |&number: &usize| {
-            let text = self.records.cell(self.positions[number]?).text;
-            value::is_longer_than_a_float(text).then(|| (number, excerpt(text)))
-        };
-        let Some((number, text)) = self.rounding.iter().find_map(long) else { return };
-        self.rounding.clear();
-        if self.raised.insert(Doubt { ids, topic: Topic::LongNumber }) {
-            let name = &self.table.fields[number].name;
-            self.notes.add(Warning::long_number(ids, &self.file, self.records.start, name, &text));
-        }
+        Ok(1)
     }
 
     /// Called when the split has no more records.
     fn finish(&mut self) -> Result<(), Error> {
         self.is_finished = true;
-        let ids = self.table.ids;
-        if let Some((offset, line)) = self.records.possible_row.take()
-            && self.raised.insert(Doubt { ids, topic: Topic::Comment })
-        {
-            self.notes.add(Warning::comment(ids, &self.file, offset, &line));
-        }
         if self.end < self.file.len
             && boundary::records_from(&self.file, &self.dialect, self.end)?.end != self.records.end
         {
@@ -221,6 +149,26 @@ impl Reader {
         }
         Ok(())
     }
+
+    fn read_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
+        let table = self.table.clone();
+        let nulls = Nulls::new(&table.nulls, &self.dialect);
+        let mut columns = Vec::from_iter(table.fields.iter().map(|field| ColumnBuilder::new(field.kind)));
+        let most_rows = CHUNK_ROWS - usize::from(self.dialect.is_symmetric);
+        let mut rows = 0;
+        let mut bytes = 0;
+        while rows < most_rows && (bytes < CHUNK_BYTES as u64 || rows == 0) && !self.is_finished {
+            if !self.records.advance(self.end)? {
+                self.finish()?;
+                break;
+            }
+            let added = self.push_rows(&mut columns, &nulls).map_err(|reason| self.records.error(reason))?;
+            rows += added;
+            // A field of one digit, or one that this file lacks, still takes eight bytes in its column.
+            bytes += added as u64 * (self.records.end - self.records.start).max(8 * columns.len() as u64);
+        }
+        Ok((rows > 0).then(|| columns.iter_mut().map(ColumnBuilder::finish).collect()))
+    }
 }
 
 impl Batches for Reader {
@@ -229,89 +177,93 @@ impl Batches for Reader {
     }
 }
 
-impl Reader {
-    fn read_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
-        let mut columns: Vec<_> =
-            self.table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
-        let mut rows = 0;
-        let mut bytes = 0;
-        while rows < CHUNK_ROWS && bytes < CHUNK_BYTES as u64 && !self.is_finished {
-            if !self.records.advance(self.end)? {
-                self.finish()?;
-                break;
-            }
-            self.push_record(&mut columns).map_err(|reason| self.records.error(reason))?;
-            if self.table.fields[0].kind == Kind::Text {
-                self.doubt_ids();
-            }
-            if self.dialect.quotes_nulls {
-                self.doubt_nulls();
-            }
-            if self.records.last_line > self.records.start {
-                self.doubt_quotes();
-            }
-            self.doubt_text();
-            self.doubt_floats();
-            rows += 1;
-            // A field of one digit, or one that this file lacks, still takes eight bytes in its column.
-            bytes += (self.records.end - self.records.start).max(8 * columns.len() as u64);
-        }
-        Ok((rows > 0).then(|| columns.iter_mut().map(ColumnBuilder::finish).collect()))
-    }
-}
-
 #[inline]
-fn id<'a>(
-    cell: Cell<'a>,
-    Field { name, kind }: &Field,
-    is_chosen: bool,
-    table: &Table,
-) -> Result<Value<'a>, String> {
+fn id<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls, table: &Table) -> Result<Value<'a>, String> {
+    let Field { name, kind, .. } = field;
     // No vertex is meant by `""`, which would join all the edges that lack an end.
-    match value::parse(Cell { quoted: false, ..cell }, *kind) {
-        Some(id @ Value::Int(_)) if is_chosen || value::is_plain_integer(cell.text) => Ok(id),
-        Some(Value::Int(number)) => Err(format!(
-            "`{name}` is {}, which as an int64 would be the same id as {number}; if ids are strings, pass \
-             --string-ids, and if not, --type {name}=integer",
-            show(cell)
-        )),
-        Some(id @ Value::String(_)) => Ok(id),
-        Some(Value::Null) if table.filter.is_some() => Ok(Value::Null),
-        Some(Value::Null) => Err(format!("`{name}` is missing{}", table.advice_on_missing(name))),
-        _ if *kind == Kind::Text => Err(format!("`{name}` is not UTF-8")),
-        _ => Err(format!(
-            "`{name}` is {}, which is not an int64; if ids are strings, pass --string-ids",
-            show(cell)
-        )),
+    let id = match kind {
+        _ if cell.text.is_empty() || nulls.has(cell) => Value::Null,
+        Kind::Int => integer_id(cell.text, name, is_chosen)?,
+        _ if nulls.doubts_id(cell) => return Err(nulls::doubt(name, &excerpt(cell.text))),
+        _ if table.doubts_points && value::whole_float(cell.text).is_some() => {
+            return Err(format!(
+                "`{name}` is {}, which as a string is another id than that number without a point; if ids are numbers, \
+                 pass --type {name}=integer, and if they differ, --type {name}=text",
+                show(cell.text)
+            ));
+        }
+        _ => value::parse(cell.text, Kind::Text).ok_or_else(|| format!("`{name}` is not UTF-8"))?,
+    };
+    match id {
+        Value::Null if table.filter.is_none() => Err(format!("`{name}` is missing{}", table.advice_on_missing(name))),
+        id => Ok(id),
     }
 }
 
 #[inline]
-fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool) -> Result<Value<'a>, String> {
-    let Field { name, kind } = field;
-    let value = value::parse(cell, *kind).ok_or_else(|| misfit(cell, field))?;
+fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>, String> {
+    let refuse = |why: &str| Err(format!("`{name}` is {}, which {why}", show(text)));
+    if let Some(id) = value::parse_int(text) {
+        return match is_chosen || value::is_plain_integer(text) {
+            true => Ok(Value::Int(id)),
+            false => refuse(&format!(
+                "as an int64 would be the same id as {id}; if ids are strings, pass --string-ids, and if not, --type {name}=integer"
+            )),
+        };
+    }
+    // A spreadsheet writes a long number as `1.23457E+11`. Other programs write all digits, and spell the exponent otherwise.
+    let is_from_spreadsheet = text.windows(2).any(|pair| pair == b"E+");
+    match value::whole_float(text) {
+        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => Ok(Value::Int(id as i64)),
+        Some(_) => refuse("was written as a float and may have lost digits; write the ids again as integers"),
+        None if nulls::may_mean_null(text) => Ok(Value::Null),
+        None if text[0].is_ascii_punctuation() && text[0] != b'-' && text[0] != b'+' => refuse(
+            "is not an int64; if such lines are comments, pass --comment, and if ids are strings, --string-ids",
+        ),
+        None => refuse("is not an int64; if ids are strings, pass --string-ids"),
+    }
+}
+
+/// The value of a `cell` that is not known to be NULL.
+#[inline]
+fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -> Result<Value<'a>, String> {
+    let Field { name, kind, .. } = field;
+    if *kind == Kind::Text && nulls.doubts_text(cell) {
+        return Err(nulls::doubt(name, &excerpt(cell.text)));
+    }
+    let whole = || value::whole_float(cell.text).filter(|whole| *kind == Kind::Int && whole.abs() < value::EXACT_FLOATS as f64);
+    let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
+    let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;
     match value::loss(cell.text, *kind) {
         Some(lost) if !is_chosen => Err(format!(
             "`{name}` is {}, which would lose {lost} in a column of kind {kind}; pass --type {name}=text to keep \
              it, or --type {name}={kind} to do without",
-            show(cell)
+            show(cell.text)
         )),
         _ => Ok(value),
     }
 }
 
-fn misfit(cell: Cell, Field { name, kind }: &Field) -> String {
+fn misfit(text: &[u8], Field { name, kind, .. }: &Field, is_chosen: bool) -> String {
     let wider = match kind {
         Kind::Text => "bytes",
-        _ if value::parse(cell, Kind::Float).is_some() => "float",
+        _ if value::parse(text, Kind::Float).is_some() => "float",
+        Kind::Date if value::parse(text, Kind::Timestamp).is_some() => "timestamp",
+        Kind::Date | Kind::Timestamp if is_chosen => {
+            return format!(
+                "`{name}` is {}, and a {kind} starts with its year and has its zone as UTC or an offset, as in \
+                 2026-01-31 18:00 -08:00; write it so, or pass --null if that stands for NULL",
+                show(text)
+            );
+        }
         _ => "text",
     };
     format!(
-        "`{name}` is {}, in a column of kind {kind}; if that is right, pass --type {name}={wider}",
-        show(cell)
+        "`{name}` is {}, in a column of kind {kind}; if that is right, pass --type {name}={wider}, and if it stands for NULL, --null",
+        show(text)
     )
 }
 
-fn show(cell: Cell) -> String {
-    format!("{:?}", excerpt(cell.text))
+fn show(text: &[u8]) -> String {
+    format!("{:?}", excerpt(text))
 }

@@ -4,20 +4,21 @@
 //! later rows for one field. It also cannot tell `""` from an empty field, or split at runs of spaces.
 //! `journal/arrow-columns.md` has the comparison.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
-use flate2::bufread::MultiGzDecoder;
+use phantom_store::file::File;
 
-use super::comments::Comment;
+use super::compression::stream;
+use super::line::{Line, MOST_FIELDS, Shape};
+use super::{Escape, Syntax, nulls};
 use crate::survey::Weight;
 use crate::{Error, memory};
-use phantom_store::file::{self, File};
 
+/// Windows programs put this before UTF-8, so it starts a later line too where files have been joined.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
 pub const LONGEST_RECORD: u64 = 16 << 20;
-/// Bounds the list of a record's fields, which takes 24 bytes for each delimiter.
-pub const MOST_FIELDS: usize = 1 << 16;
 /// A longer record is read only while the process has memory for it.
 const RECORD_PIECE: u64 = 1 << 20;
 /// A survey that meets a longer record is not light.
@@ -36,17 +37,19 @@ pub struct Cell<'a> {
 
 /// The records of a file, from some offset on.
 pub struct Records {
-    pub delimiter: u8,
+    pub syntax: Syntax,
     /// Where the current record starts.
     pub start: u64,
     /// Where its last line starts: later than `start` if it has a quoted line break.
     pub last_line: u64,
     /// Where it ends.
     pub end: u64,
-    /// Which of a row's fields are numbers. Comments are looked at only while this is given.
-    pub numeric: Option<Vec<bool>>,
-    /// The first comment passed over that looked like a row, and where it starts.
-    pub possible_row: Option<(u64, String)>,
+    /// How many fields a row has. Between spaces, a further one that starts with `#` begins a remark.
+    pub width: usize,
+    /// If this is given, a comment that could be a row of this shape is an error, unless the user has said what one is.
+    pub shape: Option<Shape>,
+    /// Whether the current record has a backslash before what was taken for a quote.
+    pub has_escaped_quote: bool,
     /// Whether an error was in the text itself, so that it would come again.
     pub is_malformed: bool,
     /// That of the survey which reads it, if one does.
@@ -54,27 +57,26 @@ pub struct Records {
     /// Whether an error names its line, for which all of the file before it is read.
     pub counts_lines: bool,
     file: File,
-    gzip: bool,
     input: Box<dyn BufRead + Send>,
     text: Vec<u8>,
     cells: Vec<(Range<usize>, bool)>,
 }
 
 impl Records {
-    pub fn open(file: &File, gzip: bool, delimiter: u8, offset: u64) -> Result<Self, Error> {
-        let input = stream(file, gzip, offset)?;
+    pub fn open(file: &File, syntax: Syntax, offset: u64) -> Result<Self, Error> {
+        let input = stream(file, syntax.compression, offset)?;
         Ok(Self {
-            delimiter,
+            syntax,
             start: offset,
             last_line: offset,
             end: offset,
-            numeric: None,
-            possible_row: None,
+            width: 2,
+            shape: None,
+            has_escaped_quote: false,
             is_malformed: false,
             weight: Weight::any(),
             counts_lines: true,
             file: file.clone(),
-            gzip,
             input,
             text: vec![],
             cells: vec![],
@@ -94,12 +96,21 @@ impl Records {
         Err(Error::at(place, format!("a row is longer than {LONGEST_RECORD} bytes")))
     }
 
-    /// Moves to the next record, unless it starts at `limit` or later.
+    /// Moves to the next record that is no comment and has something in it, unless it starts at `limit` or later.
     pub fn advance(&mut self, limit: u64) -> Result<bool, Error> {
-        Ok(self.next_line(limit)?.is_some() && self.split().map(|()| true)?)
+        while self.next_line(limit)?.is_some() {
+            if !self.is_comment()? {
+                self.split()?;
+                // A spreadsheet writes the delimiters of an empty row.
+                if self.cells.iter().any(|(range, quoted)| *quoted || !range.is_empty()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
-    /// The next line before `limit` that is neither blank nor a comment, not yet cut into fields.
+    /// The next line before `limit` that is not blank.
     pub fn next_line(&mut self, limit: u64) -> Result<Option<&[u8]>, Error> {
         loop {
             self.text.clear();
@@ -107,49 +118,40 @@ impl Records {
             if self.start >= limit || !self.read_line()? {
                 return Ok(None);
             }
-            if self.is_comment() {
-                self.judge_comment();
-            } else if !self.text.trim_ascii().is_empty() {
+            if self.text.starts_with(BYTE_ORDER_MARK) {
+                self.text.drain(..BYTE_ORDER_MARK.len());
+            }
+            if !self.text.trim_ascii().is_empty() {
                 return Ok(Some(&self.text));
             }
         }
     }
 
-    /// The next comment and where it starts, unless a record comes first.
-    pub fn next_comment(&mut self) -> Result<Option<(u64, &[u8])>, Error> {
-        loop {
-            self.text.clear();
-            self.start = self.end;
-            if !self.read_line()? || !self.text.trim_ascii().is_empty() {
-                return Ok(self.is_comment().then_some((self.start, self.text.trim_ascii_start())));
-            }
-        }
-    }
-
-    /// A tab before the `#` makes it a row, if fields are separated by tabs.
+    /// A tab before the mark makes it a row, if fields are separated by tabs.
     #[inline]
-    fn is_comment(&self) -> bool {
-        let is_padding = |byte: u8| byte.is_ascii_whitespace() && (byte == b' ' || byte != self.delimiter);
-        self.text.get(self.skip(0, is_padding)) == Some(&b'#')
-    }
-
-    fn judge_comment(&mut self) {
-        let line = self.text.trim_ascii_start();
-        if self
-            .numeric
-            .take_if(|numeric| Comment::new(line, self.delimiter).looks_like_row(numeric))
-            .is_some()
-        {
-            self.possible_row = Some((self.start, excerpt(line)));
+    fn is_comment(&mut self) -> Result<bool, Error> {
+        let Syntax { delimiter, quote, comment, is_comment_given, .. } = self.syntax;
+        let is_padding = |byte: u8| byte.is_ascii_whitespace() && (byte == b' ' || byte != delimiter);
+        let line = &self.text[self.skip(0, is_padding)..];
+        if line.first() != comment.as_ref() || (!is_comment_given && nulls::starts_with_formula_error(line)) {
+            return Ok(false);
+        }
+        match &self.shape {
+            Some(shape) if !is_comment_given && Line::new(line, delimiter, quote).fits(shape) => {
+                Err(self.malformed(comment_or_row(line)))
+            }
+            _ => Ok(true),
         }
     }
 
     /// Cuts the current line into fields, reading on if a quote is open at its end.
-    pub fn split(&mut self) -> Result<(), Error> {
+    fn split(&mut self) -> Result<(), Error> {
         self.cells.clear();
-        let delimiter = self.delimiter;
+        self.has_escaped_quote = false;
+        let Syntax { delimiter, quote, escape, comment, .. } = self.syntax;
+        let escape = escape.filter(|escape| !escape.is_only_in_quotes);
         let spaced = delimiter == b' ';
-        if !spaced && self.split_unquoted() {
+        if !spaced && self.split_unquoted(escape) {
             return Ok(());
         }
         let is_padding = |byte: u8| byte.is_ascii_whitespace() && (spaced || byte != delimiter);
@@ -158,36 +160,38 @@ impl Records {
             if self.cells.len() == MOST_FIELDS {
                 return Err(self.malformed(format!("a row has more than {MOST_FIELDS} fields")));
             }
-            if self.text.get(at) == Some(&b'"') {
-                at = self.quoted(at + 1)?;
-            } else {
-                let end = self.skip(at, |byte| byte != delimiter && !(spaced && byte.is_ascii_whitespace()));
-                self.cells.push((at..at + self.text[at..end].trim_ascii_end().len(), false));
-                at = end;
-            }
+            at = match quote.filter(|quote| self.text.get(at) == Some(quote)) {
+                Some(quote) => self.quoted(at + 1, quote)?,
+                None => self.unquoted(at, escape)?,
+            };
             let next = self.skip(at, is_padding);
+            let is_remark = || {
+                self.cells.len() >= self.width || self.text.get(next + 1).is_none_or(u8::is_ascii_whitespace)
+            };
             at = match self.text.get(next) {
                 None => return Ok(()),
-                Some(b'#') if spaced => return Ok(()),
+                Some(&byte) if spaced && Some(byte) == comment && is_remark() => return Ok(()),
                 Some(_) if spaced && next > at => next,
                 Some(&byte) if byte == delimiter => self.skip(next + 1, is_padding),
-                Some(_) => return Err(self.malformed("there is text after a closing quote")),
+                Some(_) => return Err(self.bad_quote("there is text after a closing quote")),
             };
         }
     }
 
-    /// Cuts the usual line, which has no quote, by searching for delimiters. Returns false for any other line.
+    /// Cuts the usual line, which has no quote and no `escape`, by searching for delimiters. Returns false for any other.
     #[inline]
-    fn split_unquoted(&mut self) -> bool {
+    fn split_unquoted(&mut self, escape: Option<Escape>) -> bool {
         let text = &self.text[..];
+        let delimiter = self.syntax.delimiter;
         let trimmed = |start: usize, end: usize| {
             let field = text[start..end].trim_ascii_start();
             let start = end - field.len();
             (start..start + field.trim_ascii_end().len(), false)
         };
+        let quote = self.syntax.quote.unwrap_or(delimiter);
         let mut start = 0;
-        for at in memchr::memchr2_iter(self.delimiter, b'"', text) {
-            if text[at] == b'"' || self.cells.len() + 1 == MOST_FIELDS {
+        for at in memchr::memchr3_iter(delimiter, quote, escape.map_or(quote, |it| it.byte), text) {
+            if text[at] != delimiter || self.cells.len() + 1 == MOST_FIELDS {
                 self.cells.clear();
                 return false;
             }
@@ -199,7 +203,7 @@ impl Records {
     }
 
     /// The number of fields in the current record.
-    pub fn width(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.cells.len()
     }
 
@@ -208,13 +212,13 @@ impl Records {
         Cell { text: &self.text[range], quoted }
     }
 
-    pub fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
-        (0..self.width()).map(|position| self.cell(position))
+    pub fn cells(&self) -> impl DoubleEndedIterator<Item = Cell<'_>> {
+        (0..self.len()).map(|position| self.cell(position))
     }
 
     /// An error in the current record. Its line is counted only now: a split does not know where it starts.
     pub fn error(&self, reason: impl std::fmt::Display) -> Error {
-        let count = || count_lines(stream(&self.file, self.gzip, 0).ok()?.take(self.start)).ok();
+        let count = || count_lines(stream(&self.file, self.syntax.compression, 0).ok()?.take(self.start)).ok();
         match self.counts_lines.then(count).flatten() {
             Some(before) => Error::at(format!("{}, line {}", self.file, before + 1), reason),
             None => Error::at(format!("{}, byte {}", self.file, self.start), reason),
@@ -230,31 +234,69 @@ impl Records {
         self.text[from..].iter().position(|&byte| !passes(byte)).map_or(self.text.len(), |count| from + count)
     }
 
-    /// Unescapes in place the field whose opening quote is just before `from`, and returns where it ends.
-    fn quoted(&mut self, from: usize) -> Result<usize, Error> {
+    fn bad_quote(&mut self, reason: &str) -> Error {
+        let advice = match self.has_escaped_quote {
+            true => "if a backslash escapes quotes, pass --escape '\\'",
+            false => "if quotes are part of the text, pass --quote ''",
+        };
+        self.malformed(format!("{reason}; {advice}"))
+    }
+
+    /// Unescapes in place the field without quotes that starts at `from`, and returns where it ends.
+    #[inline]
+    fn unquoted(&mut self, from: usize, escape: Option<Escape>) -> Result<usize, Error> {
+        let Syntax { delimiter, quote, .. } = self.syntax;
+        let ends = |byte: u8| byte == delimiter || (delimiter == b' ' && byte.is_ascii_whitespace());
+        let escape = escape.map(|escape| escape.byte);
+        let mut read = self.skip(from, |byte| !ends(byte) && Some(byte) != escape);
+        let mut written = read;
+        while let Some(&byte) = self.text.get(read).filter(|&&byte| !ends(byte)) {
+            let is_special = |&next: &u8| ends(next) || b"\r\n".contains(&next) || [quote, escape].contains(&Some(next));
+            let escaped = self.text.get(read + 1).copied().filter(|next| Some(byte) == escape && is_special(next));
+            self.text[written] = escaped.unwrap_or(byte);
+            written += 1;
+            read += 1 + usize::from(escaped.is_some());
+            if read == self.text.len() && matches!(escaped, Some(b'\r' | b'\n')) {
+                self.read_line()?;
+            }
+        }
+        self.cells.push((from..from + self.text[from..written].trim_ascii_end().len(), false));
+        Ok(read)
+    }
+
+    /// Unescapes in place the field whose opening `quote` is just before `from`, and returns where it ends.
+    fn quoted(&mut self, from: usize, quote: u8) -> Result<usize, Error> {
+        let Syntax { delimiter, escape, .. } = self.syntax;
+        let escapes_breaks = escape.is_some_and(|escape| !escape.is_only_in_quotes);
+        let escape = escape.map_or(quote, |escape| escape.byte);
         let mut read = from;
         let mut written = from;
         loop {
             if read == self.text.len() && !self.read_line()? {
-                return Err(self.malformed("a quote is never closed"));
+                return Err(self.bad_quote("a quote is never closed"));
             }
-            let quote = memchr::memchr(b'"', &self.text[read..]).map(|count| read + count);
-            let end = quote.unwrap_or(self.text.len());
+            let mark = memchr::memchr2(quote, escape, &self.text[read..]).map(|count| read + count);
+            let end = mark.unwrap_or(self.text.len());
+            self.has_escaped_quote |= mark.is_some() && escape == quote && self.text[read..end].ends_with(b"\\");
             if written < read {
                 self.text.copy_within(read..end, written);
             }
             written += end - read;
             read = end;
-            if quote.is_some() {
-                if self.text.get(end + 1) != Some(&b'"') {
-                    self.cells.push((from..written, true));
-                    return Ok(end + 1);
-                }
-                // Two quotes stand for one.
-                self.text[written] = b'"';
-                written += 1;
-                read += 2;
+            let Some(&mark) = self.text.get(end) else { continue };
+            // Two quotes stand for one.
+            let is_escaped = |&next: &u8| {
+                next == quote
+                    || (mark != quote && (next == escape || (escapes_breaks && [delimiter, b'\r', b'\n'].contains(&next))))
+            };
+            let escaped = self.text.get(end + 1).copied().filter(is_escaped);
+            if mark == quote && escaped.is_none() {
+                self.cells.push((from..written, true));
+                return Ok(end + 1);
             }
+            self.text[written] = escaped.unwrap_or(mark);
+            written += 1;
+            read += 1 + usize::from(escaped.is_some());
         }
     }
 
@@ -315,14 +357,13 @@ fn has_hole(line: &[u8]) -> bool {
     line.last() == Some(&0) || (line.len() >= HOLE.len() && memchr::memmem::find(line, &HOLE).is_some())
 }
 
-/// The file's text from `offset` on.
-pub fn stream(file: &File, gzip: bool, offset: u64) -> Result<Box<dyn BufRead + Send>, Error> {
-    if !gzip {
-        return Ok(Box::new(file::Reader::new(file.open()?, offset..file.len)));
-    }
-    let mut text = BufReader::new(MultiGzDecoder::new(file::Reader::new(file.open()?, 0..file.len)));
-    io::copy(&mut text.by_ref().take(offset), &mut io::sink()).map_err(|error| Error::at(file, error))?;
-    Ok(Box::new(text))
+/// The refusal of a `line` that starts with the mark of a comment, and could be a row.
+pub fn comment_or_row(line: &[u8]) -> String {
+    let mark = char::from(line[0]);
+    format!(
+        "{:?} may be a comment or a row; pass --comment '{mark}' if such lines are comments, and --comment '' if none is",
+        excerpt(line)
+    )
 }
 
 fn count_lines(mut text: impl BufRead) -> io::Result<usize> {

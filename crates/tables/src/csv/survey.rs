@@ -1,31 +1,29 @@
 //! Works out a file's dialect, header and types from samples of it.
 
-use std::io::Read;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use phantom_format::columns::Kind;
+use phantom_store::file::File;
 
-use super::comments::Comment;
-use super::records::{self, Cell, Records};
-use super::value::Sample;
-use super::{BYTE_ORDER_MARK, Dialect, headers};
+use super::compression::Compression;
+use super::headers::{self, Header};
+use super::line::{Line, Shape};
+use super::nulls::Nulls;
+use super::preface::{self, Preface};
+use super::records::{Cell, Records, comment_or_row};
+use super::sample::Sample;
+use super::{Dialect, Escape, Syntax, delimiter, doubts, value};
 use crate::Error;
 use crate::split::Format;
-use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight};
-use crate::warnings::Warning;
-use phantom_store::file::File;
+use crate::survey::{Evidence, Found, Reading, Survey, Weight};
 
 const SPLIT_BYTES: u64 = 8 << 20;
 /// A large file is sampled in this many places, because files are often sorted by time and change along their length.
 const PLACES_SAMPLED: u64 = 16;
-/// A survey cannot be cancelled, so it reads no more than this of the comments and blank lines before a file's first row.
-const LONGEST_PREFACE: u64 = 16 << 20;
-/// More than gzip puts before the first of a file's text.
-const GZIP_SLACK: u64 = 128 << 10;
+/// More than a compressor needs for the first of a file's text.
+const COMPRESSION_SLACK: u64 = 128 << 10;
 /// The survey of a file with more columns is not light.
 const LIGHT_COLUMNS: usize = 4096;
-/// Names that are a header's, not a vertex's, even above a column of string ids.
-const USUAL_NAMES: [&str; 9] = ["src", "dst", "id", "source", "target", "from", "to", "sender", "receiver"];
 
 /// Surveys `file` from about `sample_bytes` of it. A file with no header and no rows has no survey.
 pub fn survey(
@@ -34,158 +32,241 @@ pub fn survey(
     sample_bytes: u64,
     weight: &Weight,
 ) -> Result<Option<Survey>, Error> {
-    let ids = reading.ids;
-    let gzip = file.head(2)?[..] == [0x1f, 0x8b];
-    let open = |delimiter, offset| {
-        let mut records = Records::open(file, gzip, delimiter, offset)?;
-        records.weight = weight.clone();
-        Ok::<_, Error>(records)
+    let marks = reading.marks;
+    let quote = marks.quote.unwrap_or(Some(b'"'));
+    let escape = marks.escape.flatten().filter(|&byte| Some(byte) != quote);
+    let syntax = Syntax {
+        compression: Compression::of(file, weight)?,
+        delimiter: b',',
+        quote,
+        escape: escape.map(|byte| Escape { byte, is_only_in_quotes: false }),
+        comment: marks.comment.unwrap_or(Some(b'#')),
+        is_comment_given: marks.comment.is_some(),
     };
-    let text_start = byte_order_mark(file, gzip)?;
-    let mut records = open(b',', text_start)?;
-    let Some(line) = records.next_line(LONGEST_PREFACE)? else {
-        if records.end >= LONGEST_PREFACE {
-            return Err(Error::at(file, format!("its first {LONGEST_PREFACE} bytes have no row")));
-        }
-        return doubt_comments(open(b',', text_start)?, file, reading).map(|()| None);
-    };
-    let first_line = records::excerpt(line);
-    let Some(line) = str::from_utf8(line).ok().filter(|line| !line.contains('\0')) else {
-        return Err(records.error("this is neither Parquet nor UTF-8 text"));
-    };
-    records.delimiter = delimiter(line);
-    records.split()?;
-    if records.width() > LIGHT_COLUMNS {
-        weight.allow_heavy(file)?;
-    }
-    let mut sampler = Sampler { columns: vec![Sample::default(); records.width()], ..Sampler::default() };
-    sampler.add(&records);
-    let first_samples = std::mem::replace(&mut sampler.columns, vec![Sample::default(); records.width()]);
-    let first: Vec<_> = records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect();
-    let quotes_all = records.cells().all(|cell| cell.quoted);
-    let has_other_delimiter = records.cells().take(ids.len()).any(looks_like_fields);
-    let first_start = records.start;
-    let first_end = records.end;
-    let delimiter = records.delimiter;
-    if first.len() < ids.len() {
-        return Err(records.error("an edge needs two fields, and there is only one"));
-    }
-
-    let places = if gzip || file.len <= sample_bytes { 1 } else { PLACES_SAMPLED };
-    sampler.read(&mut records, sample_bytes / places, false);
+    let mut surveyor = Surveyor { file, reading, sample_bytes, weight, syntax };
+    let mut records = surveyor.open(0)?;
+    let preface = preface::read(&mut records, file, reading)?;
+    surveyor.syntax = records.syntax;
     drop(records);
-    for place in 1..places {
-        let mut records = open(delimiter, (file.len / places * place).max(first_end))?;
-        records.skip_line()?;
-        sampler.read(&mut records, sample_bytes / places, true);
-    }
+    let Some(start) = preface.end else { return surveyor.refuse_commented_rows().map(|()| None) };
 
-    let numeric: Vec<_> = sampler.columns.iter().zip(&first_samples).map(is_numeric).collect();
-    let mut header = is_header(&first, &first_samples, &sampler.columns, ids).then_some(first);
-    let first_row = if header.is_some() { first_end } else { first_start };
-    if header.is_none() {
-        sampler.columns.iter_mut().zip(&first_samples).for_each(|(rest, first)| rest.merge(first));
-        if first_start > text_start {
-            header = headers::in_comments(open(b',', text_start)?, file, delimiter, &numeric, reading)?;
-        }
+    let mut samples = surveyor.sample(start)?;
+    if marks.escape.is_none() && samples.as_ref().is_some_and(|samples| samples.needs_escape) {
+        // It is malformed by RFC 4180. If it is sound as Spark writes, it can mean nothing else.
+        surveyor.syntax.escape = Some(Escape { byte: b'\\', is_only_in_quotes: true });
+        samples = surveyor.sample(start)?;
     }
-    if header.is_none() && first_samples.iter().all(|cell| cell.numbers == 0) {
-        reading.notes.add(Warning::header(ids, file, &first_line));
-    }
-    if header.is_none() && has_other_delimiter {
-        reading.notes.add(Warning::delimiter(ids.len(), file, &first_line, delimiter));
-    }
-    if let Some((offset, line)) = &sampler.possible_row {
-        reading.notes.add(Warning::comment(ids.len(), file, *offset, line));
-    }
-    let has_header = header.is_some();
-    let name =
-        |(position, name): (_, String)| if name.is_empty() { headers::numbered(position) } else { name };
-    let names = match header {
-        Some(names) => names.into_iter().enumerate().map(name).collect(),
-        None => headers::by_position(numeric.len(), ids),
-    };
-    let quotes_nulls = quotes_all && !sampler.saw_bare_null;
-    let dialect = Dialect {
-        delimiter,
-        gzip,
-        has_header,
-        first_row,
-        names: Arc::new(names),
-        numeric,
-        quotes_all,
-        quotes_nulls,
-    };
-    let basis = 0..if gzip { file.len.min(2 * first_end + GZIP_SLACK) } else { first_end };
-    Ok(Some(sampler.into_survey(&file.based_on(basis)?, dialect)))
+    samples.map(|samples| surveyor.conclude(samples, &preface)).transpose()
 }
 
-/// Makes `""` the empty string in all of a table's files if one of them shows that their writer has another NULL.
-pub fn agree_on_nulls(surveys: &mut [Survey]) {
+/// Gives all of a table's files what some of them show of how their writer uses quotes.
+pub fn agree_on_quotes(surveys: &mut [Survey]) {
     let dialects = surveys.iter_mut().filter_map(|survey| match &mut survey.format {
-        Format::Csv(dialect) => Some(dialect),
+        Format::Csv(dialect) => Some(Arc::make_mut(dialect)),
         Format::Parquet => None,
     });
-    let quoting: Vec<_> = dialects.filter(|dialect| dialect.quotes_all).collect();
-    if quoting.iter().any(|dialect| !dialect.quotes_nulls) {
-        quoting.into_iter().for_each(|dialect| Arc::make_mut(dialect).quotes_nulls = false);
+    let dialects = Vec::from_iter(dialects);
+    let has_other_null = dialects.iter().any(|dialect| dialect.quotes_first_line && !dialect.quotes_nulls);
+    let quoting = dialects.iter().filter(|dialect| dialect.means_quotes);
+    let quoting = BTreeSet::from_iter(quoting.map(|dialect| dialect.syntax.delimiter));
+    for dialect in dialects {
+        dialect.quotes_nulls &= !has_other_null;
+        dialect.means_quotes = quoting.contains(&dialect.syntax.delimiter);
     }
 }
 
-/// Whether a column has only numbers, judging by its first field only if it has no other.
-fn is_numeric((rest, first): (&Sample, &Sample)) -> bool {
-    matches!(rest.kind().or(first.kind()), Some(Kind::Int | Kind::Float))
+struct Surveyor<'a> {
+    file: &'a File,
+    reading: &'a Reading<'a>,
+    sample_bytes: u64,
+    weight: &'a Weight,
+    syntax: Syntax,
 }
 
-/// Warns if a file with nothing but comments may be one whose rows all start with `#`.
-fn doubt_comments(mut records: Records, file: &File, reading: &Reading) -> Result<(), Error> {
-    while let Some((offset, line)) = records.next_comment()? {
-        let comment = Comment::new(line, delimiter(&String::from_utf8_lossy(line)));
-        let is_header = reading.ids.iter().all(|id| comment.names().contains(&id.name.as_bytes()));
-        if !comment.is_prose() && !is_header && comment.fields.len() >= reading.ids.len() {
-            reading.notes.add(Warning::comment(reading.ids.len(), file, offset, &records::excerpt(line)));
-            break;
+impl<'a> Surveyor<'a> {
+    fn open(&self, offset: u64) -> Result<Records, Error> {
+        let mut records = Records::open(self.file, self.syntax, offset)?;
+        records.weight = self.weight.clone();
+        Ok(records)
+    }
+
+    /// Fails if a file with nothing but comments may be one whose rows all start with their mark.
+    fn refuse_commented_rows(&self) -> Result<(), Error> {
+        let ids = self.reading.ids;
+        let mut records = self.open(0)?;
+        while let Some(line) = records.next_line(u64::MAX)?.filter(|_| !self.syntax.is_comment_given) {
+            let line = line.trim_ascii();
+            let is_row = |delimiter| {
+                let unmarked = Line::new(&line[1..], delimiter, self.syntax.quote);
+                let is_other = unmarked.has_all(ids.iter().map(|id| id.name)) || unmarked.starts_with_numbers(ids.len());
+                unmarked.fields.len() >= ids.len() && !is_other
+            };
+            let delimiter = delimiter::candidates(line, self.syntax.quote).first().copied();
+            let is_marked = matches!(line, [b'#' | b'%', next, ..] if !b" \t#%".contains(next));
+            if is_marked && is_row(delimiter.unwrap_or(b',')) {
+                let reason = comment_or_row(line);
+                return Err(records.error(reason));
+            }
         }
+        Ok(())
     }
-    Ok(())
+
+    /// Samples the file from the line at `start` on, unless it has no record there.
+    fn sample(&self, start: u64) -> Result<Option<Sampler<'a>>, Error> {
+        let Self { file, sample_bytes, .. } = *self;
+        let mut records = self.open(start)?;
+        let has_record = match records.advance(u64::MAX) {
+            Err(_) if records.has_escaped_quote && self.reading.marks.escape.is_none() && self.syntax.escape.is_none() => {
+                return Ok(Some(Sampler { needs_escape: true, ..Sampler::new(&records, self.reading) }));
+            }
+            outcome => outcome?,
+        };
+        if !has_record {
+            return Ok(None);
+        }
+        if records.len() > LIGHT_COLUMNS {
+            self.weight.allow_heavy(file)?;
+        }
+        if records.len() < self.reading.ids.len() {
+            return Err(records.error(
+                "an edge needs two fields, and there is only one; if another character parts them, pass --delimiter",
+            ));
+        }
+        let mut sampler = Sampler::new(&records, self.reading);
+        let is_whole = self.syntax.compression.is_some() || file.len <= sample_bytes;
+        let places = if is_whole { 1 } else { PLACES_SAMPLED };
+        sampler.read(&mut records, sample_bytes / places, false);
+        drop(records);
+        for place in 1..places {
+            let mut records = self.open((file.len / places * place).max(sampler.first.end))?;
+            records.skip_line()?;
+            sampler.read(&mut records, sample_bytes / places, true);
+        }
+        Ok(Some(sampler))
+    }
+
+    fn conclude(&self, mut sampler: Sampler, preface: &Preface) -> Result<Survey, Error> {
+        let Self { file, reading, syntax, .. } = *self;
+        let first = std::mem::take(&mut sampler.first);
+        let comments = preface.has_comments.then(|| self.open(0)).transpose()?.map(|records| (records, first.start));
+        let header = match preface.is_matrix {
+            true => Header::Missing,
+            false => headers::find(file, &first.fields, &sampler.columns, comments, reading)?,
+        };
+        let is_first_a_row = !matches!(header, Header::FirstLine);
+        if is_first_a_row {
+            let fields = first.fields.iter().zip(first.are_null).zip(&mut sampler.columns);
+            fields.filter(|((_, is_null), _)| !is_null).for_each(|((text, _), column)| column.add(text.as_bytes()));
+            sampler.rows += 1;
+            sampler.bytes += first.end - first.start;
+        }
+        let has_header = !matches!(header, Header::Missing);
+        let names = match header {
+            Header::FirstLine => headers::names(first.fields, &sampler.columns, reading),
+            Header::Comment(names) => headers::names(names, &sampler.columns, reading),
+            Header::Missing => headers::by_position(first.fields.len(), reading.ids),
+        };
+        let dialect = Dialect {
+            syntax,
+            has_header,
+            header_mark: (!is_first_a_row).then_some(first.mark),
+            is_header_given: reading.text.header == Some(true),
+            first_row: if is_first_a_row { first.start } else { first.end },
+            names: Arc::new(names),
+            is_symmetric: preface.is_symmetric,
+            means_quotes: sampler.saw_needed_quotes || first.is_quoted || reading.marks.quote.or(reading.marks.escape).is_some(),
+            quotes_first_line: first.is_quoted,
+            quotes_all: first.is_quoted && !sampler.saw_bare_field,
+            quotes_nulls: first.is_quoted && !sampler.saw_bare_null,
+        };
+        let is_compressed = syntax.compression.is_some();
+        let basis = 0..if is_compressed { file.len.min(2 * first.end + COMPRESSION_SLACK) } else { first.end };
+        Ok(sampler.into_survey(&file.based_on(basis)?, dialect))
+    }
 }
 
+/// A file's first record, which may be its header.
 #[derive(Default)]
-struct Sampler {
+struct First {
+    fields: Vec<String>,
+    are_null: Vec<bool>,
+    is_quoted: bool,
+    mark: doubts::Mark,
+    start: u64,
+    end: u64,
+}
+
+/// What the records after a file's first looked like.
+struct Sampler<'a> {
+    first: First,
+    /// Whether the first has a number, as a header that is repeated does not.
+    is_first_numeric: bool,
+    nulls: Nulls<'a>,
     columns: Vec<Sample>,
     rows: u64,
     bytes: u64,
-    /// Whether a quote was open at the end of a line. If so, the file cannot be cut into splits at line breaks.
+    /// Whether a record went on past the end of a line. If so, the file cannot be cut into splits at line breaks.
     saw_open_quote: bool,
-    /// Whether a field was empty and had no quotes.
+    /// Whether a field had a delimiter or a line break in quotes, which cannot have been stray ones.
+    saw_needed_quotes: bool,
+    /// Whether a field had no quotes, and whether such a field was NULL or R's `NA`.
+    saw_bare_field: bool,
     saw_bare_null: bool,
-    possible_row: Option<(u64, String)>,
+    /// Whether a malformed record had a backslash before a quote.
+    needs_escape: bool,
 }
 
-impl Sampler {
+impl<'a> Sampler<'a> {
+    fn new(records: &Records, reading: &'a Reading) -> Self {
+        let nulls = Nulls::in_samples(&reading.text.nulls);
+        let first = First {
+            fields: records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect(),
+            are_null: records.cells().map(|cell| nulls.has(cell)).collect(),
+            is_quoted: records.cells().all(|cell| cell.quoted),
+            mark: doubts::Mark::of(records),
+            start: records.start,
+            end: records.end,
+        };
+        Self {
+            first,
+            is_first_numeric: records.cells().any(|cell| value::is_number(cell.text)),
+            nulls,
+            columns: vec![Sample::default(); records.len()],
+            rows: 0,
+            bytes: 0,
+            saw_open_quote: records.last_line > records.start,
+            saw_needed_quotes: false,
+            saw_bare_field: false,
+            saw_bare_null: false,
+            needs_escape: records.has_escaped_quote && records.last_line > records.start,
+        }
+    }
+
     /// Samples about `bytes` of records. A malformed row is not reported here: the reader will do that, with its line.
     ///
     /// If they `may_be_quoted`, they may have started inside a field. What comes before the likely end of one is then forgotten.
     fn read(&mut self, records: &mut Records, bytes: u64, may_be_quoted: bool) {
         let limit = records.end + bytes;
+        let width = self.columns.len();
         let mut before = may_be_quoted.then(|| self.columns.clone());
-        // It is not yet known which columns have words, so a comment that reads as prose is left for the reader to judge.
-        records.numeric = Some(vec![true; self.columns.len()]);
+        records.width = width;
         records.counts_lines = false;
         let mut has_added = false;
         loop {
             let outcome = records.advance(limit);
-            let ends_field = match outcome {
-                Ok(true) => {
-                    self.add(records);
-                    has_added |= records.width() == self.columns.len();
-                    records.cells().any(|cell| !cell.quoted && cell.text.ends_with(b"\""))
-                        || records.width() != self.columns.len()
-                }
+            let is_malformed = match outcome {
+                Ok(true) => records.len() != width,
                 Ok(false) => break,
                 Err(_) => true,
             };
-            if let Some(before) = before.as_ref().filter(|_| ends_field && has_added) {
+            if outcome.is_ok() {
+                self.add(records);
+                has_added |= !is_malformed;
+            }
+            // A sample that starts inside quotes is malformed whatever the file is.
+            self.needs_escape |= is_malformed && records.has_escaped_quote && !(may_be_quoted && self.saw_open_quote);
+            let ends_field = || is_malformed || records.cells().any(|cell| !cell.quoted && cell.text.ends_with(b"\""));
+            if let Some(before) = before.as_ref().filter(|_| has_added && ends_field()) {
                 self.columns.clone_from(before);
                 has_added = false;
             }
@@ -197,74 +278,53 @@ impl Sampler {
             let last_quotes = |cell: Cell| cell.text.iter().rev().take_while(|&&byte| byte == b'"').count();
             before.take_if(|_| records.cells().any(|cell| !cell.quoted && last_quotes(cell) % 2 == 1));
         }
-        self.possible_row = self.possible_row.take().or(records.possible_row.take());
     }
 
     fn add(&mut self, records: &Records) {
-        self.saw_open_quote |= records.last_line > records.start;
+        let has_line_break = records.last_line > records.start;
+        self.saw_open_quote |= has_line_break;
         self.rows += 1;
         self.bytes += records.end - records.start;
-        if records.width() == self.columns.len() {
-            self.saw_bare_null |= records.cells().any(|cell| cell.text.is_empty() && !cell.quoted);
-            self.columns.iter_mut().zip(records.cells()).for_each(|(column, cell)| column.add(cell));
+        let width = self.columns.len();
+        let repeats_first = !self.is_first_numeric && self.first.mark.is_of(records);
+        if records.len() != width || repeats_first {
+            return;
+        }
+        let has_delimiter = |cell: Cell| cell.quoted && cell.text.contains(&records.syntax.delimiter);
+        self.saw_needed_quotes = self.saw_needed_quotes
+            || match has_line_break {
+                true => doubts::row_in_quotes(records, &Shape { width, integers: Vec::new() }).is_none(),
+                false => records.cells().any(has_delimiter),
+            };
+        for (column, cell) in self.columns.iter_mut().zip(records.cells()) {
+            let is_null = self.nulls.has(cell);
+            self.saw_bare_field |= !cell.quoted;
+            self.saw_bare_null |= !cell.quoted && (is_null || cell.text == b"NA");
+            if !is_null {
+                column.add(cell.text);
+            }
         }
     }
 
     fn into_survey(self, file: &File, dialect: Dialect) -> Survey {
-        let ranges = if dialect.gzip || self.saw_open_quote {
+        let is_compressed = dialect.syntax.compression.is_some();
+        let ranges = if is_compressed || self.saw_open_quote {
             std::iter::once(dialect.first_row..u64::MAX).collect()
         } else {
             let starts = (dialect.first_row..file.len).step_by(SPLIT_BYTES as usize);
             starts.map(|start| start..start + SPLIT_BYTES).collect()
         };
-        // Gzip shrinks digits to about a third.
-        let bytes = if dialect.gzip { file.len * 3 } else { file.len };
-        let found = |(name, sample): (&String, _)| Found {
-            name: name.clone(),
-            kind: Evidence::Sampled(sample),
-            null_spelled_in: None,
-        };
+        // Compression shrinks digits to about a third.
+        let bytes = if is_compressed { file.len * 3 } else { file.len };
+        let rows = (bytes as f64 * self.rows as f64 / self.bytes.max(1) as f64) as u64;
+        let found = |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
         Survey {
             file: file.clone(),
             columns: dialect.names.iter().zip(self.columns).map(found).collect(),
+            rows: rows.max(self.rows) << u32::from(dialect.is_symmetric),
             format: Format::Csv(Arc::new(dialect)),
             ranges,
-            rows: (bytes as f64 * self.rows as f64 / self.bytes as f64) as u64,
             bytes,
         }
     }
-}
-
-/// A header names an id column, or has no number in it though a column below is mostly numbers.
-fn is_header(first: &[String], first_samples: &[Sample], rest: &[Sample], ids: &[IdColumn]) -> bool {
-    let is_usual = |name: &String| USUAL_NAMES.iter().any(|usual| name.eq_ignore_ascii_case(usual));
-    let (id_columns, others) = rest.split_at(ids.len());
-    let above_numbers =
-        id_columns.iter().all(Sample::is_mostly_numbers) || others.iter().any(Sample::is_mostly_numbers);
-    let has_number = first_samples.iter().any(|cell| cell.numbers > 0);
-    let has_gap = first.iter().any(String::is_empty);
-    ids.iter().any(|id| first.iter().any(|name| name == id.name))
-        || (!has_number && (first.iter().any(is_usual) || (above_numbers && !has_gap)))
-}
-
-fn delimiter(line: &str) -> u8 {
-    let unquoted = || line.trim().split('"').step_by(2);
-    let is_used = |delimiter: &u8| unquoted().any(|part| part.as_bytes().contains(delimiter));
-    b"\t,;| ".iter().copied().find(is_used).unwrap_or(b',')
-}
-
-/// Whether an `id` may be several fields, of a line that should have been cut at another delimiter. Names have spaces in them,
-/// but seldom a number beside those.
-fn looks_like_fields(id: Cell) -> bool {
-    let mut words = id.text.split(|&byte| byte == b' ');
-    let is_number = |word: &[u8]| word.first().is_some_and(u8::is_ascii_digit);
-    let has_delimiter = id.text.iter().any(|byte| b",;|".contains(byte));
-    !id.quoted && (has_delimiter || (id.text.contains(&b' ') && words.any(is_number)))
-}
-
-/// The length of the mark that Windows programs put before UTF-8, if it is there.
-fn byte_order_mark(file: &File, gzip: bool) -> Result<u64, Error> {
-    let mut head = Vec::new();
-    records::stream(file, gzip, 0)?.take(3).read_to_end(&mut head).map_err(|error| Error::at(file, error))?;
-    Ok(if head == BYTE_ORDER_MARK { 3 } else { 0 })
 }

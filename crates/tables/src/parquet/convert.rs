@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
 use arrow_array::{
-    Array, ArrayRef, Decimal128Array, GenericByteArray, LargeBinaryArray, LargeStringArray, PrimitiveArray,
+    Array, ArrayRef, Decimal128Array, GenericByteArray, Int64Array, LargeBinaryArray, LargeStringArray, PrimitiveArray,
 };
 use arrow_buffer::{OffsetBuffer, i256};
 use arrow_schema::{ArrowError, DataType, TimeUnit};
@@ -17,7 +17,7 @@ use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::schema::types::ColumnDescriptor;
 use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, decimal, time};
 
-use crate::csv::value::parse_text;
+use crate::csv::value::{self, EXACT_FLOATS};
 
 /// A row that a column of the planned kind cannot hold.
 pub struct Misfit {
@@ -119,6 +119,17 @@ pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) 
                 target,
             )?
         }
+        (Type::Float32, Kind::Int | Kind::Text) => {
+            let floats = array.as_primitive::<Float32Type>().iter().map(|float| float.map(f64::from));
+            whole::<Int64Type>(&whole_floats(floats, 1 << f32::MANTISSA_DIGITS)?, name, target)?
+        }
+        (Type::Float64, Kind::Int | Kind::Text) => {
+            let floats = array.as_primitive::<Float64Type>().iter();
+            whole::<Int64Type>(&whole_floats(floats, EXACT_FLOATS)?, name, target)?
+        }
+        (Type::Decimal128(_, scale @ 1..), Kind::Int | Kind::Text) => {
+            whole::<Decimal128Type>(&whole_decimals(array, *scale)?, name, target)?
+        }
         (Type::Float16, Kind::Float) => Column::Float(map::<Float16Type, _>(array, f64::from)),
         (Type::Float32, Kind::Float) => Column::Float(map::<Float32Type, _>(array, f64::from)),
         (Type::Date32, Kind::Timestamp) => {
@@ -133,7 +144,7 @@ pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) 
             TimeUnit::Nanosecond => unreachable!("they are read above"),
         }),
         (Type::Utf8, Kind::Text | Kind::Bytes) => strings(widen(array.as_string::<i32>()), kind)?,
-        (Type::Utf8, Kind::Date | Kind::Timestamp) => parse_times(array, kind)?,
+        (Type::Utf8, Kind::Date | Kind::Timestamp | Kind::Int | Kind::Bool) => parse_strings(array, kind)?,
         (Type::Binary, Kind::Text | Kind::Bytes) => strings(widen(array.as_binary::<i32>()), kind)?,
         (Type::FixedSizeBinary(_), Kind::Text | Kind::Bytes) => {
             strings(array.as_fixed_size_binary().iter().collect(), kind)?
@@ -179,6 +190,33 @@ fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(
         Kind::Text => Ok(Column::Text(numbers.iter().map(|value| Some(value?.into().to_string())).collect())),
         kind => Err(unreadable(array, kind)),
     }
+}
+
+/// `floats` as integers, if each is whole and less than `limit`, from which on floats of their width stand for several.
+/// pandas writes NaN for NULL.
+fn whole_floats(floats: impl Iterator<Item = Option<f64>>, limit: i64) -> Result<Int64Array, Misfit> {
+    let convert = |(row, float): (_, Option<f64>)| match float.filter(|float| !float.is_nan()) {
+        Some(float) if float.abs() >= limit as f64 => {
+            Err(Misfit { row, reason: format!("is the float {float}, which may have lost digits; write it as an integer") })
+        }
+        Some(float) if float.fract() != 0.0 => Err(not_whole(row, float)),
+        float => Ok(float.map(|float| float as i64)),
+    };
+    floats.enumerate().map(convert).collect()
+}
+
+/// An array of decimals with so many places as whole numbers, if each is one.
+fn whole_decimals(array: &dyn Array, scale: i8) -> Result<Decimal128Array, Misfit> {
+    let unit = 10i128.saturating_pow(scale as u32);
+    let convert = |(row, digits): (_, Option<i128>)| match digits {
+        Some(digits) if digits % unit != 0 => Err(not_whole(row, nearest_float(digits, scale))),
+        digits => Ok(digits.map(|digits| digits / unit)),
+    };
+    array.as_primitive::<Decimal128Type>().iter().enumerate().map(convert).collect()
+}
+
+fn not_whole(row: usize, value: f64) -> Misfit {
+    Misfit { row, reason: format!("is {value}, which is not a whole number") }
 }
 
 fn too_wide(row: usize, value: impl Display) -> Misfit {
@@ -300,19 +338,20 @@ fn strings(array: LargeBinaryArray, kind: Kind) -> Result<Column, Misfit> {
     })
 }
 
-/// Reads strings as dates or timestamps, as a CSV file's fields would be read.
-fn parse_times(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
-    let mut times = ColumnBuilder::new(kind);
+/// Reads strings as a CSV file's fields would be read.
+fn parse_strings(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
+    let mut column = ColumnBuilder::new(kind);
     for (row, text) in array.as_string::<i32>().iter().enumerate() {
         let text = text.unwrap_or_default();
-        let misfit = || Misfit {
-            row,
-            reason: format!("is '{text:.60}', which is not a {kind} that starts with its year"),
+        let wanted = || match kind {
+            Kind::Date | Kind::Timestamp => format!("a {kind} that starts with its year"),
+            _ => format!("of kind {kind}"),
         };
-        let value: Value = parse_text(text.as_bytes(), kind).ok_or_else(misfit)?;
-        times.push(value);
+        let misfit = || Misfit { row, reason: format!("is '{text:.60}', which is not {}", wanted()) };
+        let value: Value = value::parse(text.as_bytes(), kind).ok_or_else(misfit)?;
+        column.push(value);
     }
-    Ok(times.finish())
+    Ok(column.finish())
 }
 
 fn unreadable(array: &dyn Array, kind: Kind) -> Misfit {

@@ -17,7 +17,7 @@ use parquet::file::metadata::{
 use super::contain::{contain, damaged};
 use super::outline::Outline;
 use super::{convert, durations};
-use crate::csv::value::Sample;
+use crate::csv::sample::Sample;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Survey, Weight};
 use crate::{Error, memory};
@@ -181,7 +181,14 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
     if outline.schema_bytes > LIGHT_BYTES {
         weight.allow_heavy(file)?;
     }
-    let stored = contain(file, || ParquetMetaDataReader::decode_schema(&footer))?;
+    let stored = contain(file, || Ok::<_, Error>(ParquetMetaDataReader::decode_schema(&footer)))?;
+    let stored = stored.map_err(|error| match error.to_string() {
+        // A writer has given a column a logical type that does not suit its physical one.
+        reason if reason.contains("annotate") => {
+            Error::at(file, format!("its schema is one that Parquet does not allow; write it again ({reason})"))
+        }
+        reason => damaged(file, reason),
+    })?;
     let schema = contain(file, || parquet_to_arrow_schema(&stored, None))?;
     let leaves = stored.columns().iter();
     let flat: BTreeMap<_, _> =
@@ -208,7 +215,6 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
         hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(durations::units).unwrap_or_default();
     let columns = schema.fields().iter().enumerate().map(|(number, field)| Found {
         name: field.name().clone(),
-        null_spelled_in: None,
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),

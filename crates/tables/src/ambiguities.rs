@@ -1,0 +1,117 @@
+//! Columns whose surveys could be read in two ways that give different answers. Each is refused with the flag that settles it.
+
+use std::collections::BTreeSet;
+
+use phantom_format::columns::{Field, Kind};
+use phantom_store::file::File;
+
+use crate::csv::sample::Sample;
+use crate::survey::{self, Evidence, Found, Survey};
+use crate::{Error, Input};
+
+/// A column of text with at least this many numbers for each other value was probably meant to hold numbers.
+const NUMBERS_FOR_A_STRAY: u64 = 9;
+/// So many spellings of one name are compared.
+const MOST_SPELLINGS: usize = 50;
+
+/// Fails if one of a table's `properties` is in doubt.
+pub fn refuse_properties(input: &Input, surveys: &[Survey], properties: &[Field]) -> Result<(), Error> {
+    for field in properties.iter().filter(|field| field.is_visible()) {
+        let columns = Vec::from_iter(survey::found(surveys, &field.name));
+        refuse_mixed_units(&columns)?;
+        refuse_bare_uuids(&columns)?;
+        let is_sampled = |(_, found): &(_, &Found)| matches!(found.kind, Evidence::Sampled(_));
+        if field.kind == Kind::Text && !input.types.contains_key(&field.name) && columns.iter().all(is_sampled) {
+            let sample = survey::sampled(surveys, &field.name);
+            stray_words(&field.name, sample).map_or(Ok(()), |reason| Err(Error::at(columns[0].0, reason)))?;
+        }
+    }
+    refuse_other_capitals(input, surveys, properties)
+}
+
+/// Why the column `name` may not be text, if only a few words make it so.
+fn stray_words(name: &str, sample: Sample) -> Option<String> {
+    let Sample { numbers, others, stray, spelled_null, has_code, .. } = sample;
+    let (word, place) = match numbers + others {
+        0 => (spelled_null?, "and nothing else"),
+        _ => (stray.filter(|_| numbers >= others * NUMBERS_FOR_A_STRAY && !has_code)?, "among its numbers"),
+    };
+    Some(format!(
+        "`{name:.200}` has {word:?} {place}; if that stands for NULL, pass --null '{word}', and if not, --type {name:.200}=text"
+    ))
+}
+
+/// Fails if one file spells one of the `properties` in other capitals than another, which would make two columns of it.
+fn refuse_other_capitals(input: &Input, surveys: &[Survey], properties: &[Field]) -> Result<(), Error> {
+    fn folded(name: &str) -> impl Iterator<Item = char> {
+        name.chars().flat_map(char::to_lowercase)
+    }
+    let read = BTreeSet::from_iter(properties.iter().map(|field| &field.name));
+    let columns =
+        surveys.iter().flat_map(|survey| survey.columns.iter().map(|found| (&found.name, &survey.file)));
+    let mut columns = Vec::from_iter(columns);
+    columns.sort_by(|(a, _), (b, _)| folded(a).cmp(folded(b)));
+    let refusal = |alike: &[(&String, &File)]| {
+        let (name, file) = alike.iter().find(|(name, _)| read.contains(name))?;
+        let is_in_file = |other| alike.iter().any(|(name, place)| name == other && place == file);
+        let is_typed = |name| input.types.contains_key(name);
+        let mut others = alike.iter().take(MOST_SPELLINGS);
+        let (other, other_file) = others.find(|(other, _)| !is_in_file(other) && !(is_typed(*name) && is_typed(*other)))?;
+        let reason = format!(
+            "it has `{other:.200}`, and {file} has `{name:.200}`; spell them alike, or if they are two columns, give each a --type"
+        );
+        Some(Error::at(other_file, reason))
+    };
+    columns.chunk_by(|(a, _), (b, _)| folded(a).eq(folded(b))).find_map(refusal).map_or(Ok(()), Err)
+}
+
+/// Fails if text spells a UUID in another way than those are read which another of the `id_columns` declares.
+pub fn refuse_respelled_uuids(id_columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let Some((first, _)) = id_columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid)) else {
+        return Ok(());
+    };
+    let is_respelled = |id: &str| {
+        let digits = || id.trim_matches(['{', '}']).bytes().filter(|&byte| byte != b'-');
+        let is_usual = id.len() == 36 && !id.bytes().any(|byte| byte.is_ascii_uppercase());
+        digits().count() == 32 && digits().all(|byte| byte.is_ascii_hexdigit()) && !is_usual
+    };
+    id_columns.iter().try_for_each(|(file, found)| match &found.kind {
+        Evidence::Sampled(Sample { stray: Some(id), .. }) if is_respelled(id) => Err(Error::at(
+            file,
+            format!(
+                "the id {id:?} is none of the UUIDs in {first}, which are read in small letters and with hyphens; \
+                 spell it so, or if it is another id, pass --string-ids"
+            ),
+        )),
+        _ => Ok(()),
+    })
+}
+
+/// Whether string ids in these `columns` may be integers, of which some have been written as floats.
+pub fn may_be_integers(columns: &[(&File, &Found)]) -> bool {
+    let sample = |(_, found): &(_, &Found)| match &found.kind {
+        Evidence::Sampled(sample) => (sample.has_integer, sample.has_fraction),
+        _ => (true, false),
+    };
+    columns.iter().map(sample).any(|(has_integer, _)| has_integer)
+        && !columns.iter().map(sample).any(|(_, has_fraction)| has_fraction)
+}
+
+/// Fails if some of the `columns` that become one hold durations in different units.
+fn refuse_mixed_units(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let mut durations = columns.iter().filter_map(|(file, found)| match found.kind {
+        Evidence::Duration(unit) => Some((file, &found.name, unit)),
+        _ => None,
+    });
+    let Some((first, name, its_unit)) = durations.next() else { return Ok(()) };
+    let Some((file, _, unit)) = durations.find(|&(.., unit)| unit != its_unit) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` counts {unit} here, but {its_unit} in {first}")))
+}
+
+/// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.
+pub fn refuse_bare_uuids(columns: &[(&File, &Found)]) -> Result<(), Error> {
+    let uuids = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid));
+    let bytes = columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Declared(Kind::Bytes)));
+    let Some(((first, _), (file, Found { name, .. }))) = uuids.zip(bytes) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` is bytes here, which would not equal the UUIDs in {first}")))
+}

@@ -1,0 +1,69 @@
+//! Records that may not be the rows that they seem. Every record is looked at, and not only those in the samples.
+
+use serde::{Deserialize, Serialize};
+
+use super::line::{Line, Shape};
+use super::records::{Cell, Records, excerpt};
+
+/// A row is taken for a header if it has the ids' names and so many of the first, in any order.
+const NAMES_COMPARED: usize = 8;
+
+/// Enough of a record to know it again, however long it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    /// The start of its last field, which spares nearly every other record from being hashed.
+    start: [u8; 8],
+    /// Of its fields, and of which are in quotes.
+    hash: [u8; 32],
+}
+
+impl Mark {
+    /// That of the current record.
+    pub fn of(records: &Records) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for cell in records.cells() {
+            hasher.update(cell.text).update(&[u8::from(cell.quoted)]);
+        }
+        Self { start: Self::start_of(records), hash: hasher.finalize().into() }
+    }
+
+    #[inline]
+    pub fn is_of(&self, records: &Records) -> bool {
+        self.start == Self::start_of(records) && *self == Self::of(records)
+    }
+
+    #[inline]
+    fn start_of(records: &Records) -> [u8; 8] {
+        let text = records.cells().next_back().map_or(&[][..], |cell| cell.text);
+        std::array::from_fn(|at| text.get(at).copied().unwrap_or(0))
+    }
+}
+
+/// Whether the current record has, without quotes, the `names` of a header, of which `ids` are at these positions.
+#[inline]
+pub fn is_like_header(records: &Records, names: &[String], ids: &[usize]) -> bool {
+    let is_there = |name: &String| records.cells().any(|cell| !cell.quoted && cell.text.eq_ignore_ascii_case(name.as_bytes()));
+    ids.iter().map(|&position| &names[position]).all(is_there)
+        && names.iter().filter(|name| !name.is_empty()).take(NAMES_COMPARED).all(is_there)
+}
+
+/// If the current record has several lines, and each would be a row were its quotes mere text, the second of them.
+pub fn row_in_quotes(records: &Records, shape: &Shape) -> Option<String> {
+    let delimiter = records.syntax.delimiter;
+    let hidden_row = |(position, cell): (usize, Cell<'_>)| {
+        let mut lines = cell.text.split(|byte| b"\r\n".contains(byte));
+        let first = lines.next()?;
+        let last = lines.next_back()?;
+        let mut between = lines.filter(|line| !line.is_empty());
+        // The first row has the fields before the quote too, and the last has those after it.
+        let are_rows = position + Line::new(first, delimiter, None).fields.len().max(1) == shape.width
+            && between.clone().all(|line| Line::new(line, delimiter, None).fits(shape))
+            && is_start_of_row(Line::new(last, delimiter, None), position + 1, shape);
+        (are_rows && shape.width > 1).then(|| excerpt(between.next().unwrap_or(last)))
+    };
+    records.cells().enumerate().find_map(hidden_row)
+}
+
+fn is_start_of_row(line: Line, width: usize, shape: &Shape) -> bool {
+    line.fields.len() == width && line.has_integers(shape)
+}

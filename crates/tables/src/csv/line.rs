@@ -1,0 +1,80 @@
+//! One line cut into fields by itself, to see whether it could be a row or a header.
+
+use super::value;
+
+/// Bounds the list of a record's fields, which takes 24 bytes for each delimiter.
+pub const MOST_FIELDS: usize = 1 << 16;
+
+/// A line, as the fields that it would have as a row.
+pub struct Line<'a> {
+    /// Without their outer quotes.
+    pub fields: Vec<&'a [u8]>,
+    /// Whether it ends inside quotes, so that as a row it would go on in the next line.
+    pub is_open: bool,
+}
+
+/// What a file's rows have in common.
+#[derive(Clone)]
+pub struct Shape {
+    pub width: usize,
+    /// The positions of the ids, if those are integers.
+    pub integers: Vec<usize>,
+}
+
+impl<'a> Line<'a> {
+    pub fn new(line: &'a [u8], delimiter: u8, quote: Option<u8>) -> Self {
+        let is_spaced = delimiter == b' ';
+        let mut is_open = false;
+        let mut may_open = true;
+        let ends_field = |&byte: &u8| {
+            let is_delimiter = byte == delimiter || (is_spaced && byte.is_ascii_whitespace());
+            if Some(byte) == quote && (is_open || may_open) {
+                // Of two quotes that stand for one, the second opens the field again.
+                is_open = !is_open;
+                may_open = true;
+            } else if !is_open {
+                may_open = is_delimiter || (may_open && byte.is_ascii_whitespace());
+            }
+            is_delimiter && !is_open
+        };
+        let mut fields: Vec<_> = line.split(ends_field).map(<[u8]>::trim_ascii).take(MOST_FIELDS).collect();
+        if is_spaced {
+            fields.retain(|field| !field.is_empty());
+            let remark = fields.iter().skip(1).position(|field| field == b"#");
+            fields.truncate(remark.map_or(fields.len(), |before| before + 1));
+        }
+        for field in &mut fields {
+            *field = unquoted(field, quote);
+        }
+        Self { fields, is_open }
+    }
+
+    /// Whether it could be a row of this `shape`.
+    pub fn fits(&self, shape: &Shape) -> bool {
+        let has_width = self.fields.len() == shape.width || (self.is_open && self.fields.len() < shape.width);
+        has_width && self.has_integers(shape)
+    }
+
+    /// Whether it has numbers, or nothing, wherever rows of this `shape` have integer ids.
+    pub fn has_integers(&self, shape: &Shape) -> bool {
+        let ids = shape.integers.iter().filter_map(|&position| self.fields.get(position));
+        ids.copied().all(value::may_be_number)
+    }
+
+    /// Whether it starts with so many numbers.
+    pub fn starts_with_numbers(&self, count: usize) -> bool {
+        self.fields.get(..count).is_some_and(|ids| ids.iter().copied().all(value::is_number))
+    }
+
+    /// Whether it has a field for each of these `names`.
+    pub fn has_all<'n>(&self, mut names: impl Iterator<Item = &'n str>) -> bool {
+        names.all(|name| self.fields.contains(&name.as_bytes()))
+    }
+}
+
+fn unquoted(field: &[u8], quote: Option<u8>) -> &[u8] {
+    match field {
+        [first, text @ .., last] if Some(*first) == quote && first == last => text,
+        _ => field,
+    }
+}
