@@ -18,33 +18,12 @@ from pathlib import Path
 
 from audit.testbed import network
 
+from . import slow_disk
+
 HEALTHY_LINK = "3200mbit"
 SLOW_LINK = "200mbit"
+SLOW_DISK_MEGABYTES = 10
 VICTIM = 1
-
-# While the file named by SLOW_DISK exists, a sync waits for all that was written, at 10 MB/s.
-SLOW_DISK = r"""
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static _Atomic long free_at;
-static long now(void) {
-    struct timespec t;
-    clock_gettime(CLOCK_MONOTONIC, &t);
-    return t.tv_sec * 1000000 + t.tv_nsec / 1000;
-}
-static int is_slow(void) { return access(getenv("SLOW_DISK"), F_OK) == 0; }
-ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
-    if (is_slow()) free_at = (free_at > now() ? free_at : now()) + count / 10;
-    return syscall(SYS_pwrite64, fd, bytes, count, at);
-}
-int fdatasync(int fd) {
-    for (long until = free_at; is_slow() && now() < until;) usleep(2000);
-    return syscall(SYS_fdatasync, fd);
-}
-"""
 
 
 def arguments():
@@ -73,10 +52,7 @@ class Cluster:
         )
         os.environ["PHANTOM_CLUSTER"] = f"http://{network.CLIENTS}:7400"
         os.environ["PHANTOM_TOKEN_FILE"] = str(folder / "keys/token")
-        shim = folder / "disk.so"
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=SLOW_DISK.encode(), check=True
-        )
+        shim = slow_disk.build(folder, SLOW_DISK_MEGABYTES)
         subprocess.Popen(self.process("coordinator", "leader", network.CLIENTS), stderr=options.log.open("w"))
         for number in range(options.machines):
             name = f"m{number}"
@@ -85,7 +61,7 @@ class Cluster:
             limit_link(number, HEALTHY_LINK)
             node = self.process("node", name, address) + ["--join", f"{network.CLIENTS}:7401"]
             node += ["--threads", options.threads]
-            environment = os.environ | {"LD_PRELOAD": str(shim), "SLOW_DISK": str(folder / f"slow-{number}")}
+            environment = os.environ | slow_disk.environment(shim, folder / f"slow-{number}")
             subprocess.Popen(network.inside(name) + node, env=environment, stderr=subprocess.DEVNULL)
         while len(self.nodes()) < options.machines:
             time.sleep(0.2)
