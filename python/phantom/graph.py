@@ -122,8 +122,8 @@ class Graph:
     ) -> Job:
         """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20.
 
-        With a `tolerance` it stops once an iteration changes the ranks by less than that in all, and the
-        default of `iterations` is 1,000. Waiting for a job that ran out of them first gives a warning.
+        With a `tolerance` it stops once an iteration changes the ranks by less than that in all. It fails
+        if 1,000 are not enough. If you give `iterations` and it runs out of those, waiting for it only warns.
         """
         return self._run(
             "pagerank",

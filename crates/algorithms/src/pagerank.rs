@@ -8,6 +8,7 @@
 //!
 //! where `dangling` is the total rank of the vertices with no out-edge. With a `tolerance` it stops once an iteration
 //! changes the ranks by less, in L1. It has then *converged*, which a job that first runs out of iterations has not.
+//! That fails it, unless it has named their number itself.
 //!
 //! One lane answers all jobs that differ only in damping and iterations. With damping d, iteration k changes the ranks
 //! x by d^k times a vector that does not depend on d. So a job with damping r·d, where r ≤ 1, has after n iterations the
@@ -260,8 +261,13 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         let lanes = walk.lanes_of(leaders);
         walk.step(graph, lanes, rank, add_to_series(&walk, &running, *iteration + 1)).await?;
         *iteration += 1;
-        for member in converged(graph, jobs, &walk, running).await? {
-            member.answer(graph, &walk, &jobs[member.job], *iteration, true).await;
+        for (member, change) in changes(graph, jobs, &walk, running).await? {
+            let job = &jobs[member.job];
+            if Some(change) < job.tolerance {
+                member.answer(graph, &walk, job, *iteration, true).await;
+            } else if job.iterations.is_none() && job.iterations() == *iteration {
+                graph.fail(member.job, unconverged(*iteration, change)).await;
+            }
         }
         graph.next_round(&iteration)?;
     }
@@ -284,16 +290,23 @@ fn add_to_series<'a>(
     }
 }
 
-/// Those of some jobs whose ranks the last step changed by less than their tolerance.
-async fn converged<'a>(
+fn unconverged(iterations: u64, change: f64) -> String {
+    format!(
+        "it did not converge: iteration {iterations} still changed the ranks by {change:.2e} in all; \
+         raise `tolerance`, lower `damping`, or allow more with `iterations`"
+    )
+}
+
+/// Those of some jobs that have a tolerance, each with how much the last step changed its ranks.
+async fn changes<'a>(
     graph: &mut Graph,
     jobs: &[PageRank],
     walk: &Walk,
     mut members: Vec<&'a Member>,
-) -> Result<Vec<&'a Member>> {
+) -> Result<Vec<(&'a Member, f64)>> {
     members.retain(|member| jobs[member.job].tolerance.is_some());
     if members.is_empty() {
-        return Ok(members);
+        return Ok(Vec::new());
     }
     let lanes = Vec::from_iter(members.iter().filter_map(|it| Some((it.place(walk), it.lane(walk)?))));
     let vertices = graph.all_vertices();
@@ -305,6 +318,5 @@ async fn converged<'a>(
         changes
     });
     let changes = changes.await?;
-    members.retain(|member| Some(changes[member.place(walk)].0) < jobs[member.job].tolerance);
-    Ok(members)
+    Ok(members.into_iter().map(|member| (member, changes[member.place(walk)].0)).collect())
 }

@@ -86,6 +86,23 @@ fn a_literal_is_not_rounded_beside_integers_or_times() {
 }
 
 #[test]
+fn a_literal_is_rounded_to_32_bits_beside_a_column_of_those_unless_it_has_an_exponent() {
+    let column = Column::floats([0.7f32, 0.1, 16_777_216.0].map(f64::from).into());
+    let fields = [Field { is_float32: true, ..Field::new("risk", Kind::Float) }];
+    for (text, rows) in [
+        ("risk >= 0.7", &[0, 2][..]),
+        ("0.1 >= risk", &[1]),
+        ("risk BETWEEN 0.1 AND 0.70000001", &[0, 1]),
+        ("risk IN (0.1, 16777217)", &[1, 2]),
+        ("risk NOT IN (0.7)", &[1, 2]),
+        ("risk >= 7e-1", &[2]),
+    ] {
+        let selected = Filter::parse(text).unwrap().bind(&fields).unwrap().select(3, |_| &column).unwrap();
+        assert_eq!(Vec::from_iter(selected.iter()), rows, "{text}");
+    }
+}
+
+#[test]
 fn a_literal_is_not_rounded_beside_another_unless_one_has_an_exponent() {
     let beyond_floats = "9".repeat(400);
     expect(&[

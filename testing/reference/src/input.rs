@@ -44,8 +44,7 @@ pub(crate) fn build<S: Sync>(
         }
     };
     let graph = Graph::new(numbering, edges);
-    let properties =
-        read_properties(vertices.par_iter().flat_map_iter(&read), fields.len(), &graph.numbering)?;
+    let properties = read_properties(vertices.par_iter().flat_map_iter(&read), fields, &graph.numbering)?;
     Ok(Graph { columns: fields.iter().map(|field| field.name.clone()).zip(properties).collect(), ..graph })
 }
 
@@ -81,11 +80,12 @@ fn read_edges(
 
 fn read_properties(
     chunks: impl ParallelIterator<Item = Result<Chunk, Error>>,
-    count: usize,
+    fields: &[columns::Field],
     numbering: &Numbering,
 ) -> Result<Vec<Property>> {
     let is_listed = Mutex::new(vec![false; numbering.len()]);
-    let properties: Vec<_> = (0..count).map(|_| Mutex::new(PropertyBuilder::new(numbering.len()))).collect();
+    let properties: Vec<_> =
+        fields.iter().map(|_| Mutex::new(PropertyBuilder::new(numbering.len()))).collect();
     chunks.try_for_each(|chunk| {
         let Chunk::Vertices { ids, columns } = chunk? else { bail!("the vertex table holds edges") };
         let ids: Vec<_> = each_id(&ids).collect();
@@ -96,12 +96,9 @@ fn read_properties(
             ensure!(!std::mem::replace(&mut listed[v], true), "{id} is repeated in the vertex table");
         }
         drop(listed);
-        for (column, property) in columns.iter().zip(&properties) {
+        for ((column, field), property) in columns.iter().zip(fields).zip(&properties) {
             let mut property = property.lock();
-            vertices
-                .iter()
-                .zip(column.iter())
-                .for_each(|(&v, cell)| property.set(v, value(column.kind(), cell)));
+            vertices.iter().zip(column.iter()).for_each(|(&v, cell)| property.set(v, value(field, cell)));
         }
         Ok(())
     })?;
@@ -115,13 +112,14 @@ pub(crate) fn each_id(ids: &Ids) -> impl Iterator<Item = Id> {
     })
 }
 
-fn value(kind: Kind, cell: columns::Value) -> Value {
-    match (kind, cell) {
+fn value(field: &columns::Field, cell: columns::Value) -> Value {
+    match (field.kind, cell) {
         (_, columns::Value::Null) => Value::Null,
         (Kind::Bool, columns::Value::Int(truth)) => Value::Bool(truth != 0),
         (Kind::Date, columns::Value::Int(days)) => Value::Time(days.saturating_mul(MICROSECONDS_PER_DAY)),
         (Kind::Timestamp, columns::Value::Int(microseconds)) => Value::Time(microseconds),
         (_, columns::Value::Int(number)) => Value::Int(number),
+        (_, columns::Value::Float(number)) if field.is_float32 => Value::Float32(number as f32),
         (_, columns::Value::Float(number)) => Value::Float(number),
         (_, columns::Value::String(bytes)) => Value::Text(bytes.into()),
     }

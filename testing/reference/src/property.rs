@@ -51,6 +51,7 @@ impl PropertyBuilder {
             Value::Bool(truth) => Bits::Number(u64::from(*truth)),
             Value::Int(number) | Value::Time(number) => Bits::Number(*number as u64),
             Value::Float(number) => Bits::Number(number.to_bits()),
+            Value::Float32(number) => Bits::Number(number.to_bits().into()),
             Value::Text(bytes) => Bits::Text(bytes.clone()),
             Value::Decimal(..) | Value::Exact(..) | Value::Instant(..) => {
                 unreachable!("only a filter makes these")

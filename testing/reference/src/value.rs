@@ -17,6 +17,8 @@ pub enum Value {
     Int(i64),
     /// A floating-point number.
     Float(f64),
+    /// A value of a column of 32-bit floats.
+    Float32(f32),
     /// Text or bytes, which are ordered alike.
     Text(Box<[u8]>),
     /// A date or a timestamp, in microseconds since 1970.
@@ -43,6 +45,11 @@ impl Value {
     pub(crate) fn compare(&self, other: &Self) -> Result<Option<Ordering>> {
         Ok(Some(match (self, other) {
             (Self::Null, _) | (_, Self::Null) => return Ok(None),
+            (Self::Float32(a), Self::Decimal(_, text)) if !text.contains(['e', 'E']) => {
+                compare_floats((*a).into(), text.parse::<f32>()?.into())
+            }
+            (Self::Float32(a), _) => return Self::Float((*a).into()).compare(other),
+            (_, Self::Float32(_)) => return Ok(other.compare(self)?.map(Ordering::reverse)),
             (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
             (Self::Int(a), Self::Int(b)) | (Self::Time(a), Self::Time(b)) => a.cmp(b),
             (Self::Text(a), Self::Text(b)) => a.cmp(b),

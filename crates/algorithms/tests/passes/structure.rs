@@ -73,7 +73,7 @@ async fn a_tolerance_below_the_noise_of_32_bits_stops_at_the_same_iteration_as_t
 }
 
 #[tokio::test]
-async fn a_tolerance_alone_has_a_thousand_iterations_to_be_reached_in() {
+async fn a_tolerance_alone_has_a_thousand_iterations_to_be_reached_in_and_then_fails() {
     let jobs = pass([
         json!({"algorithm": "pagerank", "tolerance": 1e-9}),
         json!({"algorithm": "pagerank", "tolerance": 0}),
@@ -82,8 +82,10 @@ async fn a_tolerance_alone_has_a_thousand_iterations_to_be_reached_in() {
     ]);
     let rig = Rig::new(&crate::path(200), crate::Shape { nodes: 2, threads: 1, ..USUAL });
     rig.check(&jobs, Cadence::Adaptive, None).await;
-    let outcome = rig.run(&jobs, Cadence::Adaptive, None, &Default::default()).await.remove(0);
+    let mut outcome = rig.run(&jobs, Cadence::Adaptive, None, &Default::default()).await.remove(0);
+    let reason = outcome.answers.remove(&1).unwrap().1.unwrap_err();
+    assert!(reason.contains("iteration 1000 still changed the ranks by"), "{reason}");
     let answers = outcome.answers.into_values().map(|(_, answer)| answer.unwrap());
     let ends = Vec::from_iter(answers.map(|it| (it.iterations.unwrap(), it.converged.unwrap())));
-    assert!(matches!(ends[..], [(21..1000, true), (1000, false), (20, false), (1, true)]), "{ends:?}");
+    assert!(matches!(ends[..], [(21..1000, true), (20, false), (1, true)]), "{ends:?}");
 }

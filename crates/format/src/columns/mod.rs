@@ -78,12 +78,15 @@ pub struct Field {
     pub name: String,
     /// What its values mean.
     pub kind: Kind,
+    /// Whether it has floats of 32 bits. They are held widened, and expressions round what they meet as SQL does.
+    #[serde(default)]
+    pub is_float32: bool,
 }
 
 impl Field {
     /// A field called `name`.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
-        Self { name: name.into(), kind }
+        Self { name: name.into(), kind, is_float32: false }
     }
 
     /// Whether users know of it, as they do not of a [`decimal`]'s digits.

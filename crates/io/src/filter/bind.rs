@@ -73,9 +73,12 @@ fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Fie
         return Ok(Test::Constant(None));
     };
     check_comparable(left, left_kind, right, right_kind)?;
-    let with_literal = |name: &str, kind, operator, literal| match Number::of(literal) {
+    let with_literal = |name: &str, kind, operator, literal: &Literal| match Number::of(literal) {
         Some(number) if is_decimal(name, fields) => {
             Ok(Test::CompareDecimal(name.to_owned(), operator, number))
+        }
+        _ if let Some(rounded) = literal.as_float32().filter(|_| is_float32(name, fields)) => {
+            Ok(Test::CompareFloat(name.to_owned(), operator, rounded.into()))
         }
         _ => with_literal(name, kind, operator, literal),
     };
@@ -138,6 +141,7 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
     let Some(kind) = kind_of(operand, fields)? else { return Ok(Test::Constant(None)) };
     let mut members = Members::new(kind);
     let is_decimal = matches!(operand, Operand::Column(name) if is_decimal(name, fields));
+    let is_float32 = matches!(operand, Operand::Column(name) if is_float32(name, fields));
     let mut nearest = Members::new(Kind::Float);
     let mut decimals = Members::new(Kind::Text);
     let mut has_null = false;
@@ -152,6 +156,9 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
             (_, Operand::Literal(literal)) if is_decimal && let Some(number) = Number::of(literal) => {
                 nearest.add(Scalar::Float(number.float), Kind::Float);
                 decimals.add(Scalar::String(number.plain.as_bytes()), Kind::Text);
+            }
+            (_, Operand::Literal(literal)) if is_float32 && let Some(rounded) = literal.as_float32() => {
+                members.add(Scalar::Float(rounded.into()), kind);
             }
             (Operand::Column(_), Operand::Literal(literal)) => {
                 check_comparable(operand, kind, &item, item_kind)?;
@@ -191,6 +198,10 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
     };
     // A NULL in the list might be any value, so a row that is not found is unknown.
     Ok(if has_null { Test::Any(vec![found, Test::Constant(None)]) } else { found })
+}
+
+fn is_float32(name: &str, fields: &[Field]) -> bool {
+    fields.iter().any(|field| field.is_float32 && field.name == name)
 }
 
 fn unless(name: String, uuids: Strings, test: Test) -> Test {

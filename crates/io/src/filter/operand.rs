@@ -46,6 +46,15 @@ impl Literal {
             Self::Time(_) => Some(Kind::Timestamp),
         }
     }
+
+    /// What it stands for beside a float of 32 bits. As in DuckDB, a literal with an exponent stays a double.
+    pub fn as_float32(&self) -> Option<f32> {
+        match self {
+            Self::Int(value) => Some(*value as f32),
+            Self::Float(.., Some(plain)) => plain.parse().ok(),
+            _ => None,
+        }
+    }
 }
 
 impl Operand {

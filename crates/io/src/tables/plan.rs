@@ -137,7 +137,10 @@ impl Input {
         for name in names(surveys) {
             if id_columns.iter().all(|column| column.name != name) {
                 match self.kind(surveys, name)? {
-                    Some(kind) => fields.push(Field::new(name, kind)),
+                    Some(kind) => fields.push(Field {
+                        is_float32: kind == Kind::Float && is_float32(surveys, name),
+                        ..Field::new(name, kind)
+                    }),
                     None => skipped.push(name.to_owned()),
                 }
             }
@@ -154,7 +157,8 @@ impl Input {
         let evidence = || found(surveys, name).map(|(_, found)| &found.kind);
         !self.types.contains_key(name)
             && evidence().any(|evidence| matches!(evidence, Evidence::Decimal))
-            && !evidence().any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float)))
+            && !evidence()
+                .any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float) | Evidence::Float32))
     }
 
     /// The narrowest kind that holds the column's values in every file.
@@ -167,7 +171,7 @@ impl Input {
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
-                Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Decimal | Evidence::Float32 => kinds.push((file, Kind::Float)),
                 Evidence::Uuid => kinds.push((file, Kind::Text)),
                 Evidence::Duration(_) => kinds.push((file, Kind::Int)),
                 Evidence::Sampled(_) => {}
@@ -186,6 +190,14 @@ impl Input {
         })?;
         Ok(sampled.kind().and_then(|kind| wider(declared, kind)).or(Some(declared)))
     }
+}
+
+/// Whether some file has floats of 32 bits in a column, and none has other values there.
+fn is_float32(surveys: &[Survey], name: &str) -> bool {
+    let is_blank = |it: &&Evidence| matches!(it, Evidence::Sampled(sample) if sample.kind().is_none());
+    let mut evidence =
+        found(surveys, name).map(|(_, found)| &found.kind).filter(|it| !is_blank(it)).peekable();
+    evidence.peek().is_some() && evidence.all(|it| matches!(it, Evidence::Float32))
 }
 
 /// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.

@@ -71,6 +71,8 @@ pub enum Evidence {
     Declared(Kind),
     /// The file declares decimals that have a fraction.
     Decimal,
+    /// The file declares floats of 32 bits or fewer.
+    Float32,
     /// The file declares integers, and its writer says that they count this unit of time.
     Duration(&'static str),
     /// The file declares UUIDs, which are read as text.

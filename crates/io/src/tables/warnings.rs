@@ -219,7 +219,7 @@ fn first_few(mut warnings: impl Iterator<Item = String>, suffered: &str) -> Vec<
 
 /// Names those of a table's `properties` that a few words have made text of.
 pub fn about_strays(input: &Input, surveys: &[Survey], properties: &[Field]) -> Vec<String> {
-    let warn = |Field { name, kind }: &Field| {
+    let warn = |Field { name, kind, .. }: &Field| {
         let Sample { numbers, others, stray, spelled_null, .. } = survey::sampled(surveys, name);
         if let Some(null) = spelled_null.filter(|_| numbers + others == 0 && *kind == Kind::Text) {
             let advice =

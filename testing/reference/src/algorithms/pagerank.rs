@@ -51,6 +51,8 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
             break;
         }
     }
+    let may_end = converged || parameters.tolerance.is_none() || parameters.iterations.is_some();
+    ensure!(may_end, "the ranks have not converged after {iterations} iterations");
     let floor = 1.0 / graph.vertices().count() as f64;
     let mut answer =
         super::answer(graph, graph.vertices(), [("rank", Values::Reals { values: rank, floor })]);

@@ -59,7 +59,17 @@ impl Expression<'_> {
         match self {
             Self::Compare(sides, accept) => {
                 let [left, right] = &**sides;
-                let order = left.with_value(v, |left| right.with_value(v, |right| left.compare(right)))?;
+                // An integer literal is rounded beside a 32-bit float, and an integer column is not.
+                let compare = |a: &Value, b: &Value| match (left, a, right, b) {
+                    (Self::Literal(Value::Int(a)), _, _, Value::Float32(_)) => {
+                        Value::Float32(*a as f32).compare(b)
+                    }
+                    (_, Value::Float32(_), Self::Literal(Value::Int(b)), _) => {
+                        a.compare(&Value::Float32(*b as f32))
+                    }
+                    _ => a.compare(b),
+                };
+                let order = left.with_value(v, |a| right.with_value(v, |b| compare(a, b)))?;
                 Ok(order.map(accept))
             }
             Self::Is(operand, expected) => operand.with_value(v, |value| Ok(Some(value == expected))),

@@ -53,7 +53,8 @@ impl Reader {
             let wanted = decimal::owner(&field.name).unwrap_or(&field.name);
             dialect.names.iter().position(|name| name == wanted)
         };
-        let may_round = |Field { name, kind }: &Field| *kind == Kind::Float && !table.chosen.contains(name);
+        let may_round =
+            |Field { name, kind, .. }: &Field| *kind == Kind::Float && !table.chosen.contains(name);
         let is_guessed_text = |field: &Field| {
             field.kind == Kind::Text && field.is_visible() && !table.chosen.contains(&field.name)
         };
@@ -263,7 +264,7 @@ impl Reader {
 #[inline]
 fn id<'a>(
     cell: Cell<'a>,
-    Field { name, kind }: &Field,
+    Field { name, kind, .. }: &Field,
     is_chosen: bool,
     table: &Table,
 ) -> Result<Value<'a>, String> {
@@ -288,7 +289,7 @@ fn id<'a>(
 
 #[inline]
 fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool) -> Result<Value<'a>, String> {
-    let Field { name, kind } = field;
+    let Field { name, kind, .. } = field;
     let value = value::parse(cell, *kind).ok_or_else(|| misfit(cell, field))?;
     match value::loss(cell.text, *kind) {
         Some(lost) if !is_chosen => Err(format!(
@@ -300,7 +301,7 @@ fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool) -> Result<Value<
     }
 }
 
-fn misfit(cell: Cell, Field { name, kind }: &Field) -> String {
+fn misfit(cell: Cell, Field { name, kind, .. }: &Field) -> String {
     let wider = match kind {
         Kind::Text => "bytes",
         _ if value::parse(cell, Kind::Float).is_some() => "float",

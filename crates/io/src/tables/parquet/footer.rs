@@ -211,6 +211,7 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),
             DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
+            DataType::Float16 | DataType::Float32 => Evidence::Float32,
             DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number]),
             _ if flat
                 .get(field.name().as_str())

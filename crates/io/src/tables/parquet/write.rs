@@ -94,7 +94,7 @@ impl<W: Write + Send> ParquetWriter<W> {
 /// Tells pandas to read these fields into types that can hold a NULL. Left to itself, it reads a column of integers
 /// that has one as floats, which rounds every id above 2^53.
 fn pandas_types(nullable: &[Field]) -> String {
-    let describe = |Field { name, kind }: &Field| {
+    let describe = |Field { name, kind, .. }: &Field| {
         let (logical, held_as) = match kind {
             Kind::Int => ("int64", "Int64"),
             Kind::Bool => ("bool", "boolean"),
