@@ -149,7 +149,11 @@ impl Input {
         for name in names(surveys) {
             if id_columns.iter().all(|column| column.name != name) {
                 match self.kind(surveys, name)? {
-                    Some(kind) => fields.push(Field { is_untyped: self.is_untyped(surveys, name), ..Field::new(name, kind) }),
+                    Some(kind) => fields.push(Field {
+                        is_float32: kind == Kind::Float && is_float32(surveys, name),
+ is_untyped: self.is_untyped(surveys, name),
+                        ..Field::new(name, kind)
+                    }),
                     None => skipped.push(name.to_owned()),
                 }
             }
@@ -172,7 +176,8 @@ impl Input {
         let evidence = || found(surveys, name).map(|(_, found)| &found.kind);
         !self.types.contains_key(name)
             && evidence().any(|evidence| matches!(evidence, Evidence::Decimal))
-            && !evidence().any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float)))
+            && !evidence()
+                .any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float) | Evidence::Float32))
     }
 
     /// The narrowest kind that holds the column's values in every file.
@@ -185,7 +190,7 @@ impl Input {
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
-                Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Decimal | Evidence::Float32 => kinds.push((file, Kind::Float)),
                 Evidence::Uuid => kinds.push((file, Kind::Text)),
                 Evidence::Duration(_) => kinds.push((file, Kind::Int)),
                 Evidence::Sampled(_) => {}
@@ -206,6 +211,14 @@ impl Input {
     }
 }
 
+/// Whether some file has floats of 32 bits in a column, and none has other values there.
+fn is_float32(surveys: &[Survey], name: &str) -> bool {
+    let is_blank = |it: &&Evidence| matches!(it, Evidence::Sampled(sample) if sample.kind().is_none());
+    let mut evidence =
+        found(surveys, name).map(|(_, found)| &found.kind).filter(|it| !is_blank(it)).peekable();
+    evidence.peek().is_some() && evidence.all(|it| matches!(it, Evidence::Float32))
+}
+
 /// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.
 fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind, Error> {
     ambiguities::refuse_bare_uuids(columns)?;
@@ -215,7 +228,7 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
     for &(file, Found { name, kind, .. }) in columns {
         match kind {
             // pandas holds integers as floats once one is missing. Any that is not whole is refused when it is read.
-            Evidence::Declared(Kind::Int | Kind::Float) | Evidence::Decimal | Evidence::Duration(_) => int_file = Some(file),
+            Evidence::Declared(Kind::Int | Kind::Float) | Evidence::Float32 | Evidence::Decimal | Evidence::Duration(_) => int_file = Some(file),
             Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
