@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Data**
 - [Reading input, and filters](input.md)
+- [A load never guesses](no-guesses.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)

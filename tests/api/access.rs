@@ -113,12 +113,16 @@ fn users_load_only_from_the_roots_and_the_operator_from_anywhere() -> Result<()>
 fn only_the_loader_and_the_operator_are_shown_a_snapshots_warnings() -> Result<()> {
     let site = Site::start("")?;
     let edges = site.path("open/cards.csv");
-    fs::write(&edges, "src,dst\n1,2\n#4111,3\n")?;
-    site.command(&site.bob, "load bobs").path("--edges", &edges).succeed()?;
-    site.cluster.command("load operators").path("--edges", &edges).succeed()?;
+    fs::write(&edges, "src,dst,card4111,id\n1,2,1,7\n")?;
+    for load in [
+        site.command(&site.bob, "load bobs --id card4111"),
+        site.cluster.command("load operators --id card4111"),
+    ] {
+        load.path("--edges", &edges).path("--vertices", &edges).succeed()?;
+    }
     let quoting = |graphs: Command| {
         let graphs: Vec<Value> = graphs.json()?;
-        anyhow::Ok(graphs.iter().filter(|graph| graph.to_string().contains("#4111")).count())
+        anyhow::Ok(graphs.iter().filter(|graph| graph.to_string().contains("card4111")).count())
     };
     assert_eq!(quoting(site.cluster.command("graphs"))?, 2);
     assert_eq!(quoting(site.command(&site.bob, "graphs"))?, 1);

@@ -21,7 +21,10 @@ pub fn refuse_properties(input: &Input, surveys: &[Survey], properties: &[Field]
         refuse_mixed_units(&columns)?;
         refuse_bare_uuids(&columns)?;
         let is_sampled = |(_, found): &(_, &Found)| matches!(found.kind, Evidence::Sampled(_));
-        if field.kind == Kind::Text && !input.types.contains_key(&field.name) && columns.iter().all(is_sampled) {
+        if field.kind == Kind::Text
+            && !input.types.contains_key(&field.name)
+            && columns.iter().all(is_sampled)
+        {
             let sample = survey::sampled(surveys, &field.name);
             stray_words(&field.name, sample).map_or(Ok(()), |reason| Err(Error::at(columns[0].0, reason)))?;
         }
@@ -56,7 +59,8 @@ fn refuse_other_capitals(input: &Input, surveys: &[Survey], properties: &[Field]
         let is_in_file = |other| alike.iter().any(|(name, place)| name == other && place == file);
         let is_typed = |name| input.types.contains_key(name);
         let mut others = alike.iter().take(MOST_SPELLINGS);
-        let (other, other_file) = others.find(|(other, _)| !is_in_file(other) && !(is_typed(*name) && is_typed(*other)))?;
+        let (other, other_file) =
+            others.find(|(other, _)| !is_in_file(other) && !(is_typed(*name) && is_typed(*other)))?;
         let reason = format!(
             "it has `{other:.200}`, and {file} has `{name:.200}`; spell them alike, or if they are two columns, give each a --type"
         );

@@ -42,11 +42,18 @@ struct Walked {
     now: BTreeSet<(u64, u64)>,
     /// For how many paths in all.
     times: BTreeMap<(u64, u64), usize>,
+    /// The hidden files that are named like data.
+    passed_over: Vec<File>,
 }
 
 /// The data files at or below each of `paths`. A file that several paths or links lead to is listed once.
-/// If `roots` are given, each file on a disk is bound to the one that holds it.
-pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
+/// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
+/// data get a line in `warnings`.
+pub fn list(
+    paths: &[String],
+    roots: Option<&[String]>,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
     let mut empty = Vec::new();
@@ -64,6 +71,11 @@ pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Err
         files.append(&mut found);
     }
     refuse_emptied_beside(&empty, &files)?;
+    walked.passed_over.retain(|file| !seen.contains(&identity(file)));
+    warnings.extend(walked.passed_over.first().map(|first| {
+        let count = walked.passed_over.len();
+        format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
+    }));
     Ok(files)
 }
 
@@ -126,6 +138,7 @@ fn list_one(path: &str, walked: &mut Walked, empty: &mut Vec<File>) -> Result<Ve
         }
     }
 
+    walked.passed_over.extend(files.iter().filter(|file| is_hidden_data(file.below(path))).cloned());
     files.retain(|file| !file.below(path).split('/').any(is_hidden));
     if s3::is_s3(path) {
         // Consoles stand in for folders with empty objects.
@@ -182,6 +195,14 @@ fn refuse_emptied(file: &File) -> Result<(), Error> {
 /// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
 pub fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_'])
+}
+
+/// Whether a file at this path below its table's folder is hidden only by a `_` before a name such as `b.csv`.
+fn is_hidden_data(path: &str) -> bool {
+    let mut names = path.rsplit('/');
+    let is_data =
+        |name: &str| name.split('.').skip(1).any(|part| ["csv", "tsv", "txt", "parquet"].contains(&part));
+    names.next().is_some_and(|name| name.starts_with('_') && is_data(name)) && !names.any(is_hidden)
 }
 
 /// Adds the files at or below `path`. A hidden entry is added by its name alone, and is never opened.

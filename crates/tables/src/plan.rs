@@ -38,7 +38,8 @@ impl Input {
         // A filter that asks whether a column is NULL says what becomes of the rows of a file that lacks it.
         let mut needed = filtered.clone();
         needed.retain(|name| !filter.as_ref().is_some_and(|filter| filter.asks_for_null(name)));
-        let list = |paths| listing::list(paths, self.roots.as_deref());
+        let mut warnings = Vec::new();
+        let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
         let edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
         let survey_both = |has_no_headers| {
@@ -50,7 +51,8 @@ impl Input {
             Ok::<_, Error>((edges, survey_table(&vertex_files, &reading(&id), |_| true, &[], &mut room)?))
         };
         let (mut edges, mut vertices) = survey_both(false)?;
-        let lacks_header = |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
+        let lacks_header =
+            |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
         if self.text.header == Some(false) && !edges.iter().chain(&vertices).any(lacks_header) {
             // The flag is for no other file, so it is for those whose first lines name the ids.
             drop((edges, vertices));
@@ -79,7 +81,7 @@ impl Input {
             edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
-        let mut warnings = left_out(&skipped);
+        warnings.extend(left_out(&skipped));
         // In filters and results, `id` is the vertex's id, whatever the file calls that column.
         let is_called_id = |field: &mut Field| decimal::owner(&field.name).unwrap_or(&field.name) == "id";
         if vertex_fields.extract_if(1.., is_called_id).count() > 0 {
@@ -151,7 +153,7 @@ impl Input {
                 match self.kind(surveys, name)? {
                     Some(kind) => fields.push(Field {
                         is_float32: kind == Kind::Float && is_float32(surveys, name),
- is_untyped: self.is_untyped(surveys, name),
+                        is_untyped: self.is_untyped(surveys, name),
                         ..Field::new(name, kind)
                     }),
                     None => skipped.push(name.to_owned()),
@@ -167,7 +169,8 @@ impl Input {
 
     /// Whether nothing says what kind a column is, since no value of it has been seen.
     fn is_untyped(&self, surveys: &[Survey], name: &str) -> bool {
-        let is_blank = |found: &Found| matches!(&found.kind, Evidence::Sampled(sample) if sample.kind().is_none());
+        let is_blank =
+            |found: &Found| matches!(&found.kind, Evidence::Sampled(sample) if sample.kind().is_none());
         !self.types.contains_key(name) && found(surveys, name).all(|(_, found)| is_blank(found))
     }
 
@@ -228,7 +231,10 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
     for &(file, Found { name, kind, .. }) in columns {
         match kind {
             // pandas holds integers as floats once one is missing. Any that is not whole is refused when it is read.
-            Evidence::Declared(Kind::Int | Kind::Float) | Evidence::Float32 | Evidence::Decimal | Evidence::Duration(_) => int_file = Some(file),
+            Evidence::Declared(Kind::Int | Kind::Float)
+            | Evidence::Float32
+            | Evidence::Decimal
+            | Evidence::Duration(_) => int_file = Some(file),
             Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
@@ -255,7 +261,8 @@ fn left_out(names: &[String]) -> Vec<String> {
     const MOST_NAMED: usize = 50;
     let warn = |name| format!("the column `{name:.200}` was left out; a property cannot have its type");
     let others = names.len().checked_sub(MOST_NAMED).filter(|&others| others > 0);
-    let others = others.map(|count| format!("{count} more columns were left out, since a property cannot have their types"));
+    let others = others
+        .map(|count| format!("{count} more columns were left out, since a property cannot have their types"));
     names.iter().take(MOST_NAMED).map(warn).chain(others).collect()
 }
 

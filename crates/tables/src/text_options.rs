@@ -39,8 +39,11 @@ impl TextOptions {
     /// Checks the options, and returns their characters.
     pub(crate) fn marks(&self) -> Result<Marks, Error> {
         let refuse = |reason: String| Err(Error::Options(reason));
-        if self.nulls.len() > MOST_NULL_WORDS || self.nulls.iter().any(|word| word.len() > LONGEST_NULL_WORD) {
-            return refuse(format!("--null takes up to {MOST_NULL_WORDS} words of {LONGEST_NULL_WORD} bytes"));
+        if self.nulls.len() > MOST_NULL_WORDS || self.nulls.iter().any(|word| word.len() > LONGEST_NULL_WORD)
+        {
+            return refuse(format!(
+                "--null takes up to {MOST_NULL_WORDS} words of {LONGEST_NULL_WORD} bytes"
+            ));
         }
         let delimiter = character("delimiter", &self.delimiter)?;
         if delimiter == Some(None) {

@@ -74,13 +74,10 @@ async fn rows_far_wider_than_the_first_do_not_make_one_huge_chunk() {
 }
 
 #[tokio::test]
-async fn a_doubt_about_a_property_is_warned_of_though_the_topology_was_stored_before_it_was_read() {
+async fn a_doubt_about_a_property_fails_the_load_though_the_topology_was_stored_before_it_was_read() {
     for named in [None, Some(&[0][..])] {
         let note = |id| if id == 2 * (ROWS - 1) { "NULL".to_owned() } else { wide(id) };
-        let warnings = load(Cluster { named, ..SMALL }, note).await.unwrap().summary.warnings;
-        assert!(
-            matches!(&warnings[..], [only] if only.contains("in `note` is read as text")),
-            "{warnings:?}"
-        );
+        let outcome = load(Cluster { named, ..SMALL }, note).await;
+        assert!(matches!(outcome, Err(Error::Input(reason)) if reason.contains("`note` is NULL, which may")));
     }
 }

@@ -57,7 +57,7 @@ async fn a_placement_outlasts_the_loss_of_a_node() {
 }
 
 #[tokio::test]
-async fn a_doubt_that_only_reading_raised_outlasts_the_attempt_that_read_it() {
+async fn a_doubt_that_only_reading_raises_fails_every_attempt() {
     let folder = tempfile::tempdir().unwrap();
     let mut rows = vec!["x,1,2".to_owned(); 5];
     rows[0] += "\n# 1 fan,3,4";
@@ -66,11 +66,10 @@ async fn a_doubt_that_only_reading_raised_outlasts_the_attempt_that_read_it() {
     }
     let input = Input { edges: vec![folder.path().display().to_string()], ..Input::default() };
     let source = Source::Files(input.plan().unwrap());
-    assert!(source.warnings().is_empty());
     let [before, after] = attempts();
     for (cluster, parts) in [(SMALL, before), (SURVIVORS, after)] {
-        let warnings = cluster.attempt(&source, &parts).await.unwrap().summary.warnings;
-        assert!(matches!(&warnings[..], [only] if only.contains("\"# 1 fan,3,4\" is read as a comment")));
+        let refusal = cluster.attempt(&source, &parts).await.err().unwrap().to_string();
+        assert!(refusal.contains("\"# 1 fan,3,4\" may be a comment or a row"), "{refusal}");
     }
 }
 

@@ -31,7 +31,9 @@ pub fn find(lines: &[&[u8]], quote: Option<u8>, ids: &[IdColumn]) -> Result<u8, 
     let gives_numbers = |&&delimiter: &&u8| {
         first(delimiter).starts_with_numbers(if delimiter == b' ' { 2 } else { ids.len() })
     };
-    if let Some(&evident) = candidates.iter().find(names_ids).or_else(|| candidates.iter().find(gives_numbers)) {
+    if let Some(&evident) =
+        candidates.iter().find(names_ids).or_else(|| candidates.iter().find(gives_numbers))
+    {
         return Ok(evident);
     }
 

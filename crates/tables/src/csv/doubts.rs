@@ -12,9 +12,9 @@ const NAMES_COMPARED: usize = 8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     /// The start of its last field, which spares nearly every other record from being hashed.
-    start: [u8; 8],
+    start: u64,
     /// Of its fields, and of which are in quotes.
-    hash: [u8; 32],
+    hash: u64,
 }
 
 impl Mark {
@@ -24,7 +24,8 @@ impl Mark {
         for cell in records.cells() {
             hasher.update(cell.text).update(&[u8::from(cell.quoted)]);
         }
-        Self { start: Self::start_of(records), hash: hasher.finalize().into() }
+        let hash = u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]);
+        Self { start: Self::start_of(records), hash }
     }
 
     #[inline]
@@ -33,16 +34,18 @@ impl Mark {
     }
 
     #[inline]
-    fn start_of(records: &Records) -> [u8; 8] {
+    fn start_of(records: &Records) -> u64 {
         let text = records.cells().next_back().map_or(&[][..], |cell| cell.text);
-        std::array::from_fn(|at| text.get(at).copied().unwrap_or(0))
+        text.iter().take(8).fold(0, |start, &byte| start << 8 | u64::from(byte))
     }
 }
 
 /// Whether the current record has, without quotes, the `names` of a header, of which `ids` are at these positions.
 #[inline]
 pub fn is_like_header(records: &Records, names: &[String], ids: &[usize]) -> bool {
-    let is_there = |name: &String| records.cells().any(|cell| !cell.quoted && cell.text.eq_ignore_ascii_case(name.as_bytes()));
+    let is_there = |name: &String| {
+        records.cells().any(|cell| !cell.quoted && cell.text.eq_ignore_ascii_case(name.as_bytes()))
+    };
     ids.iter().map(|&position| &names[position]).all(is_there)
         && names.iter().filter(|name| !name.is_empty()).take(NAMES_COMPARED).all(is_there)
 }

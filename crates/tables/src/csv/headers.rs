@@ -39,13 +39,14 @@ pub fn find(
     reading: &Reading,
 ) -> Result<Header, Error> {
     let ids = reading.ids;
-    if positions(first, ids).is_some() && !reading.has_no_headers {
+    if (positions(first, ids).is_some() || twin_ends(first, ids).is_some()) && !reading.has_no_headers {
         return Ok(Header::FirstLine);
     }
     let first_ids = || first[..ids.len()].iter().map(String::as_bytes);
     let has_number = first_ids().any(value::is_number);
     let is_row = has_number && first_ids().all(value::may_be_number);
-    let mut is_known_to_lack_one = is_row || reading.text.header == Some(false) || reading.missing_header.is_some();
+    let mut is_known_to_lack_one =
+        is_row || reading.text.header == Some(false) || reading.missing_header.is_some();
     if let Some((mut records, end)) = comments.filter(|_| reading.marks.comment.is_none()) {
         let shape = Shape { width: first.len(), integers: Vec::from_iter((0..ids.len()).filter(|_| is_row)) };
         let syntax = records.syntax;
@@ -67,17 +68,22 @@ pub fn find(
     let is_above_numbers = rest[..ids.len()].iter().all(Sample::is_mostly_numbers);
     match reading.text.header {
         Some(true) => Ok(Header::FirstLine),
-        None if !is_row && ids.iter().any(|id| first.iter().any(|name| name == id.name)) => Ok(Header::FirstLine),
+        None if !is_row && ids.iter().any(|id| first.iter().any(|name| name == id.name)) => {
+            Ok(Header::FirstLine)
+        }
         _ if is_known_to_lack_one || (is_above_numbers && has_number) => Ok(Header::Missing),
         // Its names are then refused, unless they tell where the ids are.
         _ if is_above_numbers => Ok(Header::FirstLine),
         _ => {
             let shown = Vec::from_iter(first.iter().take(4).map(|field| excerpt(field.as_bytes())));
             let flags = Vec::from_iter(ids.iter().map(|id| format!("--{}", id.flag))).join(" and ");
-            Err(Error::at(file, format!(
-                "its first line starts with the fields {shown:?}, which may be a header or a row; if it is a header, \
+            Err(Error::at(
+                file,
+                format!(
+                    "its first line starts with the fields {shown:?}, which may be a header or a row; if it is a header, \
                  pass --header or name its ids with {flags}, and if not, pass --no-header"
-            )))
+                ),
+            ))
         }
     }
 }
@@ -99,8 +105,11 @@ impl Comment {
         let unmarked = Line::new(&text[1..], syntax.delimiter, syntax.quote);
         let is_prose = text.get(1).is_none_or(|&next| next == b' ');
         let places = |line: &Line| positions(&line.fields, ids).filter(|_| line.fields.len() == shape.width);
-        let header = |line: &Line| Self::Header(line.fields.iter().map(|name| String::from_utf8_lossy(name).into()).collect());
-        let has_none = reading.text.header == Some(false) || reading.missing_header == Some(MissingHeader::Positions);
+        let header = |line: &Line| {
+            Self::Header(line.fields.iter().map(|name| String::from_utf8_lossy(name).into()).collect())
+        };
+        let has_none =
+            reading.text.header == Some(false) || reading.missing_header == Some(MissingHeader::Positions);
         let has_one = reading.text.header == Some(true);
         let could_be_names = unmarked.fields.len() == shape.width && !unmarked.starts_with_numbers(1);
         let shown = excerpt(text);
@@ -137,14 +146,17 @@ fn may_move_ids(comment: &[u8], line: &Line, width: usize, ids: &[IdColumn]) -> 
     let words = comment.rsplit(|byte| byte.is_ascii_whitespace() || b"#%\",;|".contains(byte));
     let mut words = Vec::from_iter(words.filter(|word| !word.is_empty()).take(width));
     words.reverse();
-    let numbers_rows = line.fields.len() == width && width > ids.len() && matches!(comment, [b'#', b',' | b';' | b'|' | b'\t', ..]);
+    let numbers_rows = line.fields.len() == width
+        && width > ids.len()
+        && matches!(comment, [b'#', b',' | b';' | b'|' | b'\t', ..]);
     numbers_rows || names_ids_elsewhere(&words, ids)
 }
 
 /// Whether some `names` have those of the ids, or their usual ones, in other places than the first.
 fn names_ids_elsewhere(names: &[impl AsRef<[u8]>], ids: &[IdColumn]) -> bool {
     let is_elsewhere = |wanted: &[&str]| {
-        let place = |id: &&str| names.iter().position(|name| name.as_ref().eq_ignore_ascii_case(id.as_bytes()));
+        let place =
+            |id: &&str| names.iter().position(|name| name.as_ref().eq_ignore_ascii_case(id.as_bytes()));
         let places: Option<Vec<_>> = wanted.iter().map(place).collect();
         places.is_some_and(|places| !places.into_iter().eq(0..wanted.len()))
     };
@@ -158,20 +170,25 @@ pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> 
     if ids.iter().all(|id| id.name == id.flag && !header.iter().any(|name| name == id.name)) {
         let (first, others) = samples.split_at(ids.len());
         let is_rival = |other: &Sample| {
-            other.could_hold().is_some_and(|kind| first.iter().all(|id| id.could_hold().is_none_or(|its| its == kind)))
+            other
+                .could_hold()
+                .is_some_and(|kind| first.iter().all(|id| id.could_hold().is_none_or(|its| its == kind)))
         };
         let come_first = reading.text.header == Some(true)
             && !others.iter().any(is_rival)
             && !names_ids_elsewhere(&header, ids)
             && (others.is_empty() || first.iter().all(|id| id.could_hold() == first[0].could_hold()));
-        // LDBC calls both ends of an edge after the vertices' id, as in `Person.id|Person.id`.
-        let is_twin = |pair: &[String]| ids.len() == 2 && pair[0] == pair[1] && pair[0].ends_with(".id");
-        if let Some(start) = header.windows(2).position(is_twin).or(come_first.then_some(0)) {
+        if let Some(start) = twin_ends(&header, ids).or(come_first.then_some(0)) {
             header[start..].iter_mut().zip(ids).for_each(|(name, id)| id.name.clone_into(name));
         }
     }
     let name = |(position, name): (_, String)| if name.is_empty() { numbered(position) } else { name };
     header.into_iter().enumerate().map(name).collect()
+}
+
+/// Where a `header` has the two ends of an edge, if it calls both after the vertices' id, as LDBC's `Person.id|Person.id` does.
+fn twin_ends(header: &[String], ids: &[IdColumn]) -> Option<usize> {
+    header.windows(2).position(|pair| ids.len() == 2 && pair[0] == pair[1] && pair[0].ends_with(".id"))
 }
 
 /// The name of a column that has none.

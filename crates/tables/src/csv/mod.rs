@@ -31,7 +31,7 @@ pub use survey::{agree_on_quotes, survey};
 
 /// How a file's bytes become records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Syntax {
+pub struct Syntax {
     /// If there is one, offsets count uncompressed bytes, and the file is one split.
     compression: Option<Compression>,
     /// The byte between fields. A space stands for any run of spaces and tabs.
@@ -46,7 +46,7 @@ struct Syntax {
 
 /// A byte that takes the meaning from the next one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Escape {
+pub struct Escape {
     byte: u8,
     /// Spark escapes only within quotes, and MySQL, Postgres and Redshift outside them too.
     is_only_in_quotes: bool,
@@ -65,6 +65,8 @@ pub struct Dialect {
     first_row: u64,
     /// In a split, that of a column which is not read is empty.
     pub(super) names: Arc<Vec<String>>,
+    /// Whether a row was sampled. If not, what seem its comments may be all of its rows.
+    has_sampled_rows: bool,
     /// Whether the file says that each of its rows stands for an edge both ways.
     is_symmetric: bool,
     /// Whether the user has said, or some file of the table has shown, that quotes are no part of a field's text.

@@ -7,7 +7,8 @@ use super::Dialect;
 use super::records::Cell;
 
 /// What a spreadsheet writes for a formula that has failed.
-const FORMULA_ERRORS: [&[u8]; 7] = [b"#N/A", b"#REF!", b"#VALUE!", b"#DIV/0!", b"#NAME?", b"#NUM!", b"#NULL!"];
+const FORMULA_ERRORS: [&[u8]; 7] =
+    [b"#N/A", b"#REF!", b"#VALUE!", b"#DIV/0!", b"#NAME?", b"#NUM!", b"#NULL!"];
 
 /// How one file writes NULL.
 #[derive(Clone, Copy)]
@@ -21,7 +22,8 @@ pub struct Nulls<'a> {
 impl<'a> Nulls<'a> {
     pub fn new(words: &'a [String], dialect: &Dialect) -> Self {
         let Dialect { quotes_first_line, quotes_all, quotes_nulls, .. } = *dialect;
-        let is_quoted_empty_null = if words.is_empty() { quotes_nulls } else { words.contains(&String::new()) };
+        let is_quoted_empty_null =
+            if words.is_empty() { quotes_nulls } else { words.contains(&String::new()) };
         Self { words, quotes_first_line, quotes_all, is_quoted_empty_null }
     }
 
@@ -36,7 +38,8 @@ impl<'a> Nulls<'a> {
         match cell.text {
             [] => !cell.quoted || self.is_quoted_empty_null,
             text => {
-                (text == b"\\N" || self.words.iter().any(|word| word.as_bytes() == text)) && self.is_bare(cell)
+                (text == b"\\N" || self.words.iter().any(|word| word.as_bytes() == text))
+                    && self.is_bare(cell)
             }
         }
     }
@@ -65,7 +68,17 @@ impl<'a> Nulls<'a> {
 pub fn spells_null(text: &[u8]) -> bool {
     matches!(
         text,
-        b"" | b"NULL" | b"null" | b"(null)" | b"NA" | b"N/A" | b"#N/A" | b"<NA>" | b"NaT" | b"None" | b"\\N" | b"\\\\N"
+        b"" | b"NULL"
+            | b"null"
+            | b"(null)"
+            | b"NA"
+            | b"N/A"
+            | b"#N/A"
+            | b"<NA>"
+            | b"NaT"
+            | b"None"
+            | b"\\N"
+            | b"\\\\N"
     )
 }
 
@@ -86,5 +99,7 @@ pub fn starts_with_formula_error(line: &[u8]) -> bool {
 
 /// The refusal of a `word` that may mean NULL in the column `name`.
 pub fn doubt(name: &str, word: &str) -> String {
-    format!("`{name}` is {word}, which may stand for NULL; if it does, pass --null '{word}', and if no word does, --null ''")
+    format!(
+        "`{name}` is {word}, which may stand for NULL; if it does, pass --null '{word}', and if no word does, --null ''"
+    )
 }

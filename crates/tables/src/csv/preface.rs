@@ -83,7 +83,8 @@ pub fn read(records: &mut Records, file: &File, reading: &Reading) -> Result<Pre
     }
     let lines = Vec::from_iter(head.iter().map(|(_, line)| &line[..]));
     let title = title_lines(&lines, delimiter, &records.syntax, reading);
-    let found = delimiter.map_or_else(|| delimiter::find(&lines[title..], records.syntax.quote, reading.ids), Ok);
+    let found =
+        delimiter.map_or_else(|| delimiter::find(&lines[title..], records.syntax.quote, reading.ids), Ok);
     records.syntax.delimiter = found.map_err(|candidates| {
         let candidates = Vec::from_iter(candidates.into_iter().map(delimiter::spell)).join(" or ");
         let line = excerpt(lines[title]);
@@ -134,13 +135,16 @@ fn title_lines(lines: &[&[u8]], delimiter: Option<u8>, syntax: &Syntax, reading:
     let is_title_above = |header: usize, delimiter: u8| {
         let cut = |line| Line::new(line, delimiter, syntax.quote);
         let names = cut(lines[header]);
-        let is_title = |line: Line| line.fields[1..].iter().all(|field| field.is_empty()) && !line.starts_with_numbers(1);
+        let is_title = |line: Line| {
+            line.fields[1..].iter().all(|field| field.is_empty()) && !line.starts_with_numbers(1)
+        };
         names.fields.len() > 1
             && names.has_all(reading.ids.iter().map(|id| id.name))
             && lines[..header].iter().copied().map(cut).all(is_title)
     };
     let is_header = |&header: &usize| {
-        let candidates = delimiter.map_or_else(|| delimiter::candidates(lines[header], syntax.quote), |it| vec![it]);
+        let candidates =
+            delimiter.map_or_else(|| delimiter::candidates(lines[header], syntax.quote), |it| vec![it]);
         candidates.into_iter().any(|delimiter| is_title_above(header, delimiter))
     };
     (0..lines.len()).find(is_header).filter(|_| reading.text.header != Some(false)).unwrap_or(0)

@@ -47,7 +47,8 @@ impl Reader {
         };
         let positions = Vec::from_iter(table.fields.iter().map(position));
         let id_positions = Vec::from_iter(positions[..table.ids].iter().flatten().copied());
-        let integers = if table.fields[0].kind == Kind::Int { id_positions.clone() } else { Vec::new() };
+        let has_integers = table.fields[0].kind == Kind::Int && dialect.has_sampled_rows;
+        let integers = if has_integers { id_positions.clone() } else { Vec::new() };
         let shape = Shape { width: dialect.names.len(), integers };
         records.width = shape.width;
         records.shape = Some(shape.clone());
@@ -72,7 +73,11 @@ impl Reader {
         let Self { records, dialect, shape, .. } = self;
         if records.len() != shape.width {
             let has_backslash = records.cells().any(|cell| cell.text.ends_with(b"\\"));
-            let advice = if has_backslash { "; if a backslash escapes what follows it, pass --escape '\\'" } else { "" };
+            let advice = if has_backslash {
+                "; if a backslash escapes what follows it, pass --escape '\\'"
+            } else {
+                ""
+            };
             return Err(format!("expected {} fields, found {}{advice}", shape.width, records.len()));
         }
         if records.last_line > records.start
@@ -101,7 +106,12 @@ impl Reader {
 
     /// Adds the current record to `columns`, perhaps with its ids the other way round.
     #[inline]
-    fn push_record(&self, columns: &mut [ColumnBuilder], nulls: &Nulls, is_mirrored: bool) -> Result<(), String> {
+    fn push_record(
+        &self,
+        columns: &mut [ColumnBuilder],
+        nulls: &Nulls,
+        is_mirrored: bool,
+    ) -> Result<(), String> {
         let ids = self.table.ids;
         for (i, (field, column)) in self.table.fields.iter().zip(columns).enumerate() {
             let position = self.positions[if is_mirrored && i < ids { 1 - i } else { i }];
@@ -178,7 +188,13 @@ impl Batches for Reader {
 }
 
 #[inline]
-fn id<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls, table: &Table) -> Result<Value<'a>, String> {
+fn id<'a>(
+    cell: Cell<'a>,
+    field: &Field,
+    is_chosen: bool,
+    nulls: &Nulls,
+    table: &Table,
+) -> Result<Value<'a>, String> {
     let Field { name, kind, .. } = field;
     // No vertex is meant by `""`, which would join all the edges that lack an end.
     let id = match kind {
@@ -195,7 +211,9 @@ fn id<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls, table: 
         _ => value::parse(cell.text, Kind::Text).ok_or_else(|| format!("`{name}` is not UTF-8"))?,
     };
     match id {
-        Value::Null if table.filter.is_none() => Err(format!("`{name}` is missing{}", table.advice_on_missing(name))),
+        Value::Null if table.filter.is_none() => {
+            Err(format!("`{name}` is missing{}", table.advice_on_missing(name)))
+        }
         id => Ok(id),
     }
 }
@@ -214,7 +232,9 @@ fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>
     // A spreadsheet writes a long number as `1.23457E+11`. Other programs write all digits, and spell the exponent otherwise.
     let is_from_spreadsheet = text.windows(2).any(|pair| pair == b"E+");
     match value::whole_float(text) {
-        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => Ok(Value::Int(id as i64)),
+        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => {
+            Ok(Value::Int(id as i64))
+        }
         Some(_) => refuse("was written as a float and may have lost digits; write the ids again as integers"),
         None if nulls::may_mean_null(text) => Ok(Value::Null),
         None if text[0].is_ascii_punctuation() && text[0] != b'-' && text[0] != b'+' => refuse(
@@ -231,7 +251,10 @@ fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -
     if *kind == Kind::Text && nulls.doubts_text(cell) {
         return Err(nulls::doubt(name, &excerpt(cell.text)));
     }
-    let whole = || value::whole_float(cell.text).filter(|whole| *kind == Kind::Int && whole.abs() < value::EXACT_FLOATS as f64);
+    let whole = || {
+        value::whole_float(cell.text)
+            .filter(|whole| *kind == Kind::Int && whole.abs() < value::EXACT_FLOATS as f64)
+    };
     let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
     let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;
     match value::loss(cell.text, *kind) {

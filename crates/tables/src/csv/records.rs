@@ -218,7 +218,8 @@ impl Records {
 
     /// An error in the current record. Its line is counted only now: a split does not know where it starts.
     pub fn error(&self, reason: impl std::fmt::Display) -> Error {
-        let count = || count_lines(stream(&self.file, self.syntax.compression, 0).ok()?.take(self.start)).ok();
+        let count =
+            || count_lines(stream(&self.file, self.syntax.compression, 0).ok()?.take(self.start)).ok();
         match self.counts_lines.then(count).flatten() {
             Some(before) => Error::at(format!("{}, line {}", self.file, before + 1), reason),
             None => Error::at(format!("{}, byte {}", self.file, self.start), reason),
@@ -251,8 +252,10 @@ impl Records {
         let mut read = self.skip(from, |byte| !ends(byte) && Some(byte) != escape);
         let mut written = read;
         while let Some(&byte) = self.text.get(read).filter(|&&byte| !ends(byte)) {
-            let is_special = |&next: &u8| ends(next) || b"\r\n".contains(&next) || [quote, escape].contains(&Some(next));
-            let escaped = self.text.get(read + 1).copied().filter(|next| Some(byte) == escape && is_special(next));
+            let is_special =
+                |&next: &u8| ends(next) || b"\r\n".contains(&next) || [quote, escape].contains(&Some(next));
+            let escaped =
+                self.text.get(read + 1).copied().filter(|next| Some(byte) == escape && is_special(next));
             self.text[written] = escaped.unwrap_or(byte);
             written += 1;
             read += 1 + usize::from(escaped.is_some());
@@ -277,7 +280,8 @@ impl Records {
             }
             let mark = memchr::memchr2(quote, escape, &self.text[read..]).map(|count| read + count);
             let end = mark.unwrap_or(self.text.len());
-            self.has_escaped_quote |= mark.is_some() && escape == quote && self.text[read..end].ends_with(b"\\");
+            self.has_escaped_quote |=
+                mark.is_some() && escape == quote && self.text[read..end].ends_with(b"\\");
             if written < read {
                 self.text.copy_within(read..end, written);
             }
@@ -287,7 +291,8 @@ impl Records {
             // Two quotes stand for one.
             let is_escaped = |&next: &u8| {
                 next == quote
-                    || (mark != quote && (next == escape || (escapes_breaks && [delimiter, b'\r', b'\n'].contains(&next))))
+                    || (mark != quote
+                        && (next == escape || (escapes_breaks && [delimiter, b'\r', b'\n'].contains(&next))))
             };
             let escaped = self.text.get(end + 1).copied().filter(is_escaped);
             if mark == quote && escaped.is_none() {

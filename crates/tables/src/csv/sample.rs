@@ -113,7 +113,9 @@ fn narrowest_kind(text: &[u8]) -> Kind {
         _ if parse(text, Kind::Float).is_some() => Kind::Float,
         _ if string.eq_ignore_ascii_case("true") || string.eq_ignore_ascii_case("false") => Kind::Bool,
         _ if time::parse_date(string).is_some() => Kind::Date,
-        _ if time::parse_timestamp(string).is_some() && !time::is_finer_than_micros(string) => Kind::Timestamp,
+        _ if time::parse_timestamp(string).is_some() && !time::is_finer_than_micros(string) => {
+            Kind::Timestamp
+        }
         _ => Kind::Text,
     }
 }

@@ -98,7 +98,8 @@ impl<'a> Surveyor<'a> {
             let line = line.trim_ascii();
             let is_row = |delimiter| {
                 let unmarked = Line::new(&line[1..], delimiter, self.syntax.quote);
-                let is_other = unmarked.has_all(ids.iter().map(|id| id.name)) || unmarked.starts_with_numbers(ids.len());
+                let is_other =
+                    unmarked.has_all(ids.iter().map(|id| id.name)) || unmarked.starts_with_numbers(ids.len());
                 unmarked.fields.len() >= ids.len() && !is_other
             };
             let delimiter = delimiter::candidates(line, self.syntax.quote).first().copied();
@@ -116,7 +117,11 @@ impl<'a> Surveyor<'a> {
         let Self { file, sample_bytes, .. } = *self;
         let mut records = self.open(start)?;
         let has_record = match records.advance(u64::MAX) {
-            Err(_) if records.has_escaped_quote && self.reading.marks.escape.is_none() && self.syntax.escape.is_none() => {
+            Err(_)
+                if records.has_escaped_quote
+                    && self.reading.marks.escape.is_none()
+                    && self.syntax.escape.is_none() =>
+            {
                 return Ok(Some(Sampler { needs_escape: true, ..Sampler::new(&records, self.reading) }));
             }
             outcome => outcome?,
@@ -148,7 +153,8 @@ impl<'a> Surveyor<'a> {
     fn conclude(&self, mut sampler: Sampler, preface: &Preface) -> Result<Survey, Error> {
         let Self { file, reading, syntax, .. } = *self;
         let first = std::mem::take(&mut sampler.first);
-        let comments = preface.has_comments.then(|| self.open(0)).transpose()?.map(|records| (records, first.start));
+        let comments =
+            preface.has_comments.then(|| self.open(0)).transpose()?.map(|records| (records, first.start));
         let header = match preface.is_matrix {
             true => Header::Missing,
             false => headers::find(file, &first.fields, &sampler.columns, comments, reading)?,
@@ -156,7 +162,9 @@ impl<'a> Surveyor<'a> {
         let is_first_a_row = !matches!(header, Header::FirstLine);
         if is_first_a_row {
             let fields = first.fields.iter().zip(first.are_null).zip(&mut sampler.columns);
-            fields.filter(|((_, is_null), _)| !is_null).for_each(|((text, _), column)| column.add(text.as_bytes()));
+            fields
+                .filter(|((_, is_null), _)| !is_null)
+                .for_each(|((text, _), column)| column.add(text.as_bytes()));
             sampler.rows += 1;
             sampler.bytes += first.end - first.start;
         }
@@ -173,14 +181,18 @@ impl<'a> Surveyor<'a> {
             is_header_given: reading.text.header == Some(true),
             first_row: if is_first_a_row { first.start } else { first.end },
             names: Arc::new(names),
+            has_sampled_rows: sampler.rows > 0,
             is_symmetric: preface.is_symmetric,
-            means_quotes: sampler.saw_needed_quotes || first.is_quoted || reading.marks.quote.or(reading.marks.escape).is_some(),
+            means_quotes: sampler.saw_needed_quotes
+                || first.is_quoted
+                || reading.marks.quote.or(reading.marks.escape).is_some(),
             quotes_first_line: first.is_quoted,
             quotes_all: first.is_quoted && !sampler.saw_bare_field,
             quotes_nulls: first.is_quoted && !sampler.saw_bare_null,
         };
         let is_compressed = syntax.compression.is_some();
-        let basis = 0..if is_compressed { file.len.min(2 * first.end + COMPRESSION_SLACK) } else { first.end };
+        let basis =
+            0..if is_compressed { file.len.min(2 * first.end + COMPRESSION_SLACK) } else { first.end };
         Ok(sampler.into_survey(&file.based_on(basis)?, dialect))
     }
 }
@@ -264,8 +276,10 @@ impl<'a> Sampler<'a> {
                 has_added |= !is_malformed;
             }
             // A sample that starts inside quotes is malformed whatever the file is.
-            self.needs_escape |= is_malformed && records.has_escaped_quote && !(may_be_quoted && self.saw_open_quote);
-            let ends_field = || is_malformed || records.cells().any(|cell| !cell.quoted && cell.text.ends_with(b"\""));
+            self.needs_escape |=
+                is_malformed && records.has_escaped_quote && !(may_be_quoted && self.saw_open_quote);
+            let ends_field =
+                || is_malformed || records.cells().any(|cell| !cell.quoted && cell.text.ends_with(b"\""));
             if let Some(before) = before.as_ref().filter(|_| has_added && ends_field()) {
                 self.columns.clone_from(before);
                 has_added = false;
@@ -317,7 +331,8 @@ impl<'a> Sampler<'a> {
         // Compression shrinks digits to about a third.
         let bytes = if is_compressed { file.len * 3 } else { file.len };
         let rows = (bytes as f64 * self.rows as f64 / self.bytes.max(1) as f64) as u64;
-        let found = |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
+        let found =
+            |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
         Survey {
             file: file.clone(),
             columns: dialect.names.iter().zip(self.columns).map(found).collect(),

@@ -32,7 +32,9 @@ pub fn parse(text: &[u8], kind: Kind) -> Option<Value<'_>> {
 /// The whole number that a program which holds ids as floats has written as `text`: `2.0`, `1e+05` or `1.2E7`. An
 /// exponent with no point or sign does not count, since `1e5` is as likely a code.
 pub fn whole_float(text: &[u8]) -> Option<f64> {
-    if !text.first()?.is_ascii_digit() && text[0] != b'-' || !text[1..].iter().any(|byte| b".+".contains(byte)) {
+    if !text.first()?.is_ascii_digit() && text[0] != b'-'
+        || !text[1..].iter().any(|byte| b".+".contains(byte))
+    {
         return None;
     }
     let text = str::from_utf8(text).ok()?;

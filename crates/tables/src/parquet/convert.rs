@@ -9,7 +9,8 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
 use arrow_array::{
-    Array, ArrayRef, Decimal128Array, GenericByteArray, Int64Array, LargeBinaryArray, LargeStringArray, PrimitiveArray,
+    Array, ArrayRef, Decimal128Array, GenericByteArray, Int64Array, LargeBinaryArray, LargeStringArray,
+    PrimitiveArray,
 };
 use arrow_buffer::{OffsetBuffer, i256};
 use arrow_schema::{ArrowError, DataType, TimeUnit};
@@ -196,9 +197,10 @@ fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(
 /// pandas writes NaN for NULL.
 fn whole_floats(floats: impl Iterator<Item = Option<f64>>, limit: i64) -> Result<Int64Array, Misfit> {
     let convert = |(row, float): (_, Option<f64>)| match float.filter(|float| !float.is_nan()) {
-        Some(float) if float.abs() >= limit as f64 => {
-            Err(Misfit { row, reason: format!("is the float {float}, which may have lost digits; write it as an integer") })
-        }
+        Some(float) if float.abs() >= limit as f64 => Err(Misfit {
+            row,
+            reason: format!("is the float {float}, which may have lost digits; write it as an integer"),
+        }),
         Some(float) if float.fract() != 0.0 => Err(not_whole(row, float)),
         float => Ok(float.map(|float| float as i64)),
     };

@@ -184,9 +184,10 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
     let stored = contain(file, || Ok::<_, Error>(ParquetMetaDataReader::decode_schema(&footer)))?;
     let stored = stored.map_err(|error| match error.to_string() {
         // A writer has given a column a logical type that does not suit its physical one.
-        reason if reason.contains("annotate") => {
-            Error::at(file, format!("its schema is one that Parquet does not allow; write it again ({reason})"))
-        }
+        reason if reason.contains("annotate") => Error::at(
+            file,
+            format!("its schema is one that Parquet does not allow; write it again ({reason})"),
+        ),
         reason => damaged(file, reason),
     })?;
     let schema = contain(file, || parquet_to_arrow_schema(&stored, None))?;

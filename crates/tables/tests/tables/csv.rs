@@ -6,7 +6,7 @@ use phantom_format::columns::Kind;
 use phantom_tables::Input;
 use proptest::prelude::*;
 
-use crate::{Files, assert_refused, rows, rows_of};
+use crate::{Files, assert_refused, rows, rows_of, told};
 
 pub fn edges(text: impl AsRef<[u8]>) -> Files {
     Files::new(&[("e", text.as_ref())])
@@ -48,7 +48,7 @@ fn a_file_without_rows_is_an_empty_table() {
 fn ids_are_any_int64_or_else_strings() {
     for (text, first) in [
         ("-9223372036854775808,9223372036854775807", "-9223372036854775808 9223372036854775807"),
-        ("ann,bob\nbob,7", "'ann' 'bob'"),
+        ("src,dst\nann,bob\nbob,7", "'ann' 'bob'"),
         ("src,dst\n\"a,b\",Zoë", "'a,b' 'Zoë'"),
         ("007,7", "'007' '7'"),
     ] {
@@ -57,25 +57,9 @@ fn ids_are_any_int64_or_else_strings() {
 }
 
 #[test]
-fn a_guess_that_could_change_the_answers_is_warned_of() {
-    let numbers = (0..9).map(|id| format!("{id},1.5\n")).collect::<String>();
-    for (edges, vertices, warning) in [
-        ("payer,payee\nann,bob", "", "/e: \"payer,payee\" is read as a row; if it is a header"),
-        ("src,dst\nann,bob\n#rust,ann", "", "/e: \"#rust,ann\" is read as a comment"),
-        ("src,dst\nann,NULL", "", "\"NULL\" in `dst` is read as an id"),
-        ("1,2", &format!("id,risk\n{numbers}9,?"), "`risk` is read as text, since it has \"?\""),
-    ] {
-        let files = Files::new(&[("e", edges.as_bytes()), ("v", vertices.as_bytes())]);
-        let warnings = files.input().plan().unwrap().warnings;
-        assert!(matches!(&warnings[..], [only] if only.contains(warning)), "{warnings:?}");
-    }
-}
-
-#[test]
-fn plain_files_get_no_warning() {
+fn plain_files_need_no_flag() {
     let edges = "#src,dst\nsrc,dst,note\n1,2,NULL\n# later, by, hand\n#\n2,3,x";
     let files = Files::new(&[("e", edges.as_bytes()), ("v", b"id,country,risk\n1,NA,N/A\n2,7,0.5\n3,GB,1")]);
-    assert_eq!(files.input().plan().unwrap().warnings, [""; 0]);
     assert_eq!(rows(&files.input()).unwrap()[2], "1 'NA' NULL");
 }
 
@@ -99,11 +83,11 @@ fn a_bad_line_is_named() {
         (b"1,2\n3,4,5", "/e, line 2: expected 2 fields, found 3"),
         (b"1,2\n3,", "/e, line 2: `dst` is missing"),
         (b"1,2\n\"3,4\n5,6\n", "/e, line 2: a quote is never closed"),
-        (b"a,b\nc,\xff\n", "/e, line 2: `dst` is not UTF-8"),
+        (b"src,dst\nc,\xff\n", "/e, line 2: `dst` is not UTF-8"),
         (b"7\n", "/e, line 1: an edge needs two fields"),
         (b"\0\xfe\x01,2", "/e, line 1: this is neither Parquet nor UTF-8"),
         (b"payer,payee\n1,2", "no column `src`; choose one with --src from: payer, payee"),
-        (b"source,target\nann,bob", "no column `src`"),
+        (b"source,target\nann,bob", "name its ids with --src and --dst"),
         (b"src,dst,src\n1,2,3", "two columns are called `src`"),
     ] {
         assert_refused(&edges(text).input(), clue);
@@ -194,7 +178,7 @@ fn a_rare_quoted_line_break_may_lie_across_two_splits() {
         ("a line of prose\n".repeat(10_000), 100_000, '\n'),
     ] {
         let (files, others) = with_field_across_splits(&field, lead, line_end);
-        let plan = files.input().plan().unwrap();
+        let plan = told(files.input(), "--quote=\"").plan().unwrap();
         let rows = rows_of(&plan).unwrap();
         assert!(plan.edges.len() > 1);
         assert_eq!((rows.len(), rows.iter().filter(|row| *row == "1 2").count()), (others + 1, others));
@@ -205,21 +189,24 @@ fn a_rare_quoted_line_break_may_lie_across_two_splits() {
 fn a_split_that_starts_inside_quotes_is_an_error() {
     // So many of the field's lines look like rows that the second split takes them for rows.
     let (files, _) = with_field_across_splits(&"3,4,x\n".repeat(20_000), 100_000, '\n');
-    assert_refused(&files.input(), "cannot be told from rows");
+    assert_refused(&told(files.input(), "--quote=\""), "cannot be told from rows");
 }
 
 #[test]
 fn a_long_quoted_field_whose_lines_look_like_rows_is_read_once_its_file_is_uncut() {
     let (files, others) = with_field_across_splits(&"3,4,x\n".repeat(20_000), 100_000, '\n');
-    let uncut = files.input().plan().unwrap().uncut().unwrap();
+    let uncut = told(files.input(), "--quote=\"").plan().unwrap().uncut().unwrap();
     assert_eq!(rows_of(&uncut).unwrap().len(), others + 1);
     assert!(uncut.uncut().is_none());
 }
 
 proptest! {
     #[test]
-    fn no_text_panics(text in "(src|dst|id|[-0-9]{1,3}|[a\",,\t #\r\n\n.]|\u{feff}){0,30}") {
-        let _ = rows(&Files::new(&[("e", b""), ("v", text.as_bytes())]).input());
-        let _ = rows(&edges(text).input());
+    fn no_text_panics(
+        text in "(src|dst|id|sep=|% sym x\n|[-0-9]{1,3}|[a\",,;\t #%\\\\\r\n\n.]|\u{feff}){0,30}",
+        flags in "(--header |--no-header |--escape=\\\\ |--quote= |--comment= |--delimiter=space |--null=a ){0,3}",
+    ) {
+        let _ = rows(&told(Files::new(&[("e", b""), ("v", text.as_bytes())]).input(), &flags));
+        let _ = rows(&told(edges(text).input(), &flags));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Decimal128Array, Float64Array};
 use phantom_format::columns::Kind;
-use phantom_tables::{Input, Notes};
+use phantom_tables::Input;
 use proptest::prelude::*;
 
 use crate::parquet::{ints, write};
@@ -97,22 +97,19 @@ fn a_column_that_is_named_as_a_decimals_digits_are_is_never_read() {
 }
 
 #[test]
-fn text_that_a_float_would_round_is_refused_or_warned_of() {
+fn text_that_a_float_would_round_is_refused() {
     let files = |value: &str| Files::new(&[("e", b""), ("v", format!("id,x\n1,0.5\n2,{value}").as_bytes())]);
-    let warnings = |value: &str| {
-        let notes = Notes::default();
-        let files = files(value);
-        let plan = files.input().plan().unwrap();
-        assert!(plan.vertices[0].read_noting(1 << 20, &notes).all(|chunk| chunk.is_ok()), "{value}");
-        notes.warnings().len()
-    };
-    assert_refused(&files("9007199254740993.00").input(), "--type x=float");
-    assert_refused(&files("-1234567890123456.78").input(), "--type x=float");
-    assert_eq!(warnings("0.333333333333333333"), 1);
-    for printed in
-        ["9007199254740992.00", "123456789012345680.0", "0.10000000000000001", "0.100000000000000000"]
-    {
-        assert_eq!(warnings(printed), 0, "{printed}");
+    for long in ["9007199254740993.00", "-1234567890123456.78", "0.333333333333333333"] {
+        assert_refused(&files(long).input(), "--type x=float");
+    }
+    for printed in [
+        "9007199254740992.00",
+        "123456789012345680.0",
+        "0.10000000000000001",
+        "0.100000000000000000",
+        "0.69999999999999995559",
+    ] {
+        assert!(rows(&files(printed).input()).is_ok(), "{printed}");
     }
 }
 

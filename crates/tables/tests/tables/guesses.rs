@@ -1,12 +1,12 @@
-//! Text is read as it was written, or its load is refused or warned of, wherever the odd line is.
+//! Text is read as it was written, or its load is refused with the flag that settles it, wherever the odd line is.
 
 use phantom_format::columns::Kind;
-use phantom_tables::{IdKind, Input, MissingHeader, Notes, Warning};
+use phantom_tables::{Input, MissingHeader};
 
 use crate::csv::{edges, gzip};
-use crate::{Files, assert_refused, rows};
+use crate::{Files, assert_refused, assert_settled, rows, told};
 
-fn vertices(text: impl AsRef<[u8]>) -> Files {
+pub fn vertices(text: impl AsRef<[u8]>) -> Files {
     Files::new(&[("e", b""), ("v", text.as_ref())])
 }
 
@@ -15,7 +15,7 @@ fn typed(input: Input, column: &str, kind: Kind) -> Input {
 }
 
 /// A table whose last line is `odd`, and beyond the samples: many files leave each a small one.
-fn beyond_samples(table: &str, header: &str, usual: &str, odd: &str) -> Files {
+pub fn beyond_samples(table: &str, header: &str, usual: &str, odd: &str) -> Files {
     let text = gzip(&format!("{header}\n{}{odd}\n", format!("{usual}\n").repeat(40_000)));
     let names = Vec::from_iter((0..599).map(|number| format!("{table}/{number}.csv")));
     let mut files = Vec::from_iter(names.iter().map(|name| (name.as_str(), &b""[..])));
@@ -23,22 +23,6 @@ fn beyond_samples(table: &str, header: &str, usual: &str, odd: &str) -> Files {
     files.push((&last, &text));
     files.extend((table == "v").then_some(("e", &b""[..])));
     Files::new(&files)
-}
-
-/// The warnings of a plan, and then those of reading it.
-fn warnings(input: &Input) -> Vec<String> {
-    let plan = input.plan().unwrap();
-    let notes = Notes::default();
-    for split in plan.edges.iter().chain(&plan.vertices) {
-        split.read_noting(1 << 26, &notes).for_each(|chunk| drop(chunk.unwrap()));
-    }
-    [plan.warnings, Warning::first_of_each(notes.warnings())].concat()
-}
-
-#[track_caller]
-fn assert_warned(input: &Input, clue: &str) {
-    let warnings = warnings(input);
-    assert_eq!(warnings.iter().filter(|warning| warning.contains(clue)).count(), 1, "{clue}: {warnings:?}");
 }
 
 #[test]
@@ -64,16 +48,39 @@ fn an_empty_property_in_quotes_means_one_thing_in_all_files_of_a_writer() {
 }
 
 #[test]
-fn an_empty_property_in_quotes_is_not_taken_for_null_without_a_warning() {
-    assert_warned(&vertices("\"id\",\"land\"\n1,\"\"\n").input(), "in `land` is read as NULL");
-    assert_eq!(warnings(&vertices("\"id\",\"risk\"\n1,\"\"\n2,0.5\n").input()), [""; 0]);
+fn an_empty_property_in_quotes_is_what_null_says() {
+    let files = vertices("\"id\",\"land\"\n1,\"\"\n");
+    assert_eq!(rows(&told(files.input(), "--null=NULL")).unwrap(), ["1 ''"]);
+    assert_eq!(rows(&told(vertices("id,land\n1,\"\"\n").input(), "--null=")).unwrap(), ["1 NULL"]);
 }
 
 #[test]
-fn a_remark_above_two_columns_of_integers_is_not_warned_of() {
-    assert_eq!(warnings(&edges("#FromNodeId\tToNodeId\n1\t2\n").input()), [""; 0]);
-    assert_warned(&edges("#3\t4\n1\t2\n").input(), "is read as a comment");
-    assert_warned(&edges("#,payer,payee\n0,1,2\n").input(), "is read as a comment");
+fn a_first_line_of_words_is_a_header_or_a_row_only_when_told() {
+    let files = edges("payer,payee\nann,bob");
+    assert_settled(files.input(), "--header", &["'ann' 'bob'"]);
+    assert_settled(files.input(), "--no-header", &["'payer' 'payee'", "'ann' 'bob'"]);
+    assert_settled(files.input(), "--src=payee --dst=payer", &["'bob' 'ann'"]);
+    assert_settled(edges("ann,bob,5\nbob,7,6").input(), "--no-header", &["'ann' 'bob'", "'bob' '7'"]);
+    assert_eq!(rows(&told(edges("0,1\n5,6").input(), "--header")).unwrap(), ["5 6"]);
+    assert_eq!(rows(&told(edges("9,1,2").input(), "--src=column2 --dst=column3")).unwrap(), ["1 2"]);
+}
+
+#[test]
+fn a_header_that_names_no_id_has_them_first_only_if_no_other_column_could_hold_them() {
+    assert_eq!(rows(&told(edges("a,b,amount\nann,bob,5").input(), "--header")).unwrap(), ["'ann' 'bob'"]);
+    for text in ["row,a,b\n1,2,3", "row,a,b\n1,ann,bob", "code,a,b\nx,ann,bob", "to,from\n1,2"] {
+        assert_refused(&told(edges(text).input(), "--header"), "choose one with --src");
+    }
+}
+
+#[test]
+fn no_header_spares_a_header_that_names_the_ids_if_another_file_needs_it() {
+    let files = Files::new(&[("e", b"ann,bob"), ("v", b"id,risk\nann,5")]);
+    assert_settled(files.input(), "--no-header", &["'ann' 'bob'", "'ann' 5"]);
+    assert_eq!(
+        rows(&told(edges("src,dst\na,b").input(), "--no-header")).unwrap(),
+        ["'src' 'dst'", "'a' 'b'"]
+    );
 }
 
 #[test]
@@ -125,19 +132,19 @@ fn a_type_given_for_an_id_column_is_that_of_the_ids() {
 
 #[test]
 fn a_file_takes_the_header_of_another_only_when_told_to() {
-    let told = |files: &Files, choice| rows(&Input { missing_header: Some(choice), ..files.input() });
+    let read = |files: &Files, choice| rows(&Input { missing_header: Some(choice), ..files.input() });
     let reordered = Files::new(&[("e/a", b"amount,src,dst\n900,1,2"), ("e/b", b"3,4,500")]);
     assert_refused(&reordered.input(), "--missing-header");
-    assert_eq!(told(&reordered, MissingHeader::Shared).unwrap(), ["1 2", "4 500"]);
-    assert_eq!(told(&reordered, MissingHeader::Positions).unwrap(), ["1 2", "3 4"]);
+    assert_eq!(read(&reordered, MissingHeader::Shared).unwrap(), ["1 2", "4 500"]);
+    assert_eq!(read(&reordered, MissingHeader::Positions).unwrap(), ["1 2", "3 4"]);
 
     let properties = Files::new(&[("e", b""), ("v/a", b"id,risk\n1,5"), ("v/b", b"2,6")]);
     assert_refused(&properties.input(), "--missing-header");
-    assert_eq!(told(&properties, MissingHeader::Shared).unwrap(), ["1 5", "2 6"]);
-    assert_eq!(told(&properties, MissingHeader::Positions).unwrap(), ["1 5 NULL", "2 NULL 6"]);
+    assert_eq!(read(&properties, MissingHeader::Shared).unwrap(), ["1 5", "2 6"]);
+    assert_eq!(read(&properties, MissingHeader::Positions).unwrap(), ["1 5 NULL", "2 NULL 6"]);
 
     let two_headers = Files::new(&[("e/a", b"src,dst\n1,2"), ("e/b", b"dst,src\n1,2"), ("e/c", b"3,4")]);
-    assert!(told(&two_headers, MissingHeader::Shared).unwrap_err().to_string().contains("differ"));
+    assert!(read(&two_headers, MissingHeader::Shared).unwrap_err().to_string().contains("differ"));
 }
 
 #[test]
@@ -147,64 +154,103 @@ fn a_file_without_a_header_needs_no_flag_if_both_readings_agree() {
     assert_eq!(rows(&input).unwrap(), ["1 2", "3 4"]);
     assert_refused(&Input { edge_filter: Some("amount > 1".into()), ..input }, "--missing-header");
     let words = Files::new(&[("e/a", b"src,dst\nann,bob"), ("e/b", b"payer,payee\ncy,dee")]);
-    assert_warned(&words.input(), "\"payer,payee\" is read as a row");
+    assert_settled(words.input(), "--header", &["'ann' 'bob'", "'cy' 'dee'"]);
 }
 
 #[test]
 fn a_header_that_starts_with_a_hash_does_not_shift_the_ids() {
-    for text in
-        ["#,src,dst\n1,10,20", "# remark\n#row\tdst\tsrc\n1\t20\t10", "#src,dst\n10,20", "# src dst\n10 20"]
-    {
-        assert_eq!(rows(&edges(text).input()).unwrap(), ["10 20"], "{text:?}");
-        assert_eq!(warnings(&edges(text).input()), [""; 0]);
-    }
-    for text in ["#dst,src\n1,2", "# amount,src,dst\n1,2,3", "# dst src\n1 2"] {
-        let files = edges(text);
-        assert_refused(&files.input(), "--missing-header positions");
-        let told = Input { missing_header: Some(MissingHeader::Positions), ..files.input() };
-        assert_eq!(rows(&told).unwrap(), ["1 2"]);
-    }
-}
-
-#[test]
-fn a_comment_that_looks_like_a_row_is_warned_of_wherever_it_is() {
     for text in [
-        "#rust,ann,5\nann,bob,7",
-        "#,from,to\n1,2,3",
-        "#rust,ann\n#go,bob",
-        "src,dst,memo\nann,bob,x\n#rust,ann,\"x,\"\"y,\"",
-        "ann bob 5\n#rust   ann\t7 # a remark",
-        "note,src,dst\nx,1,2\n# 1 fan,3,4",
+        "#,src,dst\n1,10,20",
+        "# remark\n#row\tdst\tsrc\n1\t20\t10",
+        "#src,dst\n10,20",
+        "# src dst\n10 20",
+        "#dst,src\n20,10",
+        "# amount,src,dst\n1,10,20",
+        "% dst src\n20 10",
     ] {
-        assert_warned(&edges(text).input(), "is read as a comment");
+        assert_eq!(rows(&edges(text).input()).unwrap(), ["10 20"], "{text:?}");
+        assert_eq!(rows(&told(edges(text).input(), "--header")).unwrap(), ["10 20"], "{text:?}");
     }
-    assert_warned(&beyond_samples("e", "src,dst", "ann,bob", "#rust,ann").input(), "\"#rust,ann\" is read");
-    assert_warned(&beyond_samples("v", "id,x", "ann,1", "#rust,2").input(), "\"#rust,2\" is read");
+    let files = edges("#dst,src\n1,2");
+    assert_eq!(rows(&told(files.input(), "--no-header")).unwrap(), ["1 2"]);
+    assert_eq!(
+        rows(&Input { missing_header: Some(MissingHeader::Positions), ..files.input() }).unwrap(),
+        ["1 2"]
+    );
+    assert_eq!(rows(&edges("# src dst\nann bob").input()).unwrap(), ["'ann' 'bob'"]);
+    assert_eq!(rows(&told(edges("# a,b\n1,2").input(), "--header")).unwrap(), ["1 2"]);
+    assert_refused(&told(edges("# a,b\nann,bob").input(), "--header"), "may be the header");
+}
+
+#[test]
+fn a_comment_that_could_be_a_row_is_refused_wherever_it_is() {
+    for (text, flags, as_rows) in [
+        ("#rust,ann,5\nann,bob,7", "--no-header", 2),
+        ("%20a,ann\nann,bob", "--no-header", 2),
+        ("#rust,ann\n#go,bob", "--no-header", 2),
+        ("src,dst\n#rust,ann", "", 1),
+        ("src,dst,memo\nann,bob,x\n#rust,ann,\"x,\"\"y,\"", "", 2),
+        ("ann bob 5\n#rust   ann\t7", "--no-header", 2),
+        ("note,src,dst\nx,1,2\n# 1 fan,3,4", "", 2),
+        ("order,src,dst\n7,1,2\n#8,3,4", "", 2),
+    ] {
+        let files = edges(text);
+        let input = told(files.input(), flags);
+        assert_refused(&input, "may be a comment or a row; pass --comment");
+        assert_eq!(rows(&told(input.clone(), "--comment=")).unwrap().len(), as_rows, "{text:?}");
+        let mark = if text.starts_with('%') { "--comment=%" } else { "--comment=#" };
+        assert!(rows(&told(input, mark)).unwrap().len() < as_rows, "{text:?}");
+    }
+    assert_refused(&beyond_samples("e", "src,dst", "ann,bob", "#rust,ann").input(), "\"#rust,ann\" may be");
+    assert_refused(&beyond_samples("v", "id,x", "ann,1", "#rust,2").input(), "\"#rust,2\" may be");
+    assert_refused(&told(edges("1,2\n#5,7").input(), "--string-ids"), "--comment");
+    assert_refused(&edges("src,dst\n1,2\n#N/A,7").input(), "line 3: `src` is missing");
     assert_eq!(rows(&edges("a\tb\tsrc\tdst\n\t#1\t1\t2").input()).unwrap(), ["1 2"]);
+    assert_eq!(rows(&told(edges("ann #tea").input(), "--no-header")).unwrap(), ["'ann' '#tea'"]);
 }
 
 #[test]
-fn a_column_that_only_spells_null_is_not_made_text_in_silence() {
-    let files = vertices("id,closed\n1,\\N\n2,\n");
-    assert_warned(&files.input(), "--type closed=");
+fn a_few_words_do_not_make_text_of_a_column() {
+    let files = vertices("id,closed\n1,NA\n2,\n");
+    assert_settled(files.input(), "--null=NA", &["1 NULL", "2 NULL"]);
+    assert_settled(files.input(), "--type=closed=text", &["1 'NA'", "2 NULL"]);
     assert_eq!(rows(&typed(files.input(), "closed", Kind::Date)).unwrap(), ["1 NULL", "2 NULL"]);
-    assert_eq!(warnings(&typed(files.input(), "closed", Kind::Text)), [""; 0]);
+    let files = vertices(format!("id,risk\n0,?\n{}", "1,1.5\n".repeat(9)));
+    assert_refused(&files.input(), "`risk` has \"?\" among its numbers");
+    assert_eq!(rows(&told(files.input(), "--null=?")).unwrap()[..2], ["0 NULL", "1 1.5"]);
+    assert_eq!(rows(&typed(files.input(), "risk", Kind::Text)).unwrap()[..2], ["0 '?'", "1 '1.5'"]);
+    assert_eq!(rows(&told(vertices("id,x\n1,-999\n2,5").input(), "--null=-999")).unwrap(), ["1 NULL", "2 5"]);
 }
 
 #[test]
-fn remarks_are_not_warned_of() {
-    for text in
-        ["# Nodes: 4, Edges: 2\n1,2\n# one, two\n", "# From\tTo\n1\t2", "# edges\n1 2\n# more\n", "# none"]
-    {
-        assert_eq!(warnings(&edges(text).input()), [""; 0], "{text:?}");
+fn a_comment_that_can_be_no_row_needs_no_flag() {
+    for text in [
+        "# Nodes: 4, Edges: 2\n1,2\n# one, two\n",
+        "# From\tTo\n1\t2",
+        "#FromNodeId\tToNodeId\n1\t2\n",
+        "#3\t4\n1\t2\n#5\t6",
+        "# edges\n1 2\n# more\n",
+        "# Fields: source target time\n1\t2\t1000\n",
+        "% made by hand\n1 2\n% more\n",
+    ] {
+        assert_eq!(rows(&edges(text).input()).unwrap(), ["1 2"], "{text:?}");
     }
+    assert_eq!(rows(&edges("#a,b\nsrc,dst\n# remark\nann,bob").input()).unwrap(), ["'ann' 'bob'"]);
+    assert_settled(edges("1,2\n!3,4").input(), "--comment=!", &["1 2"]);
 }
 
 #[test]
-fn a_doubtful_string_id_is_warned_of_wherever_it_is() {
-    assert_warned(&beyond_samples("e", "src,dst", "ann,bob", "ann,\\N").input(), "in `dst` is read as an id");
-    assert_warned(&edges("src,dst\nann,NULL").input(), "in `dst` is read as an id");
-    assert_warned(&edges("src,dst\nann,bob\nsrc,dst\ncy,dee").input(), "repeats the header");
+fn a_string_id_that_may_be_null_is_refused_wherever_it_is() {
+    assert_refused(&beyond_samples("e", "src,dst", "ann,bob", "ann,\\N").input(), "`dst` is missing");
+    assert_refused(&beyond_samples("e", "src,dst", "ann,bob", "ann,NULL").input(), "--null 'NULL'");
+    for word in ["NULL", "\\\\N", "None", "nan", "NaN", "<NA>", "Null", "#N/A", "---"] {
+        let files = edges(format!("src,dst\nann,bob\ncy,{word}"));
+        let input = Input { edge_filter: Some("dst IS NOT NULL".into()), ..files.input() };
+        assert_settled(input.clone(), &format!("--null={word}"), &["'ann' 'bob'"]);
+        assert_settled(input, "--null=", &["'ann' 'bob'", &format!("'cy' '{word}'")]);
+    }
+    assert_eq!(rows(&edges("src,dst\nGB,\"NA\"").input()).unwrap(), ["'GB' 'NA'"]);
+    assert_refused(&edges("\"src\",\"dst\"\n\"ann\",\"NULL\"").input(), "--null");
 }
 
 #[test]
@@ -239,60 +285,117 @@ fn zeros_where_rows_were_never_written_are_refused() {
 }
 
 #[test]
-fn a_delimiter_that_may_be_the_wrong_one_is_warned_of() {
-    for text in ["1;2;0,5;1,5\n2;3;0,7;2,5\n", "1|2|Smith, John, 5\n", "1 2 {'w': 3, 'a': 4}\n"] {
-        assert_warned(&edges(text).input(), "is cut into fields at ','");
+fn a_delimiter_is_taken_only_if_no_other_would_do() {
+    for text in ["1;2;0,5;1,5\n", "1|2|Smith, John, 5\n", "1 2 {'w': 3, 'a': 4}\n", "1,2,a;b\n", "1 2\t5\t6"]
+    {
+        assert_eq!(rows(&edges(text).input()).unwrap(), ["1 2"], "{text:?}");
     }
-    for text in ["New York,Los Angeles,5\n", "\"a;1\",\"b;2\",5\n", "src,dst\na;1,b;2\n", "1,2,a;b\n"] {
-        assert_eq!(warnings(&edges(text).input()), [""; 0], "{text:?}");
-    }
-}
-
-#[test]
-fn rows_between_two_stray_quotes_are_warned_of() {
-    for text in [
-        "src\tdst\tmemo\n1\t2\t\"big\n2\t3\tok\n4\t5\tpizza 12\"\n5\t6\tx\n",
-        "src,dst,memo,amount\n1,2,\",5\n2,3,\",6\n",
-        "src,dst,memo\r\nann,bob,\"\r\nbob,cy,\"\r\n",
+    for (text, row) in [
+        ("New York,Los Angeles,5\n", "'New York' 'Los Angeles'"),
+        ("\"a;1\",\"b;2\",5\n", "'a;1' 'b;2'"),
+        ("a\tb\tSmith, John", "'a' 'b'"),
+        ("a;b;0,5", "'a' 'b'"),
+        ("a\x01b\x012026-01-01 10:00", "'a' 'b'"),
     ] {
-        assert_warned(&edges(text).input(), "is read as part of a quoted field");
+        assert_eq!(rows(&told(edges(text).input(), "--no-header")).unwrap(), [row]);
     }
-    let address = "src,dst,memo\n1,2,\"Flat 1\nHigh Street, Leeds, England\n\"\n";
-    assert_eq!(warnings(&edges(address).input()), [""; 0]);
+    assert_eq!(rows(&edges("src,dst\na;1,b;2\n").input()).unwrap(), ["'a;1' 'b;2'"]);
+    assert_settled(told(edges("a;1,b;2").input(), "--no-header"), "--delimiter=,", &["'a;1' 'b;2'"]);
+    assert_settled(told(edges("a b 1,5").input(), "--no-header"), "--delimiter=space", &["'a' 'b'"]);
+    assert_settled(edges("1:2").input(), "--delimiter=:", &["1 2"]);
+    for flags in
+        ["--delimiter=", "--delimiter=ab", "--delimiter=é", "--delimiter=\"", "--comment=; --delimiter=;"]
+    {
+        assert_refused(&told(edges("1,2").input(), flags), "--");
+    }
 }
 
 #[test]
-fn the_start_of_a_file_that_was_joined_to_another_is_warned_of() {
-    assert_warned(&edges("\u{feff}a,b,1\nb,c,2\n\u{feff}c,a,3\n").input(), "byte order mark at byte 15");
+fn rows_between_two_stray_quotes_are_refused() {
+    for (text, count) in [
+        ("src\tdst\tmemo\n1\t2\t\"big\n2\t3\tok\n4\t5\tpizza 12\"\n5\t6\tx\n", 4),
+        ("src,dst,memo,amount\n1,2,\",5\n2,3,\",6\n", 2),
+        ("src,dst,memo\r\nann,bob,\"\r\nbob,cy,\"\r\n", 2),
+    ] {
+        let files = edges(text);
+        assert_refused(&files.input(), "--quote ''");
+        assert_eq!(rows(&told(files.input(), "--quote=")).unwrap().len(), count);
+        assert_eq!(rows(&told(files.input(), "--quote=\"")).unwrap().len(), count / 2);
+    }
+    for text in ["1,2,\"Flat 1\nHigh Street, Leeds, England\n\"\n", "1,2,\"a\n3,4,x\"\n1,2,\"Smith, J\""] {
+        assert_eq!(rows(&edges(text).input()).unwrap().last().unwrap(), "1 2");
+    }
+}
+
+#[test]
+fn the_start_of_a_file_that_was_joined_to_another_is_no_row() {
+    assert_eq!(rows(&edges("\u{feff}src,dst\n1,2\n\u{feff}src,dst\n3,4").input()).unwrap(), ["1 2", "3 4"]);
+    assert_eq!(rows(&vertices("id,x\n1,5\nid,x\n2,6").input()).unwrap(), ["1 5", "2 6"]);
+    assert_eq!(rows(&edges("src,dst\na,b\n\u{feff}c,a").input()).unwrap(), ["'a' 'b'", "'c' 'a'"]);
+    assert_settled(edges("src,dst\na,b\nsrc,dst\nb,c").input(), "--header", &["'a' 'b'", "'b' 'c'"]);
     for text in
         ["src,dst\na,b\ndst,src\nb,c", "src,dst\na,b\nSRC,DST\nb,c", "src,dst,n\na,b,c\nn,src,dst\nb,c,d"]
     {
-        assert_warned(&edges(text).input(), "repeats the header");
+        assert_refused(
+            &told(edges(text).input(), "--header"),
+            "line 3: it may be a row or repeat the header",
+        );
     }
-    assert_eq!(warnings(&vertices("id,state\nann,ID").input()), [""; 0]);
+    assert_eq!(rows(&edges("src,dst\n\"src\",\"dst\"").input()).unwrap(), ["'src' 'dst'"]);
+    assert_eq!(rows(&vertices("id,state\nann,ID").input()).unwrap(), ["'ann' 'ID'"]);
 }
 
 #[test]
-fn other_programs_words_for_null_are_warned_of() {
-    for word in ["None", "nan", "NaN", "<NA>", "Null", "#N/A", "---"] {
-        assert_warned(&edges(format!("src,dst\nann,bob\ncy,{word}")).input(), "in `dst` is read as an id");
-    }
-    for word in ["\\N", "NULL"] {
+fn text_that_may_be_null_is_refused_wherever_it_is() {
+    for word in ["\\\\N", "NULL", "null"] {
         let files = vertices(format!("id,land\n1,GB\n2,{word}"));
-        assert_warned(&files.input(), "in `land` is read as text like any other");
-        assert_eq!(warnings(&typed(files.input(), "land", Kind::Text)), [""; 0]);
+        assert_settled(files.input(), &format!("--null={word}"), &["1 'GB'", "2 NULL"]);
+        assert_settled(
+            typed(files.input(), "land", Kind::Text),
+            "--null=",
+            &["1 'GB'", &format!("2 '{word}'")],
+        );
     }
-    assert_eq!(warnings(&vertices("id,land\n1,GB\n2,NA\n3,\"NULL\"").input()), [""; 0]);
+    assert_refused(&beyond_samples("v", "id,land", "1,GB", "2,NULL").input(), "line 40002: `land` is NULL");
+    let files = vertices("id,land\n1,\\N\n2,NA\n3,\"NULL\"\n4,None\n5,GB");
+    assert_eq!(rows(&files.input()).unwrap(), ["1 NULL", "2 'NA'", "3 'NULL'", "4 'None'", "5 'GB'"]);
 }
 
 #[test]
-fn a_column_that_files_spell_in_other_capitals_is_warned_of() {
+fn a_column_that_files_spell_in_other_capitals_is_refused() {
     let files = Files::new(&[("e/a", b"src,dst,amount\n1,2,10"), ("e/b", b"src,dst,Amount\n2,3,10")]);
-    assert_warned(&Input { edge_filter: Some("amount > 5".into()), ..files.input() }, "as two columns");
-    assert_eq!(warnings(&files.input()), [""; 0]);
+    let filter = Some("amount IS NULL OR amount > 5".into());
+    assert_refused(&Input { edge_filter: filter, ..files.input() }, "spell them alike");
+    assert_eq!(rows(&files.input()).unwrap(), ["1 2", "2 3"]);
     let files = Files::new(&[("e", b""), ("v/a", b"id,risk\n1,5"), ("v/b", b"id,RISK\n2,6")]);
-    assert_warned(&files.input(), "as two columns");
-    assert_eq!(warnings(&vertices("id,x,X\n1,2,3").input()), [""; 0]);
+    assert_settled(files.input(), "--type=risk=int --type=RISK=int", &["1 5 NULL", "2 NULL 6"]);
+    assert_eq!(rows(&vertices("id,x,X\n1,2,3").input()).unwrap(), ["1 2 3"]);
+}
+
+#[test]
+fn a_filter_must_say_what_becomes_of_a_file_that_lacks_its_column() {
+    let devices =
+        crate::parquet::write(vec![("src", crate::parquet::ints([1])), ("dst", crate::parquet::ints([9]))]);
+    for devices in [&devices[..], b"src,dst\n1,9"] {
+        let files =
+            Files::new(&[("e/a", b"src,dst,amount\n1,2,500\n2,3,5"), ("e/b", devices), ("e/c", b"src,dst")]);
+        let filtered = |filter: &str| Input { edge_filter: Some(filter.into()), ..files.input() };
+        assert_refused(&filtered("amount >= 100"), "/e/b: it has no column `amount`");
+        assert_eq!(rows(&filtered("amount IS NULL OR amount >= 100")).unwrap(), ["1 2", "1 9"]);
+        assert_eq!(rows(&filtered("amount IS NOT NULL AND amount >= 100")).unwrap(), ["1 2"]);
+    }
+}
+
+#[test]
+fn a_column_without_values_compares_with_anything() {
+    let filtered = |files: &Files, filter: &str| Input { edge_filter: Some(filter.into()), ..files.input() };
+    assert_eq!(rows(&filtered(&edges("src,dst,amount\n"), "amount >= 100")).unwrap(), [""; 0]);
+    let files = edges("src,dst,amount\n1,2,\n3,4,\\N");
+    assert_eq!(rows(&filtered(&files, "amount IS NULL OR amount < 5")).unwrap(), ["1 2", "3 4"]);
+    assert_refused(
+        &filtered(&beyond_samples("e", "src,dst,amount", "1,2,", "3,4,7"), "amount > 5"),
+        "amount",
+    );
 }
 
 #[test]
@@ -306,53 +409,28 @@ fn a_number_that_no_float_comes_near_is_refused_unless_floats_were_chosen() {
 }
 
 #[test]
-fn a_comment_that_may_name_the_ids_in_other_places_is_warned_of() {
+fn a_comment_that_may_name_the_ids_in_other_places_is_refused() {
     for text in [
-        "# time src dst\n1000\t1\t2\n",
-        "# time, src, dst\n1000 1 2\n",
-        "#fields\ttime\tsrc\tdst\n1000\t1\t2\n",
+        "# time src dst\n1\t2\t3\n",
+        "# time, src, dst\n1 2 3\n",
+        "#fields\ttime\tsrc\tdst\n1\t2\t3\n",
         "#DST,SRC\n1,2\n",
         "#to,from\n1,2\n",
-        "# time source target\n1000 1 2\n",
+        "#,payer,payee\n1,2,3\n",
+        "#,a,b\n1,2,3\n",
+        "# time source target\n1 2 3\n",
     ] {
-        assert_warned(&edges(text).input(), "the ids are taken from the start of each row");
-    }
-    assert_eq!(warnings(&edges("# Fields: source target time\n1\t2\t1000\n").input()), [""; 0]);
-}
-
-/// A table whose file `e/z.csv` is sampled in several places, though it has only a few megabytes.
-fn sampled_in_places(text: &str) -> Files {
-    let files = Files::new(&[("e/z.csv", text.as_bytes())]);
-    (0..500).for_each(|number| std::fs::write(files.path(&format!("e/{number}.csv")), "").unwrap());
-    std::fs::write(
-        files.path("e/y.csv"),
-        format!("src,dst,memo\n{}", format!("1,2,{:999}x\n", "").repeat(34_000)),
-    )
-    .unwrap();
-    files
-}
-
-#[test]
-fn a_sample_that_starts_inside_quotes_does_not_decide_a_kind() {
-    for memo in ["Dear sir, pay to\n020, 7946, London\nthanks", "Dear sir, pay to\n020, 7946, London"] {
-        let rows = (1..30_000).map(|id| format!("{id},7,\"{memo}\"\n"));
-        let files = sampled_in_places(&format!("src,dst,memo\n{}", String::from_iter(rows)));
-        assert_eq!(files.input().plan().unwrap().ids, IdKind::Int, "{memo:?}");
+        assert_settled(edges(text).input(), "--no-header", &["1 2"]);
     }
 }
 
 #[test]
-fn a_sample_is_believed_though_all_its_rows_end_in_a_quote() {
-    let row = |id| format!("{id},7,{},a pizza of 12\"\n", if id < 20_000 { "" } else { "5" });
-    let rows = String::from_iter((1..60_000).map(row));
-    let files = sampled_in_places(&format!("src,dst,amount,memo\n{rows}"));
-    Input { edge_filter: Some("amount > 1".into()), ..files.input() }.plan().unwrap();
-}
-
-#[test]
-fn a_plan_reads_little_of_a_file_that_is_vast_and_empty() {
-    let files = edges("1,2\n".repeat(1000));
-    std::fs::File::options().write(true).open(files.path("e")).unwrap().set_len(1 << 32).unwrap();
-    assert!(files.input().plan().unwrap_err().to_string().contains("a row is longer than"));
-    assert_refused(&edges(gzip(&format!("{}1,2", "\n".repeat(17 << 20)))).input(), "bytes have no row");
+fn a_hidden_file_that_is_named_like_data_is_not_passed_over_in_silence() {
+    let files =
+        Files::new(&[("e/a.csv", b"1,2"), ("e/_b.csv", b"3,4"), ("e/_SUCCESS", b""), ("e/._a.csv", b"x")]);
+    let warnings = files.input().plan().unwrap().warnings;
+    assert!(matches!(&warnings[..], [only] if only.contains("/e/_b.csv was passed over")), "{warnings:?}");
+    let both = Input { edges: vec![files.path("e"), files.path("e/_b.csv")], ..Input::default() };
+    assert_eq!(rows(&both).unwrap(), ["1 2", "3 4"]);
+    assert_eq!(both.plan().unwrap().warnings, [""; 0]);
 }

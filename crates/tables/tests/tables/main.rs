@@ -7,12 +7,14 @@ mod forged_errors;
 mod guesses;
 mod parquet;
 mod parquet_types;
+mod samples;
 mod versions;
+mod writers;
 
 use std::fs;
 
 use phantom_format::columns::{Column, Value};
-use phantom_tables::{Chunk, Error, Input, Plan, Split};
+use phantom_tables::{Chunk, Error, Input, Plan, Split, TextOptions};
 use tempfile::TempDir;
 
 /// A temporary folder of input files.
@@ -38,6 +40,39 @@ impl Files {
         let vertices = Some(self.path("v")).filter(|path| fs::exists(path).unwrap());
         Input { edges: vec![self.path("e")], vertices: Vec::from_iter(vertices), ..Input::default() }
     }
+}
+
+/// `input` with some flags of the command line, which are parted by spaces. One that takes a value has it after `=`.
+fn told(mut input: Input, flags: &str) -> Input {
+    for flag in flags.split(' ').filter(|flag| !flag.is_empty()) {
+        let (name, value) = flag.split_once('=').unwrap_or((flag, ""));
+        let given = Some(value.to_owned());
+        let TextOptions { header, delimiter, comment, quote, escape, nulls } = &mut input.text;
+        match name {
+            "--header" | "--no-header" => *header = Some(name == "--header"),
+            "--delimiter" => *delimiter = given,
+            "--comment" => *comment = given,
+            "--quote" => *quote = given,
+            "--escape" => *escape = given,
+            "--null" => nulls.extend(given),
+            "--src" => input.src = given,
+            "--dst" => input.dst = given,
+            "--string-ids" => input.string_ids = true,
+            "--type" => {
+                let (column, kind) = value.split_once('=').unwrap();
+                input.types.insert(column.to_owned(), kind.parse().unwrap());
+            }
+            _ => panic!("there is no flag {name}"),
+        }
+    }
+    input
+}
+
+/// Checks that `input` is refused with the advice to give the first of some `flags`, and has these rows with them.
+#[track_caller]
+fn assert_settled(input: Input, flags: &str, expected: &[&str]) {
+    assert_refused(&input, flags.split([' ', '=']).next().unwrap());
+    assert_eq!(rows(&told(input, flags)).unwrap(), expected, "{flags}");
 }
 
 /// Every edge and then every vertex, as its values with spaces between. Strings are in quotes.

@@ -78,7 +78,7 @@ fn a_bad_id_is_named_by_its_row() {
     let with_null = edges(Arc::new(Int64Array::from(vec![Some(1), Some(1), None])));
     assert_refused(&with_null.input(), "/e, row 3: `dst` is NULL");
     assert_refused(
-        &edges(Arc::new(Float64Array::from(vec![1.0; 3]))).input(),
+        &edges(Arc::new(BooleanArray::from(vec![true; 3]))).input(),
         "neither integers nor strings",
     );
     assert_refused(&edges(Arc::new(StringArray::from(vec!["a"; 3]))).input(), "--string-ids");

@@ -185,10 +185,6 @@ fn uuids_are_not_mixed_in_silence_with_other_spellings_of_them() {
         write(vec![("id", ints([7])), ("x", Arc::new(arrow_array::BinaryArray::from(vec![&bytes[..]])))]);
     assert_refused(&with(&bare, None), "would not equal the UUIDs");
     assert_refused(&with(&bare, Some("x")), "would not equal the UUIDs");
-    let is_warned = |text: &str| {
-        let warnings = with(text.as_bytes(), Some("x")).plan().unwrap().warnings;
-        warnings.iter().any(|warning| warning.contains("is none of the UUIDs"))
-    };
-    assert!(is_warned("x\n050E8400-E29B-41D4-A716-446655440000"));
-    assert!(!is_warned("x\n050e8400-e29b-41d4-a716-446655440000"));
+    assert_refused(&with(b"x\n050E8400-E29B-41D4-A716-446655440000", Some("x")), "is none of the UUIDs");
+    assert!(with(b"x\n050e8400-e29b-41d4-a716-446655440000\ndevice:7", Some("x")).plan().is_ok());
 }
