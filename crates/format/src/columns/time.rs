@@ -27,6 +27,34 @@ pub fn parse_date(text: &str) -> Option<i64> {
 /// Microseconds since 1970-01-01 00:00 UTC of `YYYY-MM-DD[ hh:mm[:ss[.fraction]]][Z|±hh[[:]mm]]`, where a
 /// `T` may stand for the space. The zone may follow a space, and may be `UTC`. A time without one is UTC.
 pub fn parse_timestamp(text: &str) -> Option<i64> {
+    parse_usual(text.as_bytes()).or_else(|| parse_completed(text))
+}
+
+/// Nearly every time in a file is `YYYY-MM-DD`, perhaps with ` hh:mm:ss`, and needs no parser to find its parts.
+#[inline]
+fn parse_usual(text: &[u8]) -> Option<i64> {
+    let number = |digits: &[u8]| {
+        digits
+            .iter()
+            .try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| sum * 10 + u32::from(digit - b'0')))
+    };
+    let (date @ [_, _, _, _, b'-', _, _, b'-', _, _], clock) = text.split_first_chunk::<DATE_LENGTH>()?
+    else {
+        return None;
+    };
+    let [hours, minutes, seconds] = match clock {
+        [] => [0; 3],
+        [b' ' | b'T', _, _, b':', _, _, b':', _, _] => {
+            [number(&clock[1..3])?, number(&clock[4..6])?, number(&clock[7..])?]
+        }
+        _ => return None,
+    };
+    let date =
+        NaiveDate::from_ymd_opt(number(&date[..4])? as i32, number(&date[5..7])?, number(&date[8..])?)?;
+    Some(date.and_hms_opt(hours, minutes, seconds)?.and_utc().timestamp_micros())
+}
+
+fn parse_completed(text: &str) -> Option<i64> {
     let (date, rest) =
         text.split_at_checked(DATE_LENGTH).filter(|_| text.as_bytes().get(4) == Some(&b'-'))?;
     let time = if rest.is_empty() { "00:00" } else { rest.strip_prefix([' ', 'T'])? };

@@ -25,17 +25,23 @@ impl Mark {
             hasher.update(cell.text).update(&[u8::from(cell.quoted)]);
         }
         let hash = u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]);
-        Self { start: Self::start_of(records), hash }
+        Self { start: Self::start_of(records.cells().next_back()), hash }
     }
 
     #[inline]
     pub fn is_of(&self, records: &Records) -> bool {
-        self.start == Self::start_of(records) && *self == Self::of(records)
+        self.may_end_in(records.cells().next_back()) && *self == Self::of(records)
+    }
+
+    /// Whether it could be that of a record with this `last` field.
+    #[inline]
+    pub fn may_end_in(&self, last: Option<Cell>) -> bool {
+        self.start == Self::start_of(last)
     }
 
     #[inline]
-    fn start_of(records: &Records) -> u64 {
-        let text = records.cells().next_back().map_or(&[][..], |cell| cell.text);
+    fn start_of(last: Option<Cell>) -> u64 {
+        let text = last.map_or(&[][..], |cell| cell.text);
         text.iter().take(8).fold(0, |start, &byte| start << 8 | u64::from(byte))
     }
 }

@@ -6,15 +6,47 @@ use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal
 use phantom_runtime::memory::with_room;
 use phantom_store::file::File;
 
+use super::convert::Target;
 use super::line::Shape;
-use super::nulls::{self, Nulls};
-use super::records::{Cell, Records, excerpt};
-use super::{Dialect, boundary, doubts, value};
+use super::nulls::Nulls;
+use super::plain::{RUN_BYTES, Run};
+use super::records::{BYTE_ORDER_MARK, Records};
+use super::{Dialect, boundary, doubts};
 use crate::split::{Batches, Table};
 use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
 /// The most that a column takes apart from its values, while it is built and once it is finished.
 const COLUMN_BYTES: usize = 512;
+/// After a run of no rows, so many records are read one by one before another is tried.
+const RECORDS_AFTER_MISS: usize = 8;
+
+/// A chunk that is being read.
+struct Batch<'a> {
+    targets: Vec<Target<'a>>,
+    columns: Vec<ColumnBuilder>,
+    size: Size,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: usize,
+    bytes: usize,
+}
+
+impl Size {
+    /// Counts a row of so many `bytes`. A field of one digit, or one that the file lacks, still takes eight in its column.
+    #[inline]
+    fn add(&mut self, bytes: usize, columns: usize) {
+        self.rows += 1;
+        self.bytes += bytes.max(8 * columns);
+    }
+
+    /// Whether a record that stands for so many `rows` may be added.
+    #[inline]
+    fn has_room(&self, rows: usize) -> bool {
+        self.rows + rows <= CHUNK_ROWS && self.bytes < CHUNK_BYTES
+    }
+}
 
 pub struct Reader {
     records: Records,
@@ -25,13 +57,11 @@ pub struct Reader {
     positions: Vec<Option<usize>>,
     /// Where the ids are.
     id_positions: Vec<usize>,
-    /// Whether the user chose the kind of each field.
-    chosen: Vec<bool>,
-    /// How many fields come before the first that is a decimal's digits.
-    visible: usize,
     shape: Shape,
     end: u64,
     is_finished: bool,
+    /// Memory for a [`Run`].
+    starts: Vec<u32>,
 }
 
 impl Reader {
@@ -59,11 +89,10 @@ impl Reader {
             table: table.clone(),
             positions,
             id_positions,
-            chosen: table.fields.iter().map(|field| table.chosen.contains(&field.name)).collect(),
-            visible: table.fields.iter().take_while(|field| field.is_visible()).count(),
             shape,
             end: range.end,
             is_finished: false,
+            starts: Vec::new(),
         })
     }
 
@@ -104,47 +133,87 @@ impl Reader {
         }
     }
 
-    /// Adds the current record to `columns`, perhaps with its ids the other way round.
+    /// Adds the current record to a `batch`, perhaps with its ids the other way round.
     #[inline]
-    fn push_record(
-        &self,
-        columns: &mut [ColumnBuilder],
-        nulls: &Nulls,
-        is_mirrored: bool,
-    ) -> Result<(), String> {
-        let ids = self.table.ids;
-        for (i, (field, column)) in self.table.fields.iter().zip(columns).enumerate() {
-            let position = self.positions[if is_mirrored && i < ids { 1 - i } else { i }];
-            let Some(cell) = position.map(|position| self.records.cell(position)) else {
-                column.push(Value::Null);
-                continue;
-            };
-            if i < ids {
-                column.push(id(cell, field, self.chosen[i], nulls, &self.table)?);
-            } else if nulls.has(cell) {
-                column.push(Value::Null);
-            } else if i < self.visible {
-                column.push(property(cell, field, self.chosen[i], nulls)?);
-            } else {
-                let digits = str::from_utf8(cell.text).ok().and_then(decimal::digits);
-                column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
+    fn push_record(&self, batch: &mut Batch, is_mirrored: bool) -> Result<(), String> {
+        for (i, (target, column)) in batch.targets.iter().zip(&mut batch.columns).enumerate() {
+            match self.positions[if is_mirrored && i < self.table.ids { 1 - i } else { i }] {
+                Some(position) => target.push(self.records.cell(position), column)?,
+                None => column.push(Value::Null),
+            }
+        }
+        batch.size.add((self.records.end - self.records.start) as usize, batch.columns.len());
+        Ok(())
+    }
+
+    /// Adds the rows that the current record stands for.
+    #[inline]
+    fn push_rows(&self, batch: &mut Batch) -> Result<(), String> {
+        if self.is_row()? {
+            self.push_record(batch, false)?;
+            let end = |number: usize| self.records.cell(self.id_positions[number]).text;
+            if self.dialect.is_symmetric && end(0) != end(1) {
+                self.push_record(batch, true)?;
             }
         }
         Ok(())
     }
 
-    /// Adds the rows that the current record stands for, and returns how many those are.
-    #[inline]
-    fn push_rows(&self, columns: &mut [ColumnBuilder], nulls: &Nulls) -> Result<usize, String> {
-        if !self.is_row()? {
-            return Ok(0);
+    /// Adds the plain rows that come next, a column at a time, and returns whether there were any. It stops before a row
+    /// that [`is_row`](Self::is_row) might not pass, or that might be a comment or blank.
+    fn push_run(&mut self, batch: &mut Batch) -> Result<bool, Error> {
+        let Self { records, dialect, shape, starts, .. } = self;
+        let left = self.end.saturating_sub(records.end).min(RUN_BYTES as u64) as usize;
+        let text = records.peek()?;
+        let mut run = Run::find(&text[..left.min(text.len())], &dialect.syntax, shape.width, starts);
+
+        let first_id = self.id_positions[0];
+        let id_name = dialect.names[first_id].as_bytes();
+        let may_be_header = |run: &Run, row| {
+            let is_id_name = |position| run.cell(row, position).text.eq_ignore_ascii_case(id_name);
+            let last = Some(run.cell(row, shape.width - 1));
+            dialect.header_mark.is_some_and(|mark| mark.may_end_in(last) || (0..shape.width).any(is_id_name))
+        };
+        let is_sure = |run: &Run, row| {
+            let first = run.first_byte(row);
+            let may_be_remark = first.is_ascii_whitespace()
+                || first == BYTE_ORDER_MARK[0]
+                || Some(first) == dialect.syntax.comment;
+            !may_be_remark
+                && match run.cell(row, first_id).text {
+                    [] => false,
+                    [b'0'..=b'9', ..] if !shape.integers.is_empty() => true,
+                    _ => !may_be_header(run, row),
+                }
+        };
+        let mut rows = 0;
+        let most_rows = run.rows();
+        while rows < most_rows && batch.size.has_room(1) && is_sure(&run, rows) {
+            batch.size.add(run.start_of(rows + 1) - run.start_of(rows), batch.columns.len());
+            rows += 1;
         }
-        self.push_record(columns, nulls, false)?;
-        let end = |number: usize| self.records.cell(self.id_positions[number]).text;
-        if self.dialect.is_symmetric && end(0) != end(1) {
-            return self.push_record(columns, nulls, true).map(|()| 2);
+        run.truncate(rows);
+
+        let mut is_refused = false;
+        for ((target, column), position) in batch.targets.iter().zip(&mut batch.columns).zip(&self.positions)
+        {
+            match position.map(|position| target.push_run(&run, position, column)) {
+                Some(Ok(())) => {}
+                Some(Err(row)) => {
+                    is_refused = true;
+                    run.truncate(row);
+                }
+                None => (0..run.rows()).for_each(|_| column.push(Value::Null)),
+            }
         }
-        Ok(1)
+        let bytes = run.start_of(run.rows());
+        records.consume(bytes);
+        if is_refused {
+            // The first row to be refused is read again by itself, so that the error names its line.
+            self.records.advance(self.end)?;
+            return Err(self.records.error(self.push_rows(batch).expect_err("it has been refused once")));
+        }
+        Ok(rows > 0)
     }
 
     /// Called when the split has no more records.
@@ -162,22 +231,24 @@ impl Reader {
 
     fn read_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         let table = self.table.clone();
-        let nulls = Nulls::new(&table.nulls, &self.dialect);
-        let mut columns = Vec::from_iter(table.fields.iter().map(|field| ColumnBuilder::new(field.kind)));
-        let most_rows = CHUNK_ROWS - usize::from(self.dialect.is_symmetric);
-        let mut rows = 0;
-        let mut bytes = 0;
-        while rows < most_rows && (bytes < CHUNK_BYTES as u64 || rows == 0) && !self.is_finished {
-            if !self.records.advance(self.end)? {
+        let mut batch = Batch {
+            targets: Target::all(&table, Nulls::new(&table.nulls, &self.dialect)),
+            columns: table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect(),
+            size: Size::default(),
+        };
+        let is_symmetric = self.dialect.is_symmetric;
+        let mut until_run: usize = 0;
+        while batch.size.has_room(1 + usize::from(is_symmetric)) && !self.is_finished {
+            if until_run == 0 && !is_symmetric {
+                until_run = if self.push_run(&mut batch)? { 0 } else { RECORDS_AFTER_MISS };
+            } else if self.records.advance(self.end)? {
+                self.push_rows(&mut batch).map_err(|reason| self.records.error(reason))?;
+                until_run = until_run.saturating_sub(1);
+            } else {
                 self.finish()?;
-                break;
             }
-            let added = self.push_rows(&mut columns, &nulls).map_err(|reason| self.records.error(reason))?;
-            rows += added;
-            // A field of one digit, or one that this file lacks, still takes eight bytes in its column.
-            bytes += added as u64 * (self.records.end - self.records.start).max(8 * columns.len() as u64);
         }
-        Ok((rows > 0).then(|| columns.iter_mut().map(ColumnBuilder::finish).collect()))
+        Ok((batch.size.rows > 0).then(|| batch.columns.iter_mut().map(ColumnBuilder::finish).collect()))
     }
 }
 
@@ -185,108 +256,4 @@ impl Batches for Reader {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         with_room(self.table.fields.len() * COLUMN_BYTES, || self.read_batch())
     }
-}
-
-#[inline]
-fn id<'a>(
-    cell: Cell<'a>,
-    field: &Field,
-    is_chosen: bool,
-    nulls: &Nulls,
-    table: &Table,
-) -> Result<Value<'a>, String> {
-    let Field { name, kind, .. } = field;
-    // No vertex is meant by `""`, which would join all the edges that lack an end.
-    let id = match kind {
-        _ if cell.text.is_empty() || nulls.has(cell) => Value::Null,
-        Kind::Int => integer_id(cell.text, name, is_chosen)?,
-        _ if nulls.doubts_id(cell) => return Err(nulls::doubt(name, &excerpt(cell.text))),
-        _ if table.doubts_points && value::whole_float(cell.text).is_some() => {
-            return Err(format!(
-                "`{name}` is {}, which as a string is another id than that number without a point; if ids are numbers, \
-                 pass --type {name}=integer, and if they differ, --type {name}=text",
-                show(cell.text)
-            ));
-        }
-        _ => value::parse(cell.text, Kind::Text).ok_or_else(|| format!("`{name}` is not UTF-8"))?,
-    };
-    match id {
-        Value::Null if table.filter.is_none() => {
-            Err(format!("`{name}` is missing{}", table.advice_on_missing(name)))
-        }
-        id => Ok(id),
-    }
-}
-
-#[inline]
-fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>, String> {
-    let refuse = |why: &str| Err(format!("`{name}` is {}, which {why}", show(text)));
-    if let Some(id) = value::parse_int(text) {
-        return match is_chosen || value::is_plain_integer(text) {
-            true => Ok(Value::Int(id)),
-            false => refuse(&format!(
-                "as an int64 would be the same id as {id}; if ids are strings, pass --string-ids, and if not, --type {name}=integer"
-            )),
-        };
-    }
-    // A spreadsheet writes a long number as `1.23457E+11`. Other programs write all digits, and spell the exponent otherwise.
-    let is_from_spreadsheet = text.windows(2).any(|pair| pair == b"E+");
-    match value::whole_float(text) {
-        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => {
-            Ok(Value::Int(id as i64))
-        }
-        Some(_) => refuse("was written as a float and may have lost digits; write the ids again as integers"),
-        None if nulls::may_mean_null(text) => Ok(Value::Null),
-        None if text[0].is_ascii_punctuation() && text[0] != b'-' && text[0] != b'+' => refuse(
-            "is not an int64; if such lines are comments, pass --comment, and if ids are strings, --string-ids",
-        ),
-        None => refuse("is not an int64; if ids are strings, pass --string-ids"),
-    }
-}
-
-/// The value of a `cell` that is not known to be NULL.
-#[inline]
-fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -> Result<Value<'a>, String> {
-    let Field { name, kind, .. } = field;
-    if *kind == Kind::Text && nulls.doubts_text(cell) {
-        return Err(nulls::doubt(name, &excerpt(cell.text)));
-    }
-    let whole = || {
-        value::whole_float(cell.text)
-            .filter(|whole| *kind == Kind::Int && whole.abs() < value::EXACT_FLOATS as f64)
-    };
-    let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
-    let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;
-    match value::loss(cell.text, *kind) {
-        Some(lost) if !is_chosen => Err(format!(
-            "`{name}` is {}, which would lose {lost} in a column of kind {kind}; pass --type {name}=text to keep \
-             it, or --type {name}={kind} to do without",
-            show(cell.text)
-        )),
-        _ => Ok(value),
-    }
-}
-
-fn misfit(text: &[u8], Field { name, kind, .. }: &Field, is_chosen: bool) -> String {
-    let wider = match kind {
-        Kind::Text => "bytes",
-        _ if value::parse(text, Kind::Float).is_some() => "float",
-        Kind::Date if value::parse(text, Kind::Timestamp).is_some() => "timestamp",
-        Kind::Date | Kind::Timestamp if is_chosen => {
-            return format!(
-                "`{name}` is {}, and a {kind} starts with its year and has its zone as UTC or an offset, as in \
-                 2026-01-31 18:00 -08:00; write it so, or pass --null if that stands for NULL",
-                show(text)
-            );
-        }
-        _ => "text",
-    };
-    format!(
-        "`{name}` is {}, in a column of kind {kind}; if that is right, pass --type {name}={wider}, and if it stands for NULL, --null",
-        show(text)
-    )
-}
-
-fn show(text: &[u8]) -> String {
-    format!("{:?}", excerpt(text))
 }

@@ -16,7 +16,7 @@ use crate::survey::Weight;
 use crate::{Error, memory};
 
 /// Windows programs put this before UTF-8, so it starts a later line too where files have been joined.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
 pub const LONGEST_RECORD: u64 = 16 << 20;
 /// A longer record is read only while the process has memory for it.
@@ -94,6 +94,17 @@ impl Records {
         }
         let place = format!("{}, byte {}", self.file, self.start);
         Err(Error::at(place, format!("a row is longer than {LONGEST_RECORD} bytes")))
+    }
+
+    /// Some of the text after the current record, which ends anywhere.
+    pub fn peek(&mut self) -> Result<&[u8], Error> {
+        self.input.fill_buf().map_err(|error| Error::at(&self.file, error))
+    }
+
+    /// Passes over so many of the bytes that were [peeked](Self::peek) at, which must end a record.
+    pub fn consume(&mut self, count: usize) {
+        self.input.consume(count);
+        self.end += count as u64;
     }
 
     /// Moves to the next record that is no comment and has something in it, unless it starts at `limit` or later.

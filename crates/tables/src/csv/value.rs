@@ -102,7 +102,9 @@ pub fn loss(text: &[u8], kind: Kind) -> Option<&'static str> {
         }
         Kind::Float if is_longer_than_its_float(text) => Some("its last digits"),
         Kind::Float if is_beyond_floats(text) => Some("its size"),
-        Kind::Date | Kind::Timestamp if str::from_utf8(text).is_ok_and(time::is_finer_than_micros) => {
+        Kind::Date | Kind::Timestamp
+            if text.contains(&b'.') && str::from_utf8(text).is_ok_and(time::is_finer_than_micros) =>
+        {
             Some("what is finer than a microsecond")
         }
         _ => None,

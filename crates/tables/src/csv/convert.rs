@@ -1,0 +1,167 @@
+//! From a record's field to the value of a table's column, or to the reason why it is refused.
+
+use phantom_format::columns::{ColumnBuilder, Field, Kind, Value, decimal};
+
+use super::nulls::{self, Nulls};
+use super::plain::Run;
+use super::records::{Cell, excerpt};
+use super::value;
+use crate::split::Table;
+
+/// One of a table's fields, as one file's cells are read into it.
+pub struct Target<'a> {
+    table: &'a Table,
+    field: &'a Field,
+    nulls: Nulls<'a>,
+    is_id: bool,
+    /// Whether the user chose its kind.
+    is_chosen: bool,
+    /// Whether it holds a decimal's digits.
+    is_digits: bool,
+}
+
+impl<'a> Target<'a> {
+    pub fn all(table: &'a Table, nulls: Nulls<'a>) -> Vec<Self> {
+        let target = |(number, field): (usize, &'a Field)| Self {
+            table,
+            field,
+            nulls,
+            is_id: number < table.ids,
+            is_chosen: table.chosen.contains(&field.name),
+            is_digits: !field.is_visible(),
+        };
+        table.fields.iter().enumerate().map(target).collect()
+    }
+
+    /// Adds the value of `cell` to `column`.
+    #[inline]
+    pub fn push(&self, cell: Cell, column: &mut ColumnBuilder) -> Result<(), String> {
+        if self.is_id {
+            column.push(id(cell, self.field, self.is_chosen, &self.nulls, self.table)?);
+        } else if self.nulls.has(cell) {
+            column.push(Value::Null);
+        } else if self.is_digits {
+            let digits = str::from_utf8(cell.text).ok().and_then(decimal::digits);
+            column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
+        } else {
+            column.push(property(cell, self.field, self.is_chosen, &self.nulls)?);
+        }
+        Ok(())
+    }
+
+    /// Adds the cell at `position` of each row of a `run`, up to one that is refused, whose number is returned.
+    pub fn push_run(&self, run: &Run, position: usize, column: &mut ColumnBuilder) -> Result<(), usize> {
+        let takes_any_integer = self.field.kind == Kind::Int && self.table.nulls.is_empty();
+        for row in 0..run.rows() {
+            match takes_any_integer.then(|| run.integer(row, position)).flatten() {
+                Some(integer) => column.push(Value::Int(integer)),
+                None => self.push(run.cell(row, position), column).map_err(|_| row)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn id<'a>(
+    cell: Cell<'a>,
+    field: &Field,
+    is_chosen: bool,
+    nulls: &Nulls,
+    table: &Table,
+) -> Result<Value<'a>, String> {
+    let Field { name, kind, .. } = field;
+    // No vertex is meant by `""`, which would join all the edges that lack an end.
+    let id = match kind {
+        _ if cell.text.is_empty() || nulls.has(cell) => Value::Null,
+        Kind::Int => integer_id(cell.text, name, is_chosen)?,
+        _ if nulls.doubts_id(cell) => return Err(nulls::doubt(name, &excerpt(cell.text))),
+        _ if table.doubts_points && value::whole_float(cell.text).is_some() => {
+            return Err(format!(
+                "`{name}` is {}, which as a string is another id than that number without a point; if ids are numbers, \
+                 pass --type {name}=integer, and if they differ, --type {name}=text",
+                show(cell.text)
+            ));
+        }
+        _ => value::parse(cell.text, Kind::Text).ok_or_else(|| format!("`{name}` is not UTF-8"))?,
+    };
+    match id {
+        Value::Null if table.filter.is_none() => {
+            Err(format!("`{name}` is missing{}", table.advice_on_missing(name)))
+        }
+        id => Ok(id),
+    }
+}
+
+#[inline]
+fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>, String> {
+    let refuse = |why: &str| Err(format!("`{name}` is {}, which {why}", show(text)));
+    if let Some(id) = value::parse_int(text) {
+        return match is_chosen || value::is_plain_integer(text) {
+            true => Ok(Value::Int(id)),
+            false => refuse(&format!(
+                "as an int64 would be the same id as {id}; if ids are strings, pass --string-ids, and if not, --type {name}=integer"
+            )),
+        };
+    }
+    // A spreadsheet writes a long number as `1.23457E+11`. Other programs write all digits, and spell the exponent otherwise.
+    let is_from_spreadsheet = text.windows(2).any(|pair| pair == b"E+");
+    match value::whole_float(text) {
+        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => {
+            Ok(Value::Int(id as i64))
+        }
+        Some(_) => refuse("was written as a float and may have lost digits; write the ids again as integers"),
+        None if nulls::may_mean_null(text) => Ok(Value::Null),
+        None if text[0].is_ascii_punctuation() && text[0] != b'-' && text[0] != b'+' => refuse(
+            "is not an int64; if such lines are comments, pass --comment, and if ids are strings, --string-ids",
+        ),
+        None => refuse("is not an int64; if ids are strings, pass --string-ids"),
+    }
+}
+
+/// The value of a `cell` that is not known to be NULL.
+#[inline]
+fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -> Result<Value<'a>, String> {
+    let Field { name, kind, .. } = field;
+    if *kind == Kind::Text && nulls.doubts_text(cell) {
+        return Err(nulls::doubt(name, &excerpt(cell.text)));
+    }
+    let whole = || {
+        value::whole_float(cell.text)
+            .filter(|whole| *kind == Kind::Int && whole.abs() < value::EXACT_FLOATS as f64)
+    };
+    let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
+    let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;
+    match value::loss(cell.text, *kind) {
+        Some(lost) if !is_chosen => Err(format!(
+            "`{name}` is {}, which would lose {lost} in a column of kind {kind}; pass --type {name}=text to keep \
+             it, or --type {name}={kind} to do without",
+            show(cell.text)
+        )),
+        _ => Ok(value),
+    }
+}
+
+fn misfit(text: &[u8], Field { name, kind, .. }: &Field, is_chosen: bool) -> String {
+    let wider = match kind {
+        Kind::Text => "bytes",
+        _ if value::parse(text, Kind::Float).is_some() => "float",
+        Kind::Date if value::parse(text, Kind::Timestamp).is_some() => "timestamp",
+        Kind::Date | Kind::Timestamp if is_chosen => {
+            return format!(
+                "`{name}` is {}, and a {kind} starts with its year and has its zone as UTC or an offset, as in \
+                 2026-01-31 18:00 -08:00; write it so, or pass --null if that stands for NULL",
+                show(text)
+            );
+        }
+        _ => "text",
+    };
+    format!(
+        "`{name}` is {}, in a column of kind {kind}; if that is right, pass --type {name}={wider}, and if it stands for NULL, --null",
+        show(text)
+    )
+}
+
+fn show(text: &[u8]) -> String {
+    format!("{:?}", excerpt(text))
+}
