@@ -16,6 +16,8 @@ from .jobs import Batch, Id, Job
 
 Sources = Id | Iterable[Id]
 Uses = Mapping[str, Job | int]
+Direction = Literal["out", "in", "both"]
+MissingSources = Literal["fail", "skip"]
 
 
 @dataclass(frozen=True)
@@ -24,7 +26,8 @@ class Graph:
 
     Each algorithm queues a job and returns at once. `where` is a SQL boolean over vertex columns: the job
     runs on the subgraph of the vertices for which it is true. `sources_where` picks the sources in the same
-    way. With `uses={"c": job}`, both can read that job's result as `c.id`, `c.core` and so on.
+    way. With `uses={"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so
+    on. `missing_sources="skip"` leaves out sources that are unknown or filtered out, and the report lists them.
     """
 
     name: str
@@ -52,21 +55,28 @@ class Graph:
         sources: Sources | None = None,
         *,
         max_depth: int | None = None,
-        direction: Literal["out", "in", "both"] | None = None,
+        direction: Direction | None = None,
         paths: bool | None = None,
+        stop_where: str | None = None,
         where: str | None = None,
         sources_where: str | None = None,
+        missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
     ) -> Job:
-        """`id` and `distance` to the nearest source, for the vertices reached. `paths` adds `parent`."""
+        """`id` and `distance` to the nearest source, for the vertices reached. `paths` adds `parent`.
+
+        No path goes on from a vertex for which `stop_where` is true, unless it is a source.
+        """
         return self._run(
             "bfs",
             sources=sources,
             max_depth=max_depth,
             direction=direction,
             paths=paths,
+            stop_where=stop_where,
             where=where,
             sources_where=sources_where,
+            missing_sources=missing_sources,
             uses=uses,
         )
 
@@ -90,18 +100,25 @@ class Graph:
         self,
         max_length: int,
         *,
+        members: bool | None = None,
         sources: Sources | None = None,
         where: str | None = None,
         sources_where: str | None = None,
+        missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
     ) -> Job:
-        """`id` and `length` of the shortest cycle, for each source on one. By default all are sources."""
+        """`id` and `length` of the shortest cycle, for each source on one. By default all are sources.
+
+        With `members`, every vertex on any of those cycles has a row.
+        """
         return self._run(
             "cycles",
             max_length=max_length,
+            members=members,
             sources=sources,
             where=where,
             sources_where=sources_where,
+            missing_sources=missing_sources,
             uses=uses,
         )
 
@@ -115,9 +132,11 @@ class Graph:
         damping: float | None = None,
         iterations: int | None = None,
         tolerance: float | None = None,
+        direction: Direction | None = None,
         sources: Sources | None = None,
         where: str | None = None,
         sources_where: str | None = None,
+        missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
     ) -> Job:
         """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20.
@@ -130,9 +149,11 @@ class Graph:
             damping=damping,
             iterations=iterations,
             tolerance=tolerance,
+            direction=direction,
             sources=sources,
             where=where,
             sources_where=sources_where,
+            missing_sources=missing_sources,
             uses=uses,
         )
 
@@ -144,6 +165,7 @@ class Graph:
         seed: int | None = None,
         where: str | None = None,
         sources_where: str | None = None,
+        missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
     ) -> Job:
         """`id` and `score`: Brandes' dependency, summed over `sources` or over that many `samples`."""
@@ -154,6 +176,7 @@ class Graph:
             seed=seed,
             where=where,
             sources_where=sources_where,
+            missing_sources=missing_sources,
             uses=uses,
         )
 
@@ -162,6 +185,32 @@ class Graph:
     ) -> Job:
         """`id` and `community`, by label propagation."""
         return self._run("communities", iterations=iterations, where=where, uses=uses)
+
+    def aggregate(
+        self,
+        values: Mapping[str, str],
+        *,
+        direction: Direction | None = None,
+        over: Literal["rows", "neighbours"] | None = None,
+        where: str | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id` and one column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
+        return self._run(
+            "aggregate", values=dict(values), direction=direction, over=over, where=where, uses=uses
+        )
+
+    def summary(
+        self,
+        by: str,
+        values: Mapping[str, str],
+        *,
+        one_row: bool | None = None,
+        where: str | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id` and the `values`, such as `{"size": "count(*)"}`, of the vertices that have the same `by`."""
+        return self._run("summary", by=by, values=dict(values), one_row=one_row, where=where, uses=uses)
 
     def submit(
         self,

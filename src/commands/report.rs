@@ -61,6 +61,9 @@ fn describe_job(report: &JobReport) -> String {
     if let Some(converged) = report.converged {
         text += &format!("  converged    {}\n", if converged { "yes" } else { "no" });
     }
+    if !report.skipped_sources.is_empty() {
+        text += &format!("  skipped      {}\n", serde_json::Value::from(report.skipped_sources.clone()));
+    }
     if !report.sources.is_empty() {
         text += &format!("  sources      {}\n", serde_json::Value::from(report.sources.clone()));
     }

@@ -1,6 +1,7 @@
 //! Black-box tests: real processes, driven through the command line and checked against the reference.
 
 mod addresses;
+mod aggregates;
 mod answers;
 mod backpressure;
 mod backups;

@@ -87,11 +87,23 @@ impl Sample {
             json!({"algorithm": "pagerank", "damping": 0, "iterations": 3}),
             json!({"algorithm": "betweenness", "samples": 3, "seed": 7}),
             json!({"algorithm": "communities", "iterations": 4}),
+            json!({"algorithm": "pagerank", "direction": "in"}),
+            json!({"algorithm": "pagerank", "direction": "both", "iterations": 5}),
+            json!({"algorithm": "aggregate", "direction": "both", "values": {
+                "rows": "count(*)",
+                "risk": "avg(other.risk)",
+                "older": "max(other.age - self.age)",
+                "near": "sum(other.region = self.region AND other.id <> self.id)",
+            }}),
+            json!({"algorithm": "summary", "by": "region", "values": {"size": "count(*)", "risk": "sum(risk * age)"}}),
+            json!({"algorithm": "summary", "by": "age", "one_row": true, "values": {"known": "count(risk)"}}),
         ];
         for (src, dst) in self.edges.iter().step_by(self.edges.len() / 2 + 1) {
             let far = &self.edges[self.edges.len() - 1].1;
             jobs.extend([
                 json!({"algorithm": "cycles", "sources": [src, dst], "max_length": 10}),
+                json!({"algorithm": "cycles", "sources": [src, dst], "max_length": 6, "members": true}),
+                json!({"algorithm": "bfs", "sources": [src, far], "missing_sources": "skip", "stop_where": "abs(age) > 50"}),
                 json!({"algorithm": "bfs", "sources": [src]}),
                 json!({"algorithm": "bfs", "sources": [src], "direction": "both", "paths": true}),
                 json!({"algorithm": "bfs", "sources": [src], "max_depth": 0}),

@@ -1,7 +1,7 @@
 //! What an algorithm provides: an [`Algorithm`] is written for one job, and a [`SharedAlgorithm`] for many at once.
 
 use phantom_engine::{Graph, Narrowing, Needs, Output, Result, rehearse};
-use phantom_format::jobs::Share;
+use phantom_format::jobs::{Measure, Share};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -38,6 +38,9 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// As in [`Algorithm`].
     const SOURCES: Sources = Sources::Never;
 
+    /// Whether a job may have a `stop_where`, which the program then finds in [`Graph::stops_of`].
+    const HAS_STOPS: bool = false;
+
     /// The most lanes that are worth running at once. It is a power of two.
     const LANES: usize;
 
@@ -46,6 +49,16 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
 
     /// As in [`Algorithm`].
     fn columns(&self) -> &'static [&'static str];
+
+    /// The names of further columns, which a job chooses for itself.
+    fn chosen_columns(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// What it reads from the vertices' columns. The program finds each by its position, in [`Graph::readings`].
+    fn measures(&self) -> Vec<Measure> {
+        Vec::new()
+    }
 
     /// Answers the graph's open jobs, whose parameters these are.
     fn run(jobs: &[Self], graph: &mut Graph) -> impl Future<Output = Result<()>> + Send;
@@ -90,6 +103,8 @@ pub struct Planned<A> {
     pub job: A,
     /// Whether it has a filter.
     pub is_filtered: bool,
+    /// Whether it has a `stop_where`.
+    pub has_stops: bool,
     /// How many sources it names. If a filter picks them, they are taken to be enough to fill any pass's lanes.
     pub sources: usize,
     /// Which of its sources it runs, be they named, picked or sampled.

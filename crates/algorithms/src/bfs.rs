@@ -1,9 +1,11 @@
 //! Breadth-first search: each reached vertex's distance to the nearest source, and with `paths` its parent.
+//!
+//! A search never enters a vertex at which paths stop. Those are reached afterwards, in the superstep that finds parents.
 
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{
-    Cost, Direction, Extent, Graph, Key, Levels, Merge, Narrowing, Needs, Output, OutputRow, Result,
-    Searched, Searches, Start, ones,
+    Cost, Direction, Extent, Graph, Key, Levels, Merge, Narrowing, Needs, Or, OutputRow, Result, Searched,
+    Searches, Start, Stops, Vertex, Vertices, ones,
 };
 use serde::Deserialize;
 
@@ -21,6 +23,7 @@ pub struct Bfs {
 
 impl SharedAlgorithm for Bfs {
     const SOURCES: Sources = Sources::Required;
+    const HAS_STOPS: bool = true;
     const LANES: usize = Searches::LANES;
 
     fn columns(&self) -> &'static [&'static str] {
@@ -37,11 +40,12 @@ impl SharedAlgorithm for Bfs {
             let mut searches = Searches::new(graph, starts);
             while !searches.is_empty() {
                 for Searched { job, levels, .. } in searches.advance(graph).await? {
-                    let output = match jobs[job].paths {
-                        true => jobs[job].with_parents(job, graph, &levels).await?,
-                        false => graph.output_distances(&levels),
-                    };
-                    graph.answer(job, output).await;
+                    if jobs[job].paths || graph.stops_of(job).is_some() {
+                        jobs[job].finish(job, graph, &levels).await?;
+                    } else {
+                        let output = graph.output_distances(&levels);
+                        graph.answer(job, output).await;
+                    }
                 }
             }
         }
@@ -73,10 +77,12 @@ fn needs(jobs: &[Planned<Bfs>], width: usize, narrowing: Narrowing) -> Needs {
     depths.sort_unstable();
     let searches = Searches::needs(depths.into_iter().rev().take(width).map(Extent::Hops));
     // A pass may have been saved while it found the parents of a job that is now left out.
-    if !jobs.iter().any(|it| it.job.paths) {
+    if !jobs.iter().any(|it| it.job.paths || it.has_stops) {
         return Needs { row_bytes: u32::PACKED_BYTES, ..searches };
     }
-    let state = searches.state + Cost::of_mailbox::<Parent>();
+    // A search with stops has a set of the vertices that it may enter.
+    let with_stops = jobs.iter().filter(|it| it.has_stops).count();
+    let state = searches.state + Cost::of_mailbox::<Parent>() + Cost::bits(2 + with_stops.min(width));
     Needs { state, row_bytes: <(u32, Option<Key>)>::PACKED_BYTES, ..searches }
 }
 
@@ -87,32 +93,51 @@ impl Bfs {
 
     fn start(&self, job: usize, graph: &mut Graph) -> Start {
         let sources = graph.sources_of(job);
-        Start {
-            job,
-            within: graph.vertices_of(job),
-            sources,
-            direction: self.direction,
-            extent: Extent::Hops(self.depth()),
+        let mut within = graph.vertices_of(job);
+        if let Some(Stops { certain, doubtful }) = graph.stops_of(job) {
+            let goes_on = |v: Vertex| sources.contains(v) || !(certain.contains(v) || doubtful.contains(v));
+            within = Vertices::clone(&graph.filter(&within, goes_on));
         }
+        Start { job, within, sources, direction: self.direction, extent: Extent::Hops(self.depth()) }
     }
 
-    /// Finds all parents in one more superstep, so that the search itself still takes one bit a message. Of a vertex's
-    /// neighbours, none is more than one step nearer, so the nearest with the smallest id is its parent.
-    async fn with_parents(&self, job: usize, graph: &mut Graph, distance: &Levels) -> Result<Output> {
+    /// Answers a job after one more superstep, so that the search itself still takes one bit a message. Of a vertex's
+    /// neighbours that paths go on from, none is more than one step nearer, so the nearest with the smallest id is its parent.
+    async fn finish(&self, job: usize, graph: &mut Graph, levels: &Levels) -> Result<()> {
         graph.enter(job);
-        let reached = distance.members();
+        let entered = levels.members();
         let offers = graph.mailbox();
-        graph.vertex_map(reached, |v| {
-            let distance = distance.get(v);
+        graph.vertex_map(entered, |v| {
+            let distance = levels.get(v);
             if u64::from(distance) < self.depth() {
                 offers.send(v, Parent { distance, key: v.key() });
             }
         });
-        graph.edge_map(self.direction, &offers, reached).await?;
-        Ok(graph.output(reached, |v| {
-            let distance = distance.get(v);
-            (distance, (distance > 0).then(|| Key(offers.received(v).key)))
-        }))
+        let stops = graph.stops_of(job);
+        let stops_at = |v: Vertex| stops.iter().any(|it| it.certain.contains(v) || it.doubtful.contains(v));
+        let targets =
+            graph.filter(&graph.vertices(), |v| if entered.contains(v) { self.paths } else { stops_at(v) });
+        graph.edge_map(self.direction, &offers, &targets).await?;
+        let reached = graph.copy(entered);
+        graph.for_each_received(&offers, |v, _| _ = targets.contains(v).then(|| reached.insert(v)));
+        let distance =
+            |v: Vertex| if entered.contains(v) { levels.get(v) } else { offers.received(v).distance + 1 };
+
+        if let Some(Stops { doubtful, .. }) = &stops {
+            let is_needed =
+                |v: Vertex| reached.contains(v) && (1..self.depth()).contains(&distance(v).into());
+            if graph.reduce(doubtful, |v| Or(u8::from(is_needed(v)))).await? != Or(0) {
+                graph.fail(job, phantom_filter::Error::overflow().to_string()).await;
+                return Ok(());
+            }
+        }
+        let output = match self.paths {
+            true => graph
+                .output(&reached, |v| (distance(v), (distance(v) > 0).then(|| Key(offers.received(v).key)))),
+            false => graph.output(&reached, distance),
+        };
+        graph.answer(job, output).await;
+        Ok(())
     }
 }
 

@@ -5,18 +5,17 @@
 //! pruned landmark labelling (Akiba, Iwata and Yoshida, SIGMOD 2013). Hubs go first, after which searches are small and
 //! most vertices are on no cycle that is left. Many landmarks are searched from at once, with a bit for each.
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Zeroable;
 use phantom_engine::{
-    Address, Aggregator, Direction, Field, Graph, Mailbox, Max, Merge, Output, Result, Sum, Vertex,
-    VertexSet, Vertices,
+    Aggregator, Direction, Field, Graph, Mailbox, Max, Merge, Output, Result, Sum, Vertex, VertexSet,
+    Vertices,
 };
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
+use crate::cycle_members;
 use crate::edge_column::EdgeColumn;
-
-/// How many landmarks are searched from at once.
-const BITS: usize = u128::BITS as usize;
+use crate::landmarks::{BITS, Distances, FirstForEachBit, Landmarks, bit_of, hash};
 
 /// About how many landmarks are chosen at a time. Choosing visits every edge that is left.
 const CHOSEN: u64 = 32 * BITS as u64;
@@ -25,6 +24,8 @@ const CHOSEN: u64 = 32 * BITS as u64;
 #[serde(deny_unknown_fields)]
 pub struct Cycles {
     max_length: u64,
+    #[serde(default)]
+    members: bool,
     #[serde(rename = "time")]
     _time: Option<EdgeColumn>,
 }
@@ -37,6 +38,10 @@ impl Algorithm for Cycles {
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        // If every vertex is a source, none lies on a cycle that is shorter than its own.
+        if self.members && graph.has_sources() {
+            return cycle_members::find(graph, self.max_length as u8).await;
+        }
         let sources = graph.sources();
         let labelling = Labelling::start(graph, self.max_length as u8).await?;
         let Labelling { remaining, length, .. } = &labelling;
@@ -108,16 +113,6 @@ async fn choose(
             return Ok(graph.filter(&best, |v| hash(v, round + 1).is_multiple_of(one_in)));
         }
     }
-}
-
-fn hash(v: Vertex, salt: u64) -> u64 {
-    let mix = |x: u64| (x ^ x >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    mix(mix(mix(v.address().0) ^ salt)) >> 32
-}
-
-/// The bit that stands for a vertex when it is a landmark.
-fn bit_of(v: Vertex) -> usize {
-    hash(v, 0) as usize % BITS
 }
 
 /// Its searches are millions and mostly tiny. So they are bits of one message, and not the engine's searches, each of
@@ -198,77 +193,5 @@ impl Labelling {
             remaining.remove(v);
         });
         Ok(true)
-    }
-}
-
-/// A set of landmarks, as their bits.
-#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
-#[repr(transparent)]
-struct Landmarks(u128);
-
-impl Merge for Landmarks {
-    const NOTHING: Self = Self(0);
-
-    fn merge(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-/// A vertex's distance from each landmark that has reached it, in four bits.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Distances {
-    landmarks: u128,
-    /// `digits[d]` has the landmarks whose distance has its binary digit `d` set.
-    digits: [u128; 4],
-}
-
-impl Distances {
-    /// Gives a distance to those of some landmarks that have none, and returns them.
-    fn insert(&mut self, landmarks: u128, distance: u8) -> u128 {
-        let new = landmarks & !self.landmarks;
-        self.landmarks |= new;
-        (0..4).filter(|digit| distance >> digit & 1 == 1).for_each(|digit| self.digits[digit] |= new);
-        new
-    }
-
-    /// Takes some landmarks out, and returns those that were in. Their distances can still be read.
-    fn remove(&mut self, landmarks: u128) -> u128 {
-        let found = landmarks & self.landmarks;
-        self.landmarks &= !found;
-        found
-    }
-
-    /// The least of some landmarks' distances, found from its highest digit down.
-    fn nearest(&self, mut landmarks: u128) -> u8 {
-        let mut distance = 0;
-        for digit in (0..4).rev() {
-            match landmarks & !self.digits[digit] {
-                0 => distance |= 1 << digit,
-                nearer => landmarks = nearer,
-            }
-        }
-        distance
-    }
-}
-
-/// For each bit, the smallest address of a vertex that it stands for.
-#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
-#[repr(transparent)]
-struct FirstForEachBit([Address; BITS]);
-
-impl FirstForEachBit {
-    fn of(v: Vertex) -> Self {
-        let mut first = Self::NOTHING;
-        first.0[bit_of(v)] = v.address();
-        first
-    }
-}
-
-impl Merge for FirstForEachBit {
-    const NOTHING: Self = Self([Address(u64::MAX); BITS]);
-
-    fn merge(self, other: Self) -> Self {
-        Self(std::array::from_fn(|bit| self.0[bit].min(other.0[bit])))
     }
 }

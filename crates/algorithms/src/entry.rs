@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use phantom_engine::{Narrowing, Needs, Program};
-use phantom_format::jobs::{Job, SourceList};
+use phantom_format::jobs::{Job, Measure, SourceList};
 use phantom_runtime::contain;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -15,8 +15,10 @@ pub struct Entry {
     pub name: &'static str,
     pub lanes: usize,
     pub is_dense: bool,
-    /// Gives the output's columns.
-    pub check: fn(&Job) -> Result<&'static [&'static str], String>,
+    pub check: fn(&Job) -> Result<(), String>,
+    /// The output's, beside `id`.
+    pub columns: fn(&Job) -> Vec<String>,
+    pub measures: fn(&Job) -> Vec<Measure>,
     pub sweeps: fn(&Job) -> f64,
     /// Of the whole job, whatever its share.
     pub summed_sources: fn(&Job) -> Option<u64>,
@@ -36,6 +38,11 @@ impl Entry {
             check: |job| {
                 contain(|| check::<A>(job)).map_err(|panic| format!("the algorithm panicked: {panic}"))?
             },
+            columns: |job| {
+                let job = parameters::<A>(job);
+                job.columns().iter().map(|&name| name.to_owned()).chain(job.chosen_columns()).collect()
+            },
+            measures: |job| parameters::<A>(job).measures(),
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
             can_share: can_share::<A>,
@@ -48,7 +55,11 @@ impl Entry {
 
 /// Whether two jobs have the same filter and sources.
 fn has_same_graph(a: &Job, b: &Job) -> bool {
-    a.filter == b.filter && a.sources == b.sources && a.sources_where == b.sources_where && a.share == b.share
+    a.filter == b.filter
+        && a.sources == b.sources
+        && a.sources_where == b.sources_where
+        && a.share == b.share
+        && a.missing_sources == b.missing_sources
 }
 
 /// The position of the first of some jobs that has the same filter and sources as one of them.
@@ -59,7 +70,9 @@ pub fn first_alike(jobs: &[&Job], job: &Job) -> usize {
 fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
     let plan = |&job: &&Job| Planned {
         job: parameters(job),
-        is_filtered: job.filter.is_some(),
+        // A job that has skipped all its sources runs on the empty graph.
+        is_filtered: job.filter.is_some() || job.skips_missing_sources(),
+        has_stops: job.stop_where.is_some(),
         // However small a share of the picked sources is, it may still fill the lanes.
         sources: planned_sources(job)
             * if job.sources_where.is_some() { job.share.count as usize } else { 1 },
@@ -83,11 +96,17 @@ fn planned_sources(job: &Job) -> usize {
     if job.sources_where.is_some() { PICKED } else { job.sources.as_ref().map_or(0, SourceList::len) }
 }
 
-fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], String> {
+fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
     let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
     let name = &job.algorithm;
     if !job.share.is_whole() && algorithm.summed_sources(planned_sources(job)).is_none() {
         return Err(format!("a job of {name} cannot be split"));
+    }
+    if job.stop_where.is_some() && !A::HAS_STOPS {
+        return Err(format!("unknown field `stop_where`: {name} takes none"));
+    }
+    if job.missing_sources.is_some() && A::SOURCES == Sources::Never {
+        return Err(format!("unknown field `missing_sources`: {name} takes no sources"));
     }
     match (A::SOURCES, job.sources.as_ref().map(SourceList::len)) {
         (Sources::Never, Some(_)) => return Err(format!("unknown field `sources`: {name} takes none")),
@@ -100,7 +119,7 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], Strin
         (_, Some(0)) => return Err("`sources` is empty: name at least one vertex".into()),
         _ => algorithm.check(job.has_sources())?,
     }
-    Ok(algorithm.columns())
+    Ok(())
 }
 
 /// Serde names Rust's types, which mean nothing to a job's user.

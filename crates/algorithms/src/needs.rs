@@ -19,12 +19,16 @@ fn wording(job: &Job) -> u64 {
 }
 
 /// What the inputs of some jobs take on a node, apart from the engine's sets of their subgraphs.
-fn input_bytes(jobs: &[&Job], census: &Census) -> u64 {
+fn input_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
     // A filter's verdicts, those of them that are in the job's graph, and the engine's copy of those.
     let source_sets = jobs.iter().filter(|job| job.sources_where.is_some()).count() as u64;
     // A checkpoint has a copy of every filter's verdicts.
     let filters = jobs.iter().flat_map(|job| job.filters()).count() as u64;
-    jobs.iter().map(|job| wording(job)).sum::<u64>() + (3 * source_sets + filters) * census.vertices / 8
+    // Two sets, in the verdicts, in the input and in the engine.
+    let stops = jobs.iter().filter(|job| job.stop_where.is_some()).count() as u64;
+    let words: usize = jobs.iter().flat_map(|job| (entry.measures)(job)).map(|it| it.most_words()).sum();
+    let bits = 3 * source_sets + filters + 6 * stops + u64::from(u64::BITS) * words as u64;
+    jobs.iter().map(|job| wording(job)).sum::<u64>() + bits * census.vertices / 8
 }
 
 impl Registry {
@@ -54,7 +58,7 @@ impl Registry {
         let Ok(entry) = self.checked_all(pass) else { return Footprint::default() };
         let needs = (entry.needs)(pass, width.clamp(1, entry.lanes));
         let footprint = Footprint::of(needs, pass.len(), census, copies);
-        Footprint { fixed: footprint.fixed + input_bytes(pass, census), ..footprint }
+        Footprint { fixed: footprint.fixed + input_bytes(entry, pass, census), ..footprint }
     }
 
     /// As [`footprint`](Self::footprint), for a pass that resumes from a checkpoint which was made at this width, and holds
@@ -72,7 +76,7 @@ impl Registry {
         let needs = (entry.narrowed_needs)(pass, width, narrowing)?;
         let footprint = Footprint::of(needs, pass.len(), census, copies);
         let footprint = footprint.after_reading((entry.needs)(pass, width), census);
-        Some(Footprint { fixed: footprint.fixed + input_bytes(pass, census), ..footprint })
+        Some(Footprint { fixed: footprint.fixed + input_bytes(entry, pass, census), ..footprint })
     }
 
     /// Whether any of the jobs of a pass can resume from its checkpoint without the others.

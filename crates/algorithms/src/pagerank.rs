@@ -6,7 +6,8 @@
 //!         + (1 − d + d × dangling) / |S|,  if v is in S
 //! ```
 //!
-//! where `dangling` is the total rank of the vertices with no out-edge. With a `tolerance` it stops once an iteration
+//! where `dangling` is the total rank of the vertices with no out-edge. A `direction` reverses the edges, or makes
+//! them undirected. With a `tolerance` it stops once an iteration
 //! changes the ranks by less, in L1. It has then *converged*, which a job that first runs out of iterations has not.
 //! That fails it, unless it has named their number itself.
 //!
@@ -17,11 +18,14 @@
 
 use std::cmp::Reverse;
 
-use phantom_engine::{Arrival, Cost, Field, Graph, Narrowing, Needs, Result, Sum, Vertex, Walk, ones};
+use phantom_engine::{
+    Arrival, Cost, Direction, Error, Field, Graph, Narrowing, Needs, Result, Sum, Vertex, Walk, ones,
+};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
 use crate::edge_column::EdgeColumn;
+use crate::undirected_rank::{self, Ranks};
 
 /// Narrowing a walk costs about as much as this many of its steps save afterwards.
 const WORTH_NARROWING: u64 = 4;
@@ -32,13 +36,14 @@ pub struct PageRank {
     damping: f64,
     iterations: Option<u64>,
     tolerance: Option<f64>,
+    direction: Direction,
     #[serde(rename = "weight")]
     _weight: Option<EdgeColumn>,
 }
 
 impl Default for PageRank {
     fn default() -> Self {
-        Self { damping: 0.85, iterations: None, tolerance: None, _weight: None }
+        Self { damping: 0.85, iterations: None, tolerance: None, direction: Direction::Out, _weight: None }
     }
 }
 
@@ -66,6 +71,9 @@ impl SharedAlgorithm for PageRank {
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
+        if jobs[0].direction == Direction::Both {
+            return jobs[0].run_undirected(graph).await;
+        }
         let mut leaders = leaders(jobs.iter(), |job, other| graph.has_same_graph(job, other));
         let members: Vec<(usize, usize)> = ones(graph.open_jobs()).map(|job| (job, leaders[job])).collect();
         leaders = members.iter().map(|&(_, leader)| leader).collect();
@@ -87,7 +95,10 @@ impl SharedAlgorithm for PageRank {
             if members.iter().any(|member| graph.is_open(member.job)) {
                 let steps = members.iter().map(|member| jobs[member.job].steps()).max().unwrap_or(0);
                 let wanted = leaders_of(members.iter().filter(|member| graph.narrowing().keeps(member.job)));
-                let walk = Walk::of_some(graph, leaders.to_vec(), wanted, steps).await?;
+                let walk = match jobs[0].direction {
+                    Direction::In => Walk::reversed(graph, leaders.to_vec(), wanted, steps).await?,
+                    _ => Walk::of_some(graph, leaders.to_vec(), wanted, steps).await?,
+                };
                 iterate(graph, jobs, &members, walk).await?;
             }
         }
@@ -95,17 +106,21 @@ impl SharedAlgorithm for PageRank {
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
-        needs(jobs, width, Narrowing::NONE)
+        Self::narrowed_needs(jobs, width, Narrowing::NONE).unwrap_or_else(undirected_rank::needs)
     }
 
     fn narrowed_needs(jobs: &[Planned<Self>], width: usize, narrowing: Narrowing) -> Option<Needs> {
-        Some(needs(jobs, width, narrowing))
+        (jobs[0].job.direction != Direction::Both).then(|| needs(jobs, width, narrowing))
     }
 
     /// Short jobs may take turns in the lanes. A long one would keep the others waiting, so each has a lane from the start.
     fn can_share(jobs: &[Planned<Self>]) -> bool {
         let most_lanes = Walk::most_lanes(jobs[0].job.steps());
-        jobs.iter().all(|it| Walk::most_lanes(it.job.steps()) == most_lanes)
+        let direction = jobs[0].job.direction;
+        direction != Direction::Both
+            && jobs
+                .iter()
+                .all(|it| it.job.direction == direction && Walk::most_lanes(it.job.steps()) == most_lanes)
             && (most_lanes == Walk::MOST_LANES || count_lanes(jobs, Narrowing::NONE).0 <= most_lanes)
     }
 
@@ -123,11 +138,32 @@ impl SharedAlgorithm for PageRank {
         // Each iteration changes the ranks by at most `damping` times as much as the last, and the first by at most 2.
         let enough =
             self.tolerance.map_or(f64::INFINITY, |tolerance| 1.0 + (tolerance / 2.0).log(self.damping));
-        enough.min(self.iterations() as f64).max(0.0)
+        let flows = if self.direction == Direction::Both { 2.0 } else { 1.0 };
+        flows * enough.min(self.iterations() as f64).max(0.0)
     }
 }
 
 impl PageRank {
+    /// Answers the only job of a pass.
+    async fn run_undirected(&self, graph: &mut Graph) -> Result<()> {
+        let tolerance = self.tolerance.unwrap_or(0.0);
+        let Ranks { rank, iterations, change } =
+            undirected_rank::iterate(graph, 0, self.damping, self.iterations(), tolerance).await?;
+        if change >= tolerance && self.must_converge() {
+            return Err(Error::Failed(unconverged(iterations, change)));
+        }
+        let mut output = graph.output(&graph.vertices(), |v| rank.get(v));
+        output.iterations = self.tolerance.map(|_| iterations);
+        output.converged = self.tolerance.map(|_| change < tolerance);
+        graph.answer(0, output).await;
+        Ok(())
+    }
+
+    /// Whether it fails if it runs out of iterations.
+    fn must_converge(&self) -> bool {
+        self.tolerance.is_some() && self.iterations.is_none()
+    }
+
     /// The most iterations that it runs.
     fn iterations(&self) -> u64 {
         self.iterations.unwrap_or(if self.tolerance.is_some() { 1000 } else { 20 })
@@ -265,7 +301,7 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
             let job = &jobs[member.job];
             if Some(change) < job.tolerance {
                 member.answer(graph, &walk, job, *iteration, true).await;
-            } else if job.iterations.is_none() && job.iterations() == *iteration {
+            } else if job.must_converge() && job.iterations() == *iteration {
                 graph.fail(member.job, unconverged(*iteration, change)).await;
             }
         }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_engine::{
-    Address, Budget, Found, JobGraph, JobsDigest, MOST_JOBS, Narrowing, Pass, PassReport, Runner, Selection,
-    Stop,
+    Address, Budget, Found, JobGraph, JobsDigest, MOST_JOBS, Narrowing, Pass, PassReport, Readings, Runner,
+    Selection, Stop, Stops,
 };
 use phantom_format::columns::Bitmap;
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Id, Job};
 
 use crate::entry::first_alike;
 use crate::registry::Registry;
@@ -23,7 +23,11 @@ pub struct Input {
     pub sources: Vec<Found>,
     /// The vertices that pass both its filter and its `sources_where`, if it has one, for each of the node's shards.
     pub source_set: Option<Vec<Bitmap>>,
-    /// Why one of its filters fails on a row of this node, if it does. The job then fails on every node before it runs,
+    /// What its `stop_where` comes to, if it has one, for each of the node's shards.
+    pub stops: Option<Stops<Arc<Vec<Bitmap>>>>,
+    /// For each of its [measures](Registry::measures).
+    pub readings: Vec<Readings>,
+    /// Why one of its expressions fails on a row of this node, if it does. The job then fails on every node before it runs,
     /// and the others give an empty reason.
     pub failure: Option<String>,
 }
@@ -51,25 +55,53 @@ impl Registry {
         }
         let mut runner = Runner::join(pass, digest(&jobs)).await?;
 
-        let failures = agree_on_failures(&mut runner, &inputs).await?;
+        let failures = self.agree_on_failures(&mut runner, &inputs).await?;
         let selections = select(&mut runner, &inputs);
         let sources = locate(&mut runner, &inputs, &selections).await?;
         let mut graphs = Vec::new();
         for (((input, selection), sources), failure) in
             inputs.iter().zip(selections).zip(sources).zip(failures)
         {
-            let (selection, source_set) = select_sources(&mut runner, input, selection).await?;
+            let (mut selection, source_set) = select_sources(&mut runner, input, selection).await?;
+            let failure = failure.or_else(|| sources.as_ref().err().cloned());
+            let (sources, mut skipped) = sources.unwrap_or_else(|_| (Some(Arc::default()), Vec::new()));
+            if sources.as_ref().is_some_and(|sources| sources.is_empty()) {
+                selection = runner.select_none();
+            }
+            // One node of one piece is enough to list them.
+            skipped.retain(|_| runner.is_first() && input.job.share.index == 0);
+            let mut select = |shards: &[Bitmap]| runner.select(Some(shards));
+            let stops = input.stops.as_ref();
             graphs.push(JobGraph {
                 selection,
+                sources,
                 source_set,
                 first_alike: first_alike(&jobs, &input.job),
                 share: input.job.share,
-                columns: (entry.check)(&input.job).unwrap_or_default(),
-                failure: failure.or_else(|| sources.as_ref().err().cloned()),
-                sources: sources.unwrap_or_else(|_| Some(Arc::default())),
+                columns: (entry.columns)(&input.job),
+                skipped,
+                stops: stops.map(|it| Stops { certain: select(&it.certain), doubtful: select(&it.doubtful) }),
+                readings: input.readings.clone(),
+                failure,
             });
         }
         runner.run(&(entry.program)(&jobs), graphs, reserved).await
+    }
+
+    /// For each job whose expression has failed on any node, the reason as far as this node knows it.
+    async fn agree_on_failures(
+        self,
+        runner: &mut Runner,
+        inputs: &[Input],
+    ) -> Result<Vec<Option<String>>, Stop> {
+        let failed_here =
+            inputs.iter().enumerate().map(|(job, input)| u64::from(input.failure.is_some()) << job);
+        let may_fail = inputs.iter().any(|input| self.reads_columns(&input.job));
+        let failed = if may_fail { runner.unite(failed_here.sum()).await? } else { 0 };
+        let reason = |(job, input): (usize, &Input)| {
+            (failed >> job & 1 == 1).then(|| input.failure.clone().unwrap_or_default())
+        };
+        Ok(inputs.iter().enumerate().map(reason).collect())
     }
 }
 
@@ -78,25 +110,27 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
     let mut hasher = blake3::Hasher::new();
     for job in jobs {
         // Every field is named, so that a new one cannot be left out by mistake.
-        let Job { name: _, user: _, uses: _, algorithm, filter, sources, sources_where, used, share, params } =
-            job;
-        let question = (algorithm, filter, sources, sources_where, used, share, params);
+        let Job {
+            name: _,
+            user: _,
+            uses: _,
+            algorithm,
+            filter,
+            sources,
+            sources_where,
+            missing_sources,
+            stop_where,
+            used,
+            share,
+            params,
+        } = job;
+        let question =
+            (algorithm, filter, sources, sources_where, missing_sources, stop_where, used, share, params);
         serde_json::to_writer(&mut hasher, &question).expect("a job is JSON");
     }
     let mut digest = JobsDigest::default();
     hasher.finalize_xof().fill(&mut digest);
     digest
-}
-
-/// For each job whose filter has failed on any node, the reason as far as this node knows it.
-async fn agree_on_failures(runner: &mut Runner, inputs: &[Input]) -> Result<Vec<Option<String>>, Stop> {
-    let failed_here = inputs.iter().enumerate().map(|(job, input)| u64::from(input.failure.is_some()) << job);
-    let has_filters = inputs.iter().any(|input| input.job.filters().next().is_some());
-    let failed = if has_filters { runner.unite(failed_here.sum()).await? } else { 0 };
-    let reason = |(job, input): (usize, &Input)| {
-        (failed >> job & 1 == 1).then(|| input.failure.clone().unwrap_or_default())
-    };
-    Ok(inputs.iter().enumerate().map(reason).collect())
 }
 
 /// Each job's graph. Jobs with the same filter get the same one, which the engine notices.
@@ -127,8 +161,8 @@ async fn select_sources(
     Ok((if has_any { graph } else { sources.clone() }, Some(sources)))
 }
 
-/// A job's distinct sources if it names any, or the message about the source that fails it.
-type Located = Result<Option<Arc<[Address]>>, String>;
+/// A job's distinct sources if it names any and those that it skips, or the message about the source that fails it.
+type Located = Result<(Option<Arc<[Address]>>, Vec<Id>), String>;
 
 async fn locate(
     runner: &mut Runner,
@@ -142,15 +176,19 @@ async fn locate(
     let mut found = runner.locate(&places).await?.into_iter();
 
     let check = |input: &Input| {
-        let Some(ids) = &input.job.sources else { return Ok(None) };
+        let Some(ids) = &input.job.sources else { return Ok((None, Vec::new())) };
         let of_job: Vec<_> = found.by_ref().take(input.sources.len()).collect();
-        let sources = ids.iter().zip(of_job).map(|(id, found)| match found {
-            Some((address, true)) => Ok(address),
-            Some((_, false)) => Err(format!("source {id} is filtered out by the job's `where`")),
-            None => Err(format!("source {id} is not a vertex of the snapshot")),
-        });
-        let sources: BTreeSet<Address> = sources.collect::<Result<_, _>>()?;
-        Ok(Some(sources.into_iter().collect()))
+        let mut sources = BTreeSet::new();
+        let mut skipped = BTreeSet::new();
+        for (id, found) in ids.iter().zip(of_job) {
+            match found {
+                Some((address, true)) => sources.insert(address),
+                _ if input.job.skips_missing_sources() => skipped.insert(id),
+                Some((_, false)) => return Err(format!("source {id} is filtered out by the job's `where`")),
+                None => return Err(format!("source {id} is not a vertex of the snapshot")),
+            };
+        }
+        Ok((Some(sources.into_iter().collect()), skipped.into_iter().cloned().collect()))
     };
     Ok(inputs.iter().map(check).collect())
 }

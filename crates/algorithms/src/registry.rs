@@ -1,6 +1,6 @@
 //! The algorithms that a binary knows, by the names that jobs use.
 
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Measure};
 
 use crate::algorithm::{Algorithm, Alone, SharedAlgorithm};
 use crate::entry::Entry;
@@ -16,6 +16,8 @@ const STANDARD: &[Entry] = &[
     Entry::of::<Alone<crate::degree::Degrees>>("degree"),
     Entry::of::<Alone<crate::triangles::Triangles>>("triangles"),
     Entry::of::<Alone<crate::cycles::Cycles>>("cycles"),
+    Entry::of::<crate::aggregate::Aggregate>("aggregate"),
+    Entry::of::<crate::summary::Summary>("summary"),
 ];
 
 /// A set of named algorithms. A process builds one when it starts, and keeps it until it ends.
@@ -49,12 +51,22 @@ impl Registry {
 
     /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
     pub fn check(self, job: &Job) -> Result<(), String> {
-        (self.find(job)?.check)(job).map(|_| ())
+        (self.find(job)?.check)(job)
     }
 
     /// The names of a job's output columns beside `id`, or what is wrong with the job.
-    pub fn columns(self, job: &Job) -> Result<&'static [&'static str], String> {
-        (self.find(job)?.check)(job)
+    pub fn columns(self, job: &Job) -> Result<Vec<String>, String> {
+        Ok((self.checked(job)?.columns)(job))
+    }
+
+    /// What a job reads from the vertices' columns, beside its filters. A job that is wrong reads nothing.
+    pub fn measures(self, job: &Job) -> Vec<Measure> {
+        self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()
+    }
+
+    /// Whether a job has any expression over the vertices' columns.
+    pub fn reads_columns(self, job: &Job) -> bool {
+        job.filters().next().is_some() || !self.measures(job).is_empty()
     }
 
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.

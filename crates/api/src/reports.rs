@@ -46,6 +46,9 @@ pub struct JobReport {
     pub jobs_in_pass: u32,
     /// The sources that `samples` chose.
     pub sources: Vec<serde_json::Value>,
+    /// The sources that `missing_sources` left out, because they are unknown or filtered out.
+    #[serde(default)]
+    pub skipped_sources: Vec<serde_json::Value>,
     /// How many iterations ran, for a `pagerank` with a `tolerance`.
     pub iterations: Option<u64>,
     /// Whether the last of those changed the ranks by less than the `tolerance`.

@@ -98,10 +98,10 @@ fn result(
 ) -> Result<ExportedResult, String> {
     let name = &job.line.name;
     let unknown = || format!("this build does not know the algorithm or the parameters of job {}", job.id);
-    let names = match job.line.columns(algorithms).ok_or_else(unknown)? {
+    let names = match &*job.line.columns(algorithms).ok_or_else(unknown)? {
         [] if is_joined => vec![name.clone()],
         columns if is_joined => columns.iter().map(|column| format!("{name}_{column}")).collect(),
-        columns => columns.iter().map(|&column| column.to_owned()).collect(),
+        columns => columns.to_vec(),
     };
     Ok(ExportedResult { output, names })
 }

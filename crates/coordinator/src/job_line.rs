@@ -36,7 +36,7 @@ pub struct JobLine {
     pub question: u64,
     json: Arc<RawValue>,
     /// Once someone has asked.
-    columns: Arc<OnceLock<Option<&'static [&'static str]>>>,
+    columns: Arc<OnceLock<Option<Arc<[String]>>>>,
 }
 
 impl JobLine {
@@ -94,13 +94,14 @@ impl JobLine {
     }
 
     /// The names of its result's columns beside `id`, unless the job is wrong. The first call parses it, and blocks.
-    pub fn columns(&self, algorithms: Registry) -> Option<&'static [&'static str]> {
+    pub fn columns(&self, algorithms: Registry) -> Option<Arc<[String]>> {
         static PARSING_A_LARGE_JOB: Mutex<()> = Mutex::new(());
-        *self.columns.get_or_init(|| {
+        let columns = self.columns.get_or_init(|| {
             let _turn = self.is_large().then(|| PARSING_A_LARGE_JOB.lock());
             let job = self.parse().ok()?;
-            algorithms.columns(&job).ok()
-        })
+            algorithms.columns(&job).ok().map(Arc::from)
+        });
+        columns.clone()
     }
 
     /// Reads the line as a job. This takes time in proportion to its length, but does not parse its filter.

@@ -132,7 +132,7 @@ impl Coordinator {
     }
 
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
-    async fn columns_of(&self, id: JobId) -> Result<&'static [&'static str]> {
+    async fn columns_of(&self, id: JobId) -> Result<Arc<[String]>> {
         let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
         let algorithms = self.algorithms;
         let columns = self.workers.blocking(move || line.ok()?.columns(algorithms)).await;
@@ -314,13 +314,13 @@ impl Service for Coordinator {
 
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
-        self.leadership()?.query(|view, _| results::manifest(view, id, columns, with)).await
+        self.leadership()?.query(|view, _| results::manifest(view, id, &columns, with)).await
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
         let columns = self.columns_of(id).await?;
         let locate = |view: View, _: &_| {
-            let result = results::stored(view, id, columns, &request.with)?;
+            let result = results::stored(view, id, &columns, &request.with)?;
             let snapshot = result.snapshot.id;
             let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))

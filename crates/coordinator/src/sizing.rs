@@ -56,13 +56,14 @@ pub(crate) struct Stored {
 
 impl Stored {
     /// What one of so many nodes holds of ids and properties, as stored and as decoded, while it finds a job's vertices.
-    fn for_looking_up(&self, job: &Job, nodes: usize) -> u64 {
+    fn for_looking_up(&self, job: &Job, nodes: usize, algorithms: Registry) -> u64 {
         let may_read_ids = job.sources.is_some()
             || job.params.contains_key("samples")
-            || job.filters().any(|filter| filter.to_lowercase().contains("id"));
+            || job.filters().any(|filter| filter.to_lowercase().contains("id"))
+            || algorithms.measures(job).iter().any(|measure| measure.text.contains("id"));
         let at_once = self.vertices.len().div_ceil(nodes).div_ceil(SHARDS_FOR_ONE_AT_ONCE) as u64;
         let ids = if may_read_ids { self.id_bytes } else { 0 };
-        let properties = if job.filters().next().is_some() { self.most_properties_at_once() } else { 0 };
+        let properties = if algorithms.reads_columns(job) { self.most_properties_at_once() } else { 0 };
         2 * (ids + properties) * at_once
     }
 
@@ -198,7 +199,7 @@ pub(crate) fn estimate_on(
         let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
         let job = phantom_format::jobs::parse_job(line).and_then(check);
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
-        let inputs = stored.as_ref().map_or(0, |stored| stored.for_looking_up(&job, nodes));
+        let inputs = stored.as_ref().map_or(0, |stored| stored.for_looking_up(&job, nodes, algorithms));
         reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored)).max(inputs);
         most_reserved =
             most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored)).max(inputs);

@@ -86,9 +86,9 @@ struct Sending<'a, M> {
 }
 
 /// Merges `values[value]` into a master's cell.
-struct MergeInto<'a, M> {
-    cells: &'a [Cell<M>],
-    values: &'a [M],
+pub(crate) struct MergeInto<'a, M> {
+    pub cells: &'a [Cell<M>],
+    pub values: &'a [M],
 }
 
 impl<M: Merge> Sink for MergeInto<'_, M> {

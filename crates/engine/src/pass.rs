@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use phantom_format::jobs::Id;
 use phantom_format::pass::{Copies, PassReport};
 use phantom_layout::{Census, Layout};
 use phantom_runtime::Workers;
@@ -91,6 +92,8 @@ pub struct Answer {
     pub rows: u64,
     /// The keys of the sources that the job chose for itself.
     pub sampled: Vec<i64>,
+    /// The sources that the job has left out. Only one node lists them.
+    pub skipped: Vec<Id>,
     /// How many iterations ran, if the job left that open.
     pub iterations: Option<u64>,
     /// Whether it reached its tolerance, if it has one.

@@ -3,7 +3,6 @@
 use std::sync::{Arc, LazyLock};
 
 use futures::FutureExt;
-use phantom_format::jobs::Share;
 use phantom_format::pass::Copies;
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_runtime::Workers;
@@ -32,15 +31,7 @@ pub fn rehearse<T>(
     let engine = empty_engine();
     let subgraph = Subgraph { vertices: engine.context.vertices.clone(), is_whole: !is_filtered };
     let sources = has_sources.then(Arc::default);
-    let job = JobGraph {
-        selection: Selection(subgraph),
-        sources,
-        source_set: None,
-        first_alike: 0,
-        share: Share::WHOLE,
-        columns: &[],
-        failure: None,
-    };
+    let job = JobGraph { sources, ..JobGraph::on(Selection(subgraph)) };
     let budget = Budget { width: 1, narrowing: Narrowing::NONE, bytes: 0, census: Census::default() };
     let mut graph = Graph::new(engine, vec![job], None, budget, 0);
     let has_ended = matches!(program(&mut graph).now_or_never(), Some(Ok(_)));

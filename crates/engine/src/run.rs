@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use phantom_bsp::Driver;
 use phantom_format::columns::Bitmap;
-use phantom_format::jobs::Share;
+use phantom_format::jobs::{Id, Share};
 use phantom_format::pass::PassReport;
 use phantom_layout::Address;
 
@@ -13,7 +13,7 @@ use crate::checkpoint::{Checkpoints, Identity, JobsDigest};
 use crate::confinement::Subgraph;
 use crate::engine::Engine;
 use crate::error::{Error, Result, Stop};
-use crate::graph::Graph;
+use crate::graph::{Graph, Readings};
 use crate::merge::{Max, Or};
 use crate::pass::{Budget, Keeper, Pass};
 use crate::vertex::Context;
@@ -42,9 +42,42 @@ pub struct JobGraph {
     /// Which of its sources it runs, if its answer is a sum over them.
     pub share: Share,
     /// The names of its output's columns beside `id`.
-    pub columns: &'static [&'static str],
+    pub columns: Vec<String>,
+    /// The sources that it has left out, if this node is to list them.
+    pub skipped: Vec<Id>,
+    /// The vertices from which no path goes on, if it has a filter for those.
+    pub stops: Option<Stops>,
+    /// For each of its measures.
+    pub readings: Vec<Readings>,
     /// Why it has no answer, if that is known before it runs.
     pub failure: Option<String>,
+}
+
+impl JobGraph {
+    /// A job that has nothing but these vertices.
+    pub fn on(selection: Selection) -> Self {
+        Self {
+            selection,
+            sources: None,
+            source_set: None,
+            first_alike: 0,
+            share: Share::WHOLE,
+            columns: Vec::new(),
+            skipped: Vec::new(),
+            stops: None,
+            readings: Vec::new(),
+            failure: None,
+        }
+    }
+}
+
+/// What a job's `stop_where` comes to, in the whole snapshot.
+#[derive(Clone)]
+pub struct Stops<Set = Selection> {
+    /// The vertices for which it is true.
+    pub certain: Set,
+    /// Those for which it might be, had its arithmetic not overflowed.
+    pub doubtful: Set,
 }
 
 /// A vertex that a job names, as at most one node has found it: a shard's position, and an index in that shard.
@@ -80,6 +113,16 @@ impl Runner {
             None => self.engine.context.vertices.clone(),
         };
         Selection(Subgraph { vertices, is_whole: chosen.is_none() })
+    }
+
+    /// No vertex at all.
+    pub fn select_none(&mut self) -> Selection {
+        Selection(Subgraph { vertices: Arc::new(self.engine.context.new_set()), is_whole: false })
+    }
+
+    /// Whether this is the first of the pass's nodes.
+    pub fn is_first(&self) -> bool {
+        self.engine.context.layout.numbering.rank() == 0
     }
 
     /// Tells all nodes which jobs any of them has marked, given a bit for each.

@@ -79,15 +79,7 @@ async fn ring(cadence: Cadence, saved: &Arc<Saved>) -> Result<Runner, Stop> {
 
 fn whole_graph(runner: &mut Runner) -> Vec<JobGraph> {
     let selection = runner.select(None);
-    vec![JobGraph {
-        selection,
-        sources: None,
-        source_set: None,
-        first_alike: 0,
-        share: Default::default(),
-        columns: &["count"],
-        failure: None,
-    }]
+    vec![JobGraph { columns: vec!["count".into()], ..JobGraph::on(selection) }]
 }
 
 /// Makes a program of a block that is given the graph and gives one job's output.

@@ -6,11 +6,13 @@ use std::ops::RangeInclusive;
 
 use phantom_format::columns::{Field, Kind, Strings, decimal, time};
 
+use super::computed::Type;
 use super::decimals::{Number, is_decimal};
 use super::error::Error;
+use super::expression::{Expression, Operation};
+use super::formula::Formula;
 use super::members::{Members, has_string};
-use super::operand::{List, Literal, Operand};
-use super::parse::Condition;
+use super::operand::{List, Literal, Operand, field_named};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
 use super::uuids;
@@ -23,6 +25,8 @@ pub enum Test {
     Not(Box<Test>),
     /// Whether a test is true, false or (for `None`) unknown.
     Is(Box<Test>, Option<bool>),
+    /// A test that also reads some columns which are computed for it.
+    With(Vec<(&'static str, Formula<Test>)>, Box<Test>),
     /// The same outcome in every row. `None` is unknown.
     Constant(Option<bool>),
     IsNull(String),
@@ -45,22 +49,109 @@ pub enum Test {
     UnlessBetween(String, RangeInclusive<Vec<u8>>, Box<Test>),
 }
 
-pub fn bind(condition: &Condition, fields: &[Field]) -> Result<Test, Error> {
-    let bind_all =
-        |parts: &[Condition]| parts.iter().map(|part| bind(part, fields)).collect::<Result<_, _>>();
-    Ok(match condition {
-        Condition::All(parts) => Test::All(bind_all(parts)?),
-        Condition::Any(parts) => Test::Any(bind_all(parts)?),
-        Condition::Not(inner) => Test::Not(Box::new(bind(inner, fields)?)),
-        Condition::Is(inner, truth) => Test::Is(Box::new(bind(inner, fields)?), *truth),
-        Condition::IsNull(Operand::Literal(literal)) => Test::Constant(Some(literal.kind().is_none())),
-        Condition::IsNull(operand @ Operand::Column(name)) => {
-            kind_of(operand, fields)?;
-            Test::IsNull(name.clone())
+pub fn bind(expression: &Expression, fields: &[Field]) -> Result<Test, Error> {
+    let Expression::Operation(operation, parts) = expression else { return is_true(expression, fields) };
+    let bind_all = || parts.iter().map(|part| bind(part, fields)).collect::<Result<_, _>>();
+    Ok(match operation {
+        Operation::All => Test::All(bind_all()?),
+        Operation::Any => Test::Any(bind_all()?),
+        Operation::Not => Test::Not(Box::new(bind(&parts[0], fields)?)),
+        Operation::Is(None) if !parts[0].is_condition() => {
+            with_operands(parts, fields, |operands, fields| {
+                Ok(match (&operands[0], kind_of(&operands[0], fields)?) {
+                    (Operand::Column(name), _) => Test::IsNull(name.clone()),
+                    (Operand::Literal(_), kind) => Test::Constant(Some(kind.is_none())),
+                })
+            })?
         }
-        Condition::Compare(left, operator, right) => comparison(left, *operator, right, fields)?,
-        Condition::In(operand, list) => membership(operand, list, fields)?,
+        Operation::Is(truth) => Test::Is(Box::new(bind(&parts[0], fields)?), *truth),
+        Operation::Compare(operator) => with_operands(parts, fields, |operands, fields| {
+            comparison(&operands[0], *operator, &operands[1], fields)
+        })?,
+        // The first part is computed once, so that the work does not double with each BETWEEN inside another.
+        Operation::Between => with_operands(&parts[..1], fields, |operands, fields| {
+            let compare = |operator, limit: &Expression| {
+                let parts = vec![Expression::Operand(operands[0].clone()), limit.clone()];
+                bind(&Expression::Operation(Operation::Compare(operator), parts), fields)
+            };
+            Ok(Test::All(vec![
+                compare(Operator::AT_LEAST, &parts[1])?,
+                compare(Operator::AT_MOST, &parts[2])?,
+            ]))
+        })?,
+        Operation::In(list) => {
+            with_operands(parts, fields, |operands, fields| membership(&operands[0], list, fields))?
+        }
+        Operation::Compute(_) => is_true(expression, fields)?,
     })
+}
+
+/// Binds an expression with `bind`. If that fails, the columns that have no type may stand as NULLs, which compare with
+/// anything. Those that do are given too, and must then have no value.
+pub fn or_untyped_as_null<T>(
+    expression: &Expression,
+    fields: &[Field],
+    bind: impl Fn(&Expression) -> Result<T, Error>,
+) -> Result<(T, Vec<String>), Error> {
+    bind(expression).map(|bound| (bound, Vec::new())).or_else(|error| {
+        let named = expression.columns();
+        let untyped = fields.iter().filter(|field| field.is_untyped && named.contains(field.name.as_str()));
+        let untyped = Vec::from_iter(untyped.map(|field| field.name.clone()));
+        if untyped.is_empty() { Err(error) } else { Ok((bind(&expression.with_nulls(&untyped))?, untyped)) }
+    })
+}
+
+/// A value that stands alone is a boolean.
+fn is_true(value: &Expression, fields: &[Field]) -> Result<Test, Error> {
+    with_operands(std::slice::from_ref(value), fields, |operands, fields| {
+        comparison(&operands[0], Operator::EQUAL, &Operand::Literal(Literal::Bool(true)), fields)
+    })
+}
+
+/// Makes a `test` of some parts. It sees only columns and literals, since any other part becomes a column of its own.
+fn with_operands(
+    parts: &[Expression],
+    fields: &[Field],
+    test: impl FnOnce(&[Operand], &[Field]) -> Result<Test, Error>,
+) -> Result<Test, Error> {
+    // No table has a column with a NUL in its name.
+    const NAMES: [&str; 2] = ["the left side\0", "the right side\0"];
+    let formula = |part: &Expression| match part {
+        Expression::Operand(Operand::Column(name)) if field_named(name, fields).is_err() => Ok(None),
+        Expression::Operand(Operand::Literal(_)) => Ok(None),
+        _ => Formula::bind(part, fields, bind).map(Some),
+    };
+    let formulas = parts.iter().map(formula).collect::<Result<Vec<_>, _>>()?;
+    let rounds = formulas.iter().flatten().map(|it| it.of_type).max() == Some(Type::Float32);
+    let mut operands = Vec::new();
+    let mut computed = Vec::new();
+    for ((part, formula), name) in parts.iter().zip(formulas).zip(NAMES) {
+        let is_rounded = |it: &Formula<Test>| rounds && matches!(it.of_type, Type::Int | Type::Decimal);
+        match (part, formula) {
+            (Expression::Operand(operand), formula) if !formula.as_ref().is_some_and(is_rounded) => {
+                operands.push(operand.clone());
+            }
+            (_, Some(formula)) if formula.of_type == Type::Null => {
+                operands.push(Operand::Literal(Literal::Null))
+            }
+            (_, formula) => {
+                let mut formula = formula.expect("only an operand has none");
+                if is_rounded(&formula) {
+                    formula.of_type = Type::Float32;
+                }
+                operands.push(Operand::Column(name.to_owned()));
+                computed.push((name, formula));
+            }
+        }
+    }
+    if computed.is_empty() {
+        return test(&operands, fields);
+    }
+    let added = computed.iter().flat_map(|(name, formula)| formula.of_type.fields(name));
+    let is_hidden = |field: &Field| computed.iter().any(|(name, _)| field.name.starts_with(name));
+    let test =
+        test(&operands, &Vec::from_iter(added.chain(fields.iter().filter(|it| !is_hidden(it)).cloned())))?;
+    Ok(Test::With(computed, Box::new(test)))
 }
 
 fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Field]) -> Result<Test, Error> {
@@ -241,15 +332,6 @@ fn family(kind: Kind) -> Kind {
 fn kind_of(operand: &Operand, fields: &[Field]) -> Result<Option<Kind>, Error> {
     match operand {
         Operand::Literal(literal) => Ok(literal.kind()),
-        Operand::Column(name) => {
-            match fields.iter().find(|field| field.name == *name && field.is_visible()) {
-                Some(field) => Ok(Some(field.kind)),
-                None => {
-                    let visible = fields.iter().filter(|field| field.is_visible());
-                    let names: Vec<_> = visible.map(|field| field.name.as_str()).collect();
-                    Err(Error(format!("unknown column {operand}; the columns are: {}", names.join(", "))))
-                }
-            }
-        }
+        Operand::Column(name) => Ok(Some(field_named(name, fields)?.kind)),
     }
 }

@@ -6,6 +6,16 @@
 pub struct Error(pub(super) String);
 
 impl Error {
+    /// That of a row in which arithmetic has overflowed, if its verdict or its value is needed.
+    pub fn overflow() -> Self {
+        Self("its arithmetic overflows in some row; multiply an operand by 1e0 to compute with floats".into())
+    }
+
+    /// The message for an expression with this text that is no filter.
+    pub fn in_measure(&self, text: &str) -> String {
+        format!("bad expression `{text:.200}`: {:.1000}", self.0)
+    }
+
     pub(super) fn too_deep(limit: usize) -> Self {
         Self(format!("its parentheses and operators are nested more than {limit} deep"))
     }
@@ -15,5 +25,4 @@ impl Error {
     }
 }
 
-pub(super) const LANGUAGE: &str =
-    "a filter is made of columns, literals, comparisons, AND, OR, NOT, IN, BETWEEN and IS";
+pub(super) const LANGUAGE: &str = "an expression is made of columns, literals, + - * /, abs, coalesce, comparisons, AND, OR, NOT, IN, BETWEEN and IS";

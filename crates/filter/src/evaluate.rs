@@ -1,23 +1,26 @@
 //! Runs a [`Test`] on a chunk of rows, a column at a time.
 //!
-//! Every part of a filter gives an Arrow boolean array, in which NULL is SQL's unknown, and Arrow's Kleene kernels
-//! combine them. Comparisons are closures under Arrow's unary kernel. Its own comparison kernels order floats by
+//! Every part of a filter gives its [`Outcomes`]. Comparisons are closures under Arrow's unary kernel. Its own comparison kernels order floats by
 //! their bits, where SQL needs `-0.0 = 0` and every NaN on top.
 
-use arrow_arith::boolean::{and_kleene, is_null, not, or_kleene};
+use std::cell::RefCell;
+
+use arrow_arith::boolean::{is_null, not};
 use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
-use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder, NullBuffer};
-use phantom_format::columns::{Bitmap, Column, Value, decimal};
+use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
+use phantom_format::columns::{Column, Value, decimal};
 
 use super::bind::Test;
+use super::computed::{Computed, Type};
 use super::decimals::Numbers;
 use super::error::Error;
+use super::formula::Rows;
 use super::members::{self, Members};
+use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
 use super::uuids;
 
-const SAME_LENGTH: &str = "every column has the chunk's rows";
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
 
 /// Up to this many members, a pass over the rows for each beats a binary search for each row.
@@ -26,28 +29,90 @@ const SHORT_LIST: usize = 16;
 const CODE_BYTES: usize = 7;
 
 /// Some rows of a table.
+#[derive(Clone, Copy)]
 pub struct Chunk<'t, 'c> {
     pub rows: usize,
     pub column: &'t dyn Fn(&str) -> &'c Column,
+    /// Columns that have been computed, and hide any earlier ones of the same name.
+    pub given: &'t [(&'t str, Computed)],
 }
 
-impl Chunk<'_, '_> {
-    /// The rows in which `test` is true.
-    pub fn select(&self, test: &Test) -> Result<Bitmap, Error> {
-        Ok(rows_with(&self.evaluate(test)?, Some(true)).into())
+impl Rows<Test> for Chunk<'_, '_> {
+    fn count(&self) -> usize {
+        self.rows
     }
 
-    fn evaluate(&self, test: &Test) -> Result<BooleanArray, Error> {
-        let column = self.column;
+    fn column(&self, name: &str, of_type: Type) -> Computed {
+        if let Some(computed) = self.computed(name) {
+            return computed.clone();
+        }
+        let digits = (of_type == Type::Decimal).then(|| (self.column)(&decimal::digits_name(name)).clone());
+        Computed { of_type, column: (self.column)(name).clone(), digits, overflowed: None }
+    }
+
+    fn truths(&self, condition: &Test) -> Result<Computed, Error> {
+        Ok(self.evaluate(condition)?.into_computed())
+    }
+}
+
+impl<'t, 'c: 't> Chunk<'t, 'c> {
+    pub fn new(rows: usize, column: &'t dyn Fn(&str) -> &'c Column) -> Self {
+        Self { rows, column, given: &[] }
+    }
+
+    pub fn evaluate(&self, test: &Test) -> Result<Outcomes, Error> {
+        Ok(match test {
+            Test::All(parts) => self.combine(parts, Outcomes::and)?,
+            Test::Any(parts) => self.combine(parts, Outcomes::or)?,
+            Test::Not(inner) => self.evaluate(inner)?.negated(),
+            Test::Is(inner, truth) => self.evaluate(inner)?.is(*truth),
+            Test::With(formulas, test) => {
+                let mut given = self.given.to_vec();
+                for (name, formula) in formulas {
+                    given.push((name, formula.compute(self)?));
+                }
+                Chunk { rows: self.rows, column: self.column, given: &given }.evaluate(test)?
+            }
+            _ => {
+                let overflowed = RefCell::new(Vec::new());
+                let outcomes = Outcomes::from(self.compare(test, &|name| self.read(name, &overflowed))?);
+                overflowed.into_inner().into_iter().fold(outcomes, Outcomes::doubting)
+            }
+        })
+    }
+
+    /// Fails unless these columns, which were bound as NULLs, are NULL in every row.
+    pub fn check_untyped(&self, names: &[String]) -> Result<(), Error> {
+        match names.iter().find(|name| (self.column)(name).null_count() < self.rows) {
+            Some(name) => Err(Error(format!(
+                "`{name:.200}` seemed to have no value, and was read as text; give its type with --type"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn computed(&self, name: &str) -> Option<&'t Computed> {
+        self.given.iter().rfind(|(given, _)| *given == name).map(|(_, computed)| computed)
+    }
+
+    /// A column or its digits. Any rows of it that have overflowed are noted.
+    fn read(&self, name: &str, overflowed: &RefCell<Vec<&'t BooleanBuffer>>) -> &'t Column {
+        let owner = decimal::owner(name);
+        let Some(computed) = self.computed(owner.unwrap_or(name)) else { return (self.column)(name) };
+        overflowed.borrow_mut().extend(&computed.overflowed);
+        if owner.is_some() { computed.digits.as_ref().expect(BOUND_KIND) } else { &computed.column }
+    }
+
+    /// Evaluates a test that has no other inside it, except under a guard.
+    fn compare(&self, test: &Test, column: &dyn Fn(&str) -> &'t Column) -> Result<BooleanArray, Error> {
         let numbers = |name: &str, is_decimal: bool| Numbers {
             values: column(name),
             digits: is_decimal.then(|| column(&decimal::digits_name(name))),
         };
         Ok(match test {
-            Test::All(parts) => self.combine(parts, |a, b| and_kleene(a, b).expect(SAME_LENGTH))?,
-            Test::Any(parts) => self.combine(parts, |a, b| or_kleene(a, b).expect(SAME_LENGTH))?,
-            Test::Not(inner) => not(&self.evaluate(inner)?).expect(SAME_LENGTH),
-            Test::Is(inner, truth) => BooleanArray::new(rows_with(&self.evaluate(inner)?, *truth), None),
+            Test::All(_) | Test::Any(_) | Test::Not(_) | Test::Is(..) | Test::With(..) => {
+                unreachable!("these have other tests inside them")
+            }
             Test::Constant(None) => BooleanArray::new_null(self.rows),
             Test::Constant(Some(true)) => BooleanArray::new(BooleanBuffer::new_set(self.rows), None),
             Test::Constant(Some(false)) => BooleanArray::new(BooleanBuffer::new_unset(self.rows), None),
@@ -84,7 +149,7 @@ impl Chunk<'_, '_> {
                 {
                     return Err(uuids::misspelled(name, value));
                 }
-                self.evaluate(test)?
+                self.compare(test, column)?
             }
             Test::UnlessBetween(name, spellings, test) => {
                 if let Some(value) =
@@ -92,7 +157,7 @@ impl Chunk<'_, '_> {
                 {
                     return Err(uuids::misordered(name, value));
                 }
-                self.evaluate(test)?
+                self.compare(test, column)?
             }
             Test::In(name, members, dates) => {
                 let found = is_in(column(name), members);
@@ -106,26 +171,9 @@ impl Chunk<'_, '_> {
     }
 
     /// Folds the parts one at a time, so that only two outcomes are held however many there are.
-    fn combine(
-        &self,
-        parts: &[Test],
-        join: fn(&BooleanArray, &BooleanArray) -> BooleanArray,
-    ) -> Result<BooleanArray, Error> {
+    fn combine(&self, parts: &[Test], join: fn(Outcomes, Outcomes) -> Outcomes) -> Result<Outcomes, Error> {
         let (first, rest) = parts.split_first().expect("AND and OR have parts");
-        rest.iter().try_fold(self.evaluate(first)?, |all, part| Ok(join(&all, &self.evaluate(part)?)))
-    }
-}
-
-/// The rows whose outcome is `truth`, where `None` is unknown.
-fn rows_with(outcomes: &BooleanArray, truth: Option<bool>) -> BooleanBuffer {
-    let known = outcomes.nulls().map(NullBuffer::inner);
-    match (truth, known) {
-        (Some(true), None) => outcomes.values().clone(),
-        (Some(true), Some(known)) => outcomes.values() & known,
-        (Some(false), None) => !outcomes.values(),
-        (Some(false), Some(known)) => &!outcomes.values() & known,
-        (None, None) => BooleanBuffer::new_unset(outcomes.len()),
-        (None, Some(known)) => !known,
+        rest.iter().try_fold(self.evaluate(first)?, |all, part| Ok(join(all, self.evaluate(part)?)))
     }
 }
 

@@ -1,13 +1,16 @@
-//! SQL booleans over columns: a job's `where`, and a load's `--edge-where`.
+//! SQL expressions over columns: a job's `where`, a load's `--edge-where`, and what aggregates add up.
 //!
-//! The language is comparisons, `AND`, `OR`, `NOT`, `IN`, `BETWEEN`, `IS [NOT] NULL | TRUE | FALSE` and
-//! boolean columns, under SQL's three-valued logic: a row is selected only where the filter is true.
+//! The language is `+ - * /`, `abs`, `coalesce`, comparisons, `AND`, `OR`, `NOT`, `IN`, `BETWEEN`,
+//! `IS [NOT] NULL | TRUE | FALSE` and boolean columns, under SQL's three-valued logic: a row is selected only where the
+//! filter is true.
 //! Integers, `decimals` and floats compare exactly, text compares by bytes, and NaN is above every number, as in
 //! PostgreSQL, DuckDB and Spark. A quoted ISO 8601 string compares with a date or a timestamp.
 //!
-//! Text becomes a [`Filter`] through `tokens`, `operand` and `parse`. `bind` checks it against a table's fields
-//! and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`, `exact`, `members`).
-//! `evaluate` runs that on Arrow arrays, and `text_dates` and `uuids` stop it where letters would mislead.
+//! Text becomes an `expression` through `tokens`, `operand` and `parse`. For a [`Filter`], `bind` checks that against a
+//! table's fields and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`,
+//! `exact`, `members`), and all arithmetic is a `formula` for one more column (`computed`, `fixed`). `evaluate` finds its
+//! `outcomes` on Arrow arrays, and `text_dates` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
+//! expression whose value is wanted, perhaps from both ends of an edge.
 //!
 //! ```
 //! # use phantom_format::columns::{Column, Field, Kind};
@@ -19,13 +22,19 @@
 //! ```
 
 mod bind;
+mod computed;
 mod decimals;
 mod error;
 mod evaluate;
 mod exact;
+mod expression;
+mod fixed;
+mod formula;
 mod members;
 mod operand;
+mod outcomes;
 mod parse;
+mod quantity;
 mod scalar;
 mod text_dates;
 mod tokens;
@@ -33,13 +42,14 @@ mod uuids;
 
 use std::collections::BTreeSet;
 
-use phantom_format::columns::{Bitmap, Column, Field, decimal};
+use phantom_format::columns::{Bitmap, Column, Field};
 
 pub use error::Error;
+pub use quantity::{Combiner, Quantity, Recorder};
 
 /// A parsed filter, which knows nothing yet of any table.
 #[derive(Clone, Debug)]
-pub struct Filter(parse::Condition);
+pub struct Filter(expression::Expression);
 
 impl Filter {
     /// Parses `text`, in time and memory that are proportional to its length, and in bounded stack.
@@ -49,19 +59,18 @@ impl Filter {
 
     /// The columns that the filter reads, sorted, each once. A qualified name is spelled `job.column`.
     pub fn columns(&self) -> Vec<&str> {
-        let mut names = BTreeSet::new();
-        self.0.collect_columns(&mut names);
-        names.into_iter().collect()
+        self.0.columns().into_iter().collect()
     }
 
     /// The columns that it reads in a table with these `fields`: [those that it names](Self::columns), and the digits
     /// of the decimals among them.
     pub fn columns_in(&self, fields: &[Field]) -> BTreeSet<String> {
-        let named = self.columns();
-        let is_wanted =
-            |name: &&str| decimal::owner(name).is_some_and(|owner| named.binary_search(&owner).is_ok());
-        let digits = fields.iter().map(|field| field.name.as_str()).filter(is_wanted);
-        named.iter().copied().chain(digits).map(str::to_owned).collect()
+        expression::with_digits(&self.0.columns(), fields)
+    }
+
+    /// Whether it asks if a column is NULL, with `IS` or `coalesce`, and so may keep a row that has no value there.
+    pub fn asks_for_null(&self, column: &str) -> bool {
+        self.0.asks_for_null(column)
     }
 
     /// Checks that every column named is among `fields`, and is compared with something of its own kind.
@@ -71,21 +80,46 @@ impl Filter {
 
     /// [Checks](Self::check) the filter, and prepares it for tables that have these `fields`.
     pub fn bind(&self, fields: &[Field]) -> Result<Predicate, Error> {
-        bind::bind(&self.0, fields).map(Predicate)
+        let (test, untyped) = bind::or_untyped_as_null(&self.0, fields, |it| bind::bind(it, fields))?;
+        Ok(Predicate { test, untyped })
     }
 }
 
 /// A filter that is ready to run on any number of chunks of one table.
 #[derive(Debug)]
-pub struct Predicate(bind::Test);
+pub struct Predicate {
+    test: bind::Test,
+    /// The columns that were bound as NULLs.
+    untyped: Vec<String>,
+}
+
+/// What a filter says of some rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Verdicts {
+    /// Those for which it is true.
+    pub passing: Bitmap,
+    /// Any others for which it might be, had its arithmetic not overflowed. Whoever needs one of them must fail.
+    pub overflowed: Option<Bitmap>,
+}
 
 impl Predicate {
     /// The rows for which the filter is true. `column` gives each of the filter's [columns](Filter::columns_in), with
     /// `rows` rows and the kind that it was bound to.
     ///
-    /// It fails only if a column of text holds dates whose letters do not compare as the dates do, or a UUID that
-    /// the filter spells in another way.
+    /// It fails if a column of text holds dates whose letters do not compare as the dates do, or a UUID that the filter
+    /// spells in another way, or if an overflow leaves a row in doubt.
     pub fn select<'a>(&self, rows: usize, column: impl Fn(&str) -> &'a Column) -> Result<Bitmap, Error> {
-        evaluate::Chunk { rows, column: &column }.select(&self.0)
+        match self.verdicts(rows, column)? {
+            Verdicts { passing, overflowed: None } => Ok(passing),
+            _ => Err(Error::overflow()),
+        }
+    }
+
+    /// As [`select`](Self::select), for a caller that may not need every row.
+    pub fn verdicts<'a>(&self, rows: usize, column: impl Fn(&str) -> &'a Column) -> Result<Verdicts, Error> {
+        let chunk = evaluate::Chunk::new(rows, &column);
+        chunk.check_untyped(&self.untyped)?;
+        let (passing, overflowed) = chunk.evaluate(&self.test)?.true_rows();
+        Ok(Verdicts { passing: passing.into(), overflowed: overflowed.map(Bitmap::from) })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use phantom_format::columns::{Kind, decimal, time};
+use phantom_format::columns::{Field, Kind, decimal, time};
 
 use super::error::Error;
 use super::exact::Exact;
@@ -47,6 +47,22 @@ impl Literal {
         }
     }
 
+    /// The same number after a plus or a minus, unless it is no number.
+    pub fn with_sign(&self, is_minus: bool) -> Option<Self> {
+        let negated = |plain: &String| match plain.strip_prefix('-') {
+            Some(unsigned) => Some(unsigned.to_owned()),
+            None => decimal::plain(&format!("-{plain}")),
+        };
+        match self {
+            Self::Int(_) | Self::Float(..) if !is_minus => Some(self.clone()),
+            Self::Int(value) => Some(Self::Int(-value)),
+            Self::Float(value, exact, plain) => {
+                Some(Self::Float(-value, exact.map(Exact::negated), plain.as_ref().and_then(negated)))
+            }
+            _ => None,
+        }
+    }
+
     /// What it stands for beside a float of 32 bits. As in DuckDB, a literal with an exponent stays a double.
     pub fn as_float32(&self) -> Option<f32> {
         match self {
@@ -74,17 +90,9 @@ impl Operand {
                 let inner = Self::parse(tokens, depth + 1)?;
                 return tokens.expect(")").map(|()| inner);
             }
-            Token::Symbol(sign @ ("-" | "+")) => match (sign, Self::parse(tokens, depth + 1)?) {
-                ("-", Self::Literal(Literal::Int(value))) => Literal::Int(-value),
-                ("-", Self::Literal(Literal::Float(value, exact, plain))) => {
-                    let negated = |plain: String| match plain.strip_prefix('-') {
-                        Some(unsigned) => Some(unsigned.to_owned()),
-                        None => decimal::plain(&format!("-{plain}")),
-                    };
-                    Literal::Float(-value, exact.map(Exact::negated), plain.and_then(negated))
-                }
-                (_, Self::Literal(number @ (Literal::Int(_) | Literal::Float(..)))) => number,
-                _ => return Err(Error::unsupported()),
+            Token::Symbol(sign @ ("-" | "+")) => match Self::parse(tokens, depth + 1)? {
+                Self::Literal(literal) => literal.with_sign(sign == "-").ok_or_else(Error::unsupported)?,
+                Self::Column(_) => return Err(Error::unsupported()),
             },
             Token::Word(function) if tokens.is("(") => return Err(here.unexpected(function)),
             Token::Word(_) if here.is("NULL") => Literal::Null,
@@ -125,18 +133,28 @@ fn parse_number(text: &str) -> Literal {
     }
 }
 
-/// Reads the rest of a column's name, which may be qualified as in `cores.core`.
+/// Reads the rest of a column's name, which may be qualified as in `cores.core` or `other.cores.core`.
 fn parse_column(first: &str, tokens: &mut Tokens) -> Result<Operand, Error> {
-    if !tokens.eat(".")? {
-        return Ok(Operand::Column(first.to_owned()));
+    let mut name = first.to_owned();
+    while tokens.eat(".")? {
+        name.push('.');
+        match tokens.peek() {
+            Token::Word(next) => name += next,
+            Token::QuotedName(next) => name += next,
+            _ => return Err(tokens.expected("a column's name")),
+        }
+        tokens.advance()?;
     }
-    let name = match tokens.peek() {
-        Token::Word(second) => format!("{first}.{second}"),
-        Token::QuotedName(second) => format!("{first}.{second}"),
-        _ => return Err(tokens.expected("a column's name")),
-    };
-    tokens.advance()?;
     Ok(Operand::Column(name))
+}
+
+/// The field of a column that an expression names.
+pub fn field_named<'a>(name: &str, fields: &'a [Field]) -> Result<&'a Field, Error> {
+    let visible = || fields.iter().filter(|field| field.is_visible());
+    visible().find(|field| field.name == name).ok_or_else(|| {
+        let names: Vec<_> = visible().map(|field| field.name.as_str()).collect();
+        Error(format!("unknown column `{name:.200}`; the columns are: {}", names.join(", ")))
+    })
 }
 
 /// The literals of an `IN`. They are kept as their text, which is far smaller than any parsed form, until the type of
@@ -178,7 +196,10 @@ fn read_list(tokens: &mut Tokens, mut visit: impl FnMut(Literal) -> Result<(), E
 impl fmt::Display for Operand {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Column(name) => write!(f, "`{name:.200}`"),
+            Self::Column(name) => match name.strip_suffix('\0') {
+                Some(computed) => f.write_str(computed),
+                None => write!(f, "`{name:.200}`"),
+            },
             Self::Literal(Literal::Null) => f.write_str("NULL"),
             Self::Literal(Literal::Bool(value)) => value.fmt(f),
             Self::Literal(Literal::Int(value)) => value.fmt(f),

@@ -1,84 +1,36 @@
-//! From text to a [`Condition`], by recursive descent. The loosest operators come first:
+//! From text to an [`Expression`], by recursive descent. The loosest operators come first:
 //!
 //! ```text
 //! disjunction = conjunction { OR conjunction }
 //! conjunction = negation { AND negation }
 //! negation    = NOT negation | test
 //! test        = comparison { IS [NOT] (NULL | TRUE | FALSE) | NOT NULL }
-//! comparison  = primary [ operator operand | [NOT] IN list | [NOT] BETWEEN operand AND operand ]
-//! primary     = "(" disjunction ")" | operand
+//! comparison  = sum [ operator sum | [NOT] IN list | [NOT] BETWEEN sum AND sum ]
+//! sum         = product { ("+" | "-") product }
+//! product     = signed { ("*" | "/") signed }
+//! signed      = ("+" | "-") signed | primary
+//! primary     = "(" disjunction ")" | (ABS | COALESCE) "(" disjunction { "," disjunction } ")" | operand
 //! ```
 
-use std::collections::BTreeSet;
-
-use super::error::Error;
-use super::operand::{List, Literal, MOST_DEPTH, Operand};
-use super::scalar::Operator;
-use super::tokens::{Token, Tokens};
+use crate::error::Error;
+use crate::expression::{Expression, Function, Operation, Sign};
+use crate::operand::{List, MOST_DEPTH, Operand};
+use crate::scalar::Operator;
+use crate::tokens::{Token, Tokens};
 
 const MOST_BYTES: usize = 1 << 20;
 /// Each operator costs a pass over the rows, so their number is bounded.
 const MOST_OPERATORS: usize = 2_000;
 
-/// A filter as it was written.
-#[derive(Clone, Debug)]
-pub enum Condition {
-    All(Vec<Condition>),
-    Any(Vec<Condition>),
-    Not(Box<Condition>),
-    /// Whether a condition is true, false or (for `None`) unknown. This is never unknown itself.
-    Is(Box<Condition>, Option<bool>),
-    IsNull(Operand),
-    Compare(Operand, Operator, Operand),
-    In(Operand, List),
-}
-
-impl Condition {
-    pub fn collect_columns<'a>(&'a self, names: &mut BTreeSet<&'a str>) {
-        let name = |operand: &'a Operand| match operand {
-            Operand::Column(name) => Some(name.as_str()),
-            Operand::Literal(_) => None,
-        };
-        match self {
-            Self::All(parts) | Self::Any(parts) => parts.iter().for_each(|part| part.collect_columns(names)),
-            Self::Not(inner) | Self::Is(inner, _) => inner.collect_columns(names),
-            Self::IsNull(operand) | Self::In(operand, _) => names.extend(name(operand)),
-            Self::Compare(left, _, right) => names.extend([left, right].into_iter().filter_map(name)),
-        }
-    }
-
-    fn negated_if(self, negated: bool) -> Self {
-        if negated { Self::Not(Box::new(self)) } else { self }
-    }
-}
-
-pub fn parse(text: &str) -> Result<Condition, Error> {
+pub fn parse(text: &str) -> Result<Expression, Error> {
     if text.len() > MOST_BYTES {
         return Err(Error(format!("it is longer than {MOST_BYTES} bytes")));
     }
     let mut parser = Parser { tokens: Tokens::new(text)?, operators: 0 };
-    let term = parser.disjunction(0)?;
+    let expression = parser.disjunction(0)?;
     match parser.tokens.peek() {
-        Token::End => Ok(term.into_condition()),
+        Token::End => Ok(expression),
         extra => Err(parser.tokens.unexpected(extra)),
-    }
-}
-
-/// What a part of a filter turned out to be. Only what follows `(risk)` shows whether it is a condition.
-enum Term {
-    Operand(Operand),
-    Condition(Condition),
-}
-
-impl Term {
-    /// An operand that stands alone is a boolean.
-    fn into_condition(self) -> Condition {
-        match self {
-            Self::Operand(operand) => {
-                Condition::Compare(operand, Operator::EQUAL, Operand::Literal(Literal::Bool(true)))
-            }
-            Self::Condition(condition) => condition,
-        }
     }
 }
 
@@ -88,45 +40,43 @@ struct Parser<'a> {
 }
 
 impl Parser<'_> {
-    fn disjunction(&mut self, depth: usize) -> Result<Term, Error> {
-        self.chain("OR", Condition::Any, |parser| parser.conjunction(depth))
+    fn disjunction(&mut self, depth: usize) -> Result<Expression, Error> {
+        self.chain(&[("OR", ())], |_| Operation::Any, |parser| parser.conjunction(depth))
     }
 
-    fn conjunction(&mut self, depth: usize) -> Result<Term, Error> {
-        self.chain("AND", Condition::All, |parser| parser.negation(depth))
+    fn conjunction(&mut self, depth: usize) -> Result<Expression, Error> {
+        self.chain(&[("AND", ())], |_| Operation::All, |parser| parser.negation(depth))
     }
 
-    /// Reads parts that are joined by `keyword` into one flat list, so that a long chain is not a deep tree.
-    fn chain(
+    /// Reads one part, or several that are joined by any of some operators.
+    fn chain<S: Copy>(
         &mut self,
-        keyword: &str,
-        join: fn(Vec<Condition>) -> Condition,
-        part: impl Fn(&mut Self) -> Result<Term, Error>,
-    ) -> Result<Term, Error> {
-        let first = part(self)?;
-        if !self.tokens.is(keyword) {
-            return Ok(first);
+        operators: &[(&str, S)],
+        join: fn(Vec<S>) -> Operation,
+        part: impl Fn(&mut Self) -> Result<Expression, Error>,
+    ) -> Result<Expression, Error> {
+        let mut parts = vec![part(self)?];
+        let mut signs = Vec::new();
+        while let Some(&(operator, sign)) = operators.iter().find(|(operator, _)| self.tokens.is(operator)) {
+            self.operator(operator)?;
+            signs.push(sign);
+            parts.push(part(self)?);
         }
-        let mut parts = vec![first.into_condition()];
-        while self.operator(keyword)? {
-            parts.push(part(self)?.into_condition());
-        }
-        Ok(Term::Condition(join(parts)))
+        Ok(if signs.is_empty() { parts.remove(0) } else { Expression::Operation(join(signs), parts) })
     }
 
-    fn negation(&mut self, depth: usize) -> Result<Term, Error> {
+    fn negation(&mut self, depth: usize) -> Result<Expression, Error> {
         if depth > MOST_DEPTH {
             return Err(Error::too_deep(MOST_DEPTH));
         }
         if self.operator("NOT")? {
-            let inner = self.negation(depth + 1)?.into_condition();
-            return Ok(Term::Condition(Condition::Not(Box::new(inner))));
+            return Ok(negated_if(true, self.negation(depth + 1)?));
         }
         self.test(depth)
     }
 
-    fn test(&mut self, depth: usize) -> Result<Term, Error> {
-        let mut term = self.comparison(depth)?;
+    fn test(&mut self, depth: usize) -> Result<Expression, Error> {
+        let mut expression = self.comparison(depth)?;
         // Each `IS` wraps all that came before it, so the tree can be deeper than the text is nested.
         while self.tokens.is("IS") || self.tokens.is("NOT") {
             let has_is = self.operator("IS")?;
@@ -144,53 +94,86 @@ impl Parser<'_> {
                     "IN, BETWEEN or NULL"
                 }));
             };
-            let condition = match (term, truth) {
-                (Term::Operand(operand), None) => Condition::IsNull(operand),
-                (term, truth) => Condition::Is(Box::new(term.into_condition()), truth),
-            };
-            if height(&condition) > MOST_DEPTH {
+            let test = Expression::Operation(Operation::Is(truth), vec![expression]);
+            if height(&test) > MOST_DEPTH {
                 return Err(Error::too_deep(MOST_DEPTH));
             }
-            term = Term::Condition(condition.negated_if(negated));
+            expression = negated_if(negated, test);
         }
-        Ok(term)
+        Ok(expression)
     }
 
-    fn comparison(&mut self, depth: usize) -> Result<Term, Error> {
-        let left = match self.primary(depth)? {
-            Term::Operand(operand) => operand,
-            condition => return self.refuse_more_operators().map(|()| condition),
-        };
+    fn comparison(&mut self, depth: usize) -> Result<Expression, Error> {
+        let left = self.sum(depth)?;
         let negated = self.negates_membership()?;
         let condition = if self.operator("IN")? {
-            Condition::In(left, List::parse(&mut self.tokens)?)
+            Expression::Operation(Operation::In(List::parse(&mut self.tokens)?), vec![left])
         } else if self.operator("BETWEEN")? {
-            let low = Operand::parse(&mut self.tokens, depth)?;
+            let low = self.sum(depth)?;
             self.tokens.expect("AND")?;
-            let high = Operand::parse(&mut self.tokens, depth)?;
-            Condition::All(vec![
-                Condition::Compare(left.clone(), Operator::AT_LEAST, low),
-                Condition::Compare(left, Operator::AT_MOST, high),
-            ])
+            Expression::Operation(Operation::Between, vec![left, low, self.sum(depth)?])
         } else if let Token::Symbol(symbol) = *self.tokens.peek()
             && let Some(operator) = Operator::from_symbol(symbol)
         {
             self.operator(symbol)?;
-            Condition::Compare(left, operator, Operand::parse(&mut self.tokens, depth)?)
+            Expression::Operation(Operation::Compare(operator), vec![left, self.sum(depth)?])
         } else {
-            return self.refuse_more_operators().map(|()| Term::Operand(left));
+            return Ok(left);
         };
-        self.refuse_more_operators()?;
-        Ok(Term::Condition(condition.negated_if(negated)))
+        Ok(negated_if(negated, condition))
     }
 
-    fn primary(&mut self, depth: usize) -> Result<Term, Error> {
-        if !self.tokens.eat("(")? {
-            return Operand::parse(&mut self.tokens, depth).map(Term::Operand);
+    fn sum(&mut self, depth: usize) -> Result<Expression, Error> {
+        self.chain(&[("+", Sign::Plus), ("-", Sign::Minus)], arithmetic, |parser| parser.product(depth))
+    }
+
+    fn product(&mut self, depth: usize) -> Result<Expression, Error> {
+        self.chain(&[("*", Sign::Times), ("/", Sign::Over)], arithmetic, |parser| parser.signed(depth))
+    }
+
+    fn signed(&mut self, depth: usize) -> Result<Expression, Error> {
+        if depth > MOST_DEPTH {
+            return Err(Error::too_deep(MOST_DEPTH));
         }
-        let inner = self.disjunction(depth + 1)?;
-        self.tokens.expect(")")?;
-        Ok(inner)
+        let is_negated = self.tokens.eat("-")?;
+        if !is_negated && !self.tokens.eat("+")? {
+            return self.primary(depth);
+        }
+        let inner = self.signed(depth + 1)?;
+        if let Expression::Operand(Operand::Literal(literal)) = &inner
+            && let Some(number) = literal.with_sign(is_negated)
+        {
+            return Ok(Expression::literal(number));
+        }
+        self.count(1)?;
+        let function = if is_negated { Function::Negate } else { Function::Arithmetic(Vec::new()) };
+        Ok(Expression::Operation(Operation::Compute(function), vec![inner]))
+    }
+
+    fn primary(&mut self, depth: usize) -> Result<Expression, Error> {
+        let expression = if self.tokens.eat("(")? {
+            self.disjunction(depth + 1)?
+        } else if self.calls("ABS")? {
+            Expression::Operation(Operation::Compute(Function::Abs), vec![self.disjunction(depth + 1)?])
+        } else if self.calls("COALESCE")? {
+            let mut parts = vec![self.disjunction(depth + 1)?];
+            while self.operator(",")? {
+                parts.push(self.disjunction(depth + 1)?);
+            }
+            Expression::Operation(Operation::Compute(Function::Coalesce), parts)
+        } else {
+            return Operand::parse(&mut self.tokens, depth).map(Expression::Operand);
+        };
+        self.tokens.expect(")").map(|()| expression)
+    }
+
+    /// Moves past the name of a function and its opening parenthesis. Without that, the name is a column's.
+    fn calls(&mut self, name: &str) -> Result<bool, Error> {
+        if !self.tokens.is(name) {
+            return Ok(false);
+        }
+        let mut ahead = self.tokens.clone();
+        Ok(ahead.eat(name)? && ahead.is("(") && self.operator(name)? && self.tokens.eat("(")?)
     }
 
     /// Moves past a `NOT` that comes before `IN` or `BETWEEN`.
@@ -199,33 +182,34 @@ impl Parser<'_> {
         Ok(ahead.eat("NOT")? && (ahead.is("IN") || ahead.is("BETWEEN")) && self.operator("NOT")?)
     }
 
-    /// Arithmetic, and comparing the outcomes of comparisons, are SQL but are not in this language.
-    fn refuse_more_operators(&self) -> Result<(), Error> {
-        match self.tokens.peek() {
-            Token::Symbol(symbol) if !matches!(*symbol, ")" | "," | "(" | ".") => Err(Error::unsupported()),
-            _ => Ok(()),
-        }
-    }
-
     /// Moves past the operator `wanted`, if it is next, and counts it.
     fn operator(&mut self, wanted: &str) -> Result<bool, Error> {
         let found = self.tokens.eat(wanted)?;
-        self.operators += usize::from(found);
+        self.count(found.into()).map(|()| found)
+    }
+
+    fn count(&mut self, operators: usize) -> Result<(), Error> {
+        self.operators += operators;
         if self.operators > MOST_OPERATORS {
             return Err(Error(format!(
                 "it has more than {MOST_OPERATORS} operators; a long list belongs in IN (...)"
             )));
         }
-        Ok(found)
+        Ok(())
     }
 }
 
-/// How many `IS` and other operators lie on the longest path down from `condition`.
-fn height(condition: &Condition) -> usize {
-    match condition {
-        Condition::All(parts) | Condition::Any(parts) => 1 + parts.iter().map(height).max().unwrap_or(0),
-        Condition::Is(inner, _) => 1 + height(inner),
-        Condition::Not(inner) => height(inner),
-        Condition::IsNull(_) | Condition::Compare(..) | Condition::In(..) => 0,
-    }
+fn arithmetic(signs: Vec<Sign>) -> Operation {
+    Operation::Compute(Function::Arithmetic(signs))
+}
+
+fn negated_if(negated: bool, expression: Expression) -> Expression {
+    if negated { Expression::Operation(Operation::Not, vec![expression]) } else { expression }
+}
+
+/// How many `IS`, `AND` and `OR` lie on the longest path down from `expression`.
+fn height(expression: &Expression) -> usize {
+    let counts =
+        matches!(expression, Expression::Operation(Operation::All | Operation::Any | Operation::Is(_), _));
+    usize::from(counts) + expression.parts().iter().map(height).max().unwrap_or(0)
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use phantom_filter::Verdicts;
 use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, decode_keys};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
@@ -64,13 +65,14 @@ impl ShardColumns<'_> {
     }
 
     /// A filter's verdicts, if this node has them from earlier.
-    pub fn cached_verdicts(&self, filter: &str) -> Option<Bitmap> {
+    pub fn cached_verdicts(&self, filter: &str) -> Option<Verdicts> {
         self.cached(Key::Verdicts(self.route.shard, digest(filter))).map(Arc::unwrap_or_clone)
     }
 
-    pub fn keep_verdicts(&self, filter: &str, verdicts: &Bitmap) {
+    pub fn keep_verdicts(&self, filter: &str, verdicts: &Verdicts) {
         let key = Key::Verdicts(self.route.shard, digest(filter));
-        self.keep(key, verdicts.clone(), size_of_val(verdicts.words()));
+        let bitmaps = 1 + usize::from(verdicts.overflowed.is_some());
+        self.keep(key, verdicts.clone(), bitmaps * size_of_val(verdicts.passing.words()));
     }
 
     /// Finds those of the `wanted` string ids that are in this shard, as their positions in the list and their indices.

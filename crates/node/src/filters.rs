@@ -2,7 +2,7 @@
 //!
 //! Filters run on a few chunks of properties at a time as they are stored, and only their verdicts, a bit each, are
 //! moved into the order of the vertices. Those that read only the snapshot share one reading of it. One that also
-//! reads other jobs' results runs by itself, on as many rows of those as are [read](crate::used) at a time.
+//! reads other jobs' results runs by itself, in a [`Scan`].
 //!
 //! Whatever is wrong with a filter is among its verdicts, and fails only its own jobs. A [`Fault`] would fail the pass.
 
@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_filter::{self as filter, Filter, Predicate};
-use phantom_format::columns::{Bitmap, Column};
+use phantom_format::columns::{Bitmap, Field};
 use phantom_format::jobs::{UsedResult, as_written};
 use phantom_protocol::memory::FILTER_WINDOW;
 use phantom_protocol::{Directory, Fault, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::ShardColumns;
-use crate::used::UsedColumns;
+use crate::scan::{Rows, Scan, properties_among};
 
 /// At most so many chunks of columns are read together before the filters run on them.
 const MOST_CHUNKS: usize = 8;
@@ -25,7 +25,7 @@ const MOST_CHUNKS: usize = 8;
 const LONGEST_REASON: usize = 1000;
 
 /// Which of a shard's vertices pass a filter, or why the filter fails on one of its rows.
-pub type Verdicts = Result<Bitmap, String>;
+pub type Verdicts = Result<filter::Verdicts, String>;
 
 /// A filter, and the results that it may read. Its text alone tells it from any other: see
 /// [`Job::bind`](phantom_format::jobs::Job::bind).
@@ -50,12 +50,6 @@ enum Prepared {
     OnResults(Filter),
     /// Why it can run on no shard.
     Refused(String),
-}
-
-/// Some vertices of one shard, and the columns that the filters name.
-struct Rows<'a> {
-    indices: &'a [u32],
-    columns: BTreeMap<&'a str, Arc<Column>>,
 }
 
 impl Filters {
@@ -111,48 +105,12 @@ impl Filters {
         used: &[UsedResult],
     ) -> Result<Verdicts, Fault> {
         let names = filter.columns_in(&shard.snapshot.fields);
-        let chunks = shard.chunks().await?;
-        let order = chunks.concat();
-        let mut used = UsedColumns::open(shard, &self.directory, used, &names, &order).await?;
-        let mut fields = shard.snapshot.filterable();
-        fields.extend(used.fields());
-        let predicate = match filter.bind(&fields) {
-            Ok(predicate) => predicate,
-            Err(error) => return Ok(Err(reason_of(&error))),
-        };
-        let (properties, fields) = properties_among(&names, shard.snapshot);
-        let mut words = vec![0; shard.vertices().div_ceil(64)];
-        for (chunk, indices) in chunks.iter().enumerate() {
-            let of_chunk = shard.properties(&fields, &chunks, chunk..chunk + 1).await?;
-            let mut done = 0;
-            while done < indices.len() {
-                let (count, columns) = used.next(indices.len() - done).await?;
-                if let Some(reason) = used.excess() {
-                    return Ok(Err(reason));
-                }
-                let mut columns = BTreeMap::from_iter(columns);
-                let cut = |column: &Arc<Column>| match count == indices.len() {
-                    true => column.clone(),
-                    false => column.take((done as u32..).take(count).map(Some)).into(),
-                };
-                columns.extend(properties.iter().copied().zip(of_chunk.iter().map(cut)));
-                let rows = Rows { indices: &indices[done..done + count], columns };
-                if let Err(error) = rows.mark(&predicate, &mut words) {
-                    return Ok(Err(reason_of(&error)));
-                }
-                done += count;
-                // Nothing else here need wait, and a run that has been stopped ends only where it does.
-                tokio::task::yield_now().await;
-            }
-        }
-        Ok(Ok(Bitmap::from_words(words, shard.vertices())))
+        let begin = |fields: &[Field]| Ok((filter.bind(fields)?, Marks::new(shard.vertices())));
+        let mark = |(predicate, marks): &mut (Predicate, Marks), rows: &Rows| marks.add(predicate, rows);
+        let scanned =
+            Scan { shard, directory: &self.directory, used, names: &names }.run(begin, mark).await?;
+        Ok(scanned.map(|(_, marks)| marks.into_verdicts()).map_err(|failure| failure.describe(reason_of)))
     }
-}
-
-/// Those of the `names` that are properties, and their positions among the snapshot's fields.
-fn properties_among<'n>(names: &'n BTreeSet<String>, snapshot: &Snapshot) -> (Vec<&'n str>, Vec<usize>) {
-    let field_of = |name: &str| snapshot.fields.iter().position(|field| field.name == name && name != "id");
-    names.iter().filter_map(|name| Some((name.as_str(), field_of(name)?))).unzip()
 }
 
 /// An error may quote much of a long filter, and is repeated for every shard in answers and checkpoints.
@@ -171,7 +129,7 @@ async fn evaluate(
     }
     let ids = if names.contains("id") { Some(shard.ids().await?) } else { None };
     let chunks = shard.chunks().await?;
-    let mut verdicts = vec![Ok(vec![0; shard.vertices().div_ceil(64)]); predicates.len()];
+    let mut verdicts = vec![Ok(Marks::new(shard.vertices())); predicates.len()];
     let (properties, fields) = properties_among(names, shard.snapshot);
     let mut window = 0..1;
     while !window.is_empty() {
@@ -185,8 +143,8 @@ async fn evaluate(
             rows.push(Rows { indices, columns });
         }
         shard.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
-            if let Ok(words) = verdict
-                && let Err(error) = rows.iter().try_for_each(|rows| rows.mark(predicate, words))
+            if let Ok(marks) = verdict
+                && let Err(error) = rows.iter().try_for_each(|rows| marks.add(predicate, rows))
             {
                 *verdict = Err(reason_of(&error));
             }
@@ -197,17 +155,39 @@ async fn evaluate(
         let count = (FILTER_WINDOW / chunk_bytes).clamp(1, MOST_CHUNKS);
         window = window.end..chunks.len().min(window.end + count);
     }
-    Ok(verdicts.into_iter().map(|words| Ok(Bitmap::from_words(words?, shard.vertices()))).collect())
+    Ok(verdicts.into_iter().map(|marks| marks.map(Marks::into_verdicts)).collect())
 }
 
-impl Rows<'_> {
-    /// Sets the bit of each of these vertices that passes, in the `words` of its shard.
-    fn mark(&self, predicate: &Predicate, words: &mut [u64]) -> Result<(), filter::Error> {
-        for row in predicate.select(self.indices.len(), |name| &self.columns[name])?.iter() {
-            let index = self.indices[row] as usize;
-            words[index / 64] |= 1 << (index % 64);
+/// A filter's verdicts on one shard, while they are being found.
+#[derive(Clone)]
+struct Marks {
+    vertices: usize,
+    passing: Vec<u64>,
+    overflowed: Option<Vec<u64>>,
+}
+
+impl Marks {
+    fn new(vertices: usize) -> Self {
+        Self { vertices, passing: vec![0; vertices.div_ceil(64)], overflowed: None }
+    }
+
+    fn add(&mut self, predicate: &Predicate, rows: &Rows) -> Result<(), filter::Error> {
+        let mark = |marked: Bitmap, words: &mut [u64]| {
+            for index in marked.iter().map(|row| rows.indices[row] as usize) {
+                words[index / 64] |= 1 << (index % 64);
+            }
+        };
+        let verdicts = predicate.verdicts(rows.indices.len(), |name| &rows.columns[name])?;
+        mark(verdicts.passing, &mut self.passing);
+        if let Some(overflowed) = verdicts.overflowed {
+            mark(overflowed, self.overflowed.get_or_insert_with(|| vec![0; self.passing.len()]));
         }
         Ok(())
+    }
+
+    fn into_verdicts(self) -> filter::Verdicts {
+        let bitmap = |words| Bitmap::from_words(words, self.vertices);
+        filter::Verdicts { passing: bitmap(self.passing), overflowed: self.overflowed.map(bitmap) }
     }
 }
 

@@ -1,11 +1,11 @@
-//! Turns what a job says in its user's terms, `where`, `sources` and `sources_where`, into places in this node's shards.
+//! Turns what a job says in its user's terms, its sources and its expressions, into places and values in this node's shards.
 //!
 //! The [`Lookups`] are kept shard by shard, so that they can go into a checkpoint and mean the same on any layout.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use phantom_algorithms::Input;
+use phantom_algorithms::{Input, Readings, Registry, Stops};
 use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job, UsedResult};
 use phantom_protocol::{Directory, Fault, LaneSet, check_sampled_ids};
@@ -15,16 +15,19 @@ use crate::context::Context;
 use crate::filters::{Condition, Verdicts};
 use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
+use crate::measures::Measuring;
 use crate::run::Routes;
 
 /// Filters are evaluated in batches of about this much text, so that a pass of long `IN` lists holds one at a time.
 const BATCH_TEXT: usize = 256 << 10;
 
+const WITHDRAWN: &str = "the job was withdrawn";
+
 /// A shard's position among those that the node computes on, and an index in it.
 type Place = (usize, u32);
 
 /// What the filters and sources of a pass come to in each of this node's shards. Each shard's answer numbers them as
-/// [`filters_of`] and [`sources_of`] do.
+/// [`filters_of`] and [`sources_of`] do, and has the jobs' measures in order.
 pub struct Lookups(Vec<Answer>);
 
 /// The distinct filters of some jobs in order, each with the results that it reads.
@@ -39,11 +42,14 @@ fn sources_of(jobs: &[Job]) -> Vec<&Id> {
 
 impl Lookups {
     /// Takes lookups from a checkpoint, unless they cannot be those of these jobs.
-    pub fn checked(by_shard: Vec<Answer>, jobs: &[Job]) -> Option<Self> {
+    pub fn checked(by_shard: Vec<Answer>, jobs: &[Job], algorithms: Registry) -> Option<Self> {
+        let measures: usize = jobs.iter().map(|job| algorithms.measures(job).len()).sum();
         let filters = filters_of(jobs).len();
         let sources = sources_of(jobs).len();
         let fits = |shard: &Answer| {
-            shard.verdicts.len() == filters && shard.found.iter().all(|&(source, _)| source < sources)
+            shard.verdicts.len() == filters
+                && shard.measurements.len() == measures
+                && shard.found.iter().all(|&(source, _)| source < sources)
         };
         by_shard.iter().all(fits).then_some(Self(by_shard))
     }
@@ -53,7 +59,7 @@ impl Lookups {
     }
 
     /// Each job's input to the engine.
-    pub fn inputs(&self, jobs: &[Job], graph: &LocalGraph) -> Vec<Input> {
+    pub fn inputs(&self, jobs: &[Job], graph: &LocalGraph, algorithms: Registry) -> Vec<Input> {
         let filters = filters_of(jobs).into_keys().enumerate();
         let selections: BTreeMap<_, _> =
             filters.map(|(number, text)| (text, self.select(number, graph))).collect();
@@ -62,17 +68,35 @@ impl Lookups {
         for (position, shard) in self.0.iter().enumerate() {
             places.extend(shard.found.iter().map(|&(source, index)| (sources[source], (position, index))));
         }
+        let mut measures = 0..0;
         let input = |job: &Job| {
-            let selection = job.filter.as_deref().map(|filter| selections[filter].vertices.clone());
-            let within_graph = |picked: &Selection| match &selection {
-                Some(graph) => picked.vertices.iter().zip(&**graph).map(|(a, b)| a.intersection(b)).collect(),
-                None => picked.vertices.to_vec(),
+            let [graph_filter, source_filter, stop_filter] =
+                [&job.filter, &job.sources_where, &job.stop_where]
+                    .map(|text| Some(&selections[text.as_deref()?]));
+            let selection = graph_filter.map(|it| it.vertices.clone());
+            let within_graph = |shards: &[Bitmap]| match &selection {
+                Some(graph) => shards.iter().zip(&**graph).map(|(a, b)| a.intersection(b)).collect(),
+                None => shards.to_vec(),
             };
+            // The graph's filter is needed at every vertex, and that of the sources only within the graph.
+            let overflowed = |filter: Option<&Selection>| filter?.overflowed.clone();
+            let has_overflowed = overflowed(graph_filter).is_some()
+                || overflowed(source_filter)
+                    .is_some_and(|it| within_graph(&it).iter().any(|it| it.count() > 0));
+            measures = measures.end..measures.end + algorithms.measures(job).len();
+            let (readings, failures): (Vec<_>, Vec<_>) = measures.clone().map(|it| self.readings(it)).unzip();
+            let failures = job.filters().map(|filter| selections[filter].failure.clone()).chain(failures);
+            let overflow = has_overflowed.then(|| phantom_filter::Error::overflow().to_string());
             Input {
-                source_set: job.sources_where.as_deref().map(|filter| within_graph(&selections[filter])),
+                source_set: source_filter.map(|it| within_graph(&it.vertices)),
                 selection,
                 sources: job.sources.iter().flatten().map(|source| places.get(source).copied()).collect(),
-                failure: job.filters().find_map(|filter| selections[filter].failure.clone()),
+                stops: stop_filter.map(|it| Stops {
+                    certain: it.vertices.clone(),
+                    doubtful: it.overflowed.clone().unwrap_or_else(|| self.bitmaps(graph, |_| None)),
+                }),
+                readings,
+                failure: failures.flatten().next().or(overflow),
                 job: job.clone(),
             }
         };
@@ -80,12 +104,27 @@ impl Lookups {
     }
 
     fn select(&self, filter: usize, graph: &LocalGraph) -> Selection {
-        let verdicts = self.0.iter().map(|shard| &shard.verdicts[filter]);
-        let failure = verdicts.clone().find_map(|verdicts| verdicts.clone().err());
-        let shards = verdicts.zip(graph.layout.numbering.sizes());
-        let vertices =
-            shards.map(|(verdicts, size)| verdicts.clone().unwrap_or_else(|_| Bitmap::zeros(size)));
-        Selection { vertices: Arc::new(vertices.collect()), failure }
+        let passing = |shard: &Answer| Some(shard.verdicts[filter].as_ref().ok()?.passing.clone());
+        let overflowed = |shard: &Answer| shard.verdicts[filter].as_ref().ok()?.overflowed.clone();
+        Selection {
+            vertices: self.bitmaps(graph, passing),
+            overflowed: self.0.iter().find_map(overflowed).map(|_| self.bitmaps(graph, overflowed)),
+            failure: self.0.iter().find_map(|shard| shard.verdicts[filter].clone().err()),
+        }
+    }
+
+    /// A bitmap for each shard, which is empty unless one is picked from its answer.
+    fn bitmaps(&self, graph: &LocalGraph, pick: impl Fn(&Answer) -> Option<Bitmap>) -> Arc<Vec<Bitmap>> {
+        let shards = self.0.iter().zip(graph.layout.numbering.sizes());
+        Arc::new(shards.map(|(shard, size)| pick(shard).unwrap_or_else(|| Bitmap::zeros(size))).collect())
+    }
+
+    /// One measure's records, or none and why it fails.
+    fn readings(&self, measure: usize) -> (Readings, Option<String>) {
+        match self.0.iter().map(|shard| shard.measurements[measure].clone()).collect() {
+            Ok(shards) => (Readings(shards), None),
+            Err(reason) => (Readings::default(), Some(reason)),
+        }
     }
 }
 
@@ -93,6 +132,8 @@ impl Lookups {
 struct Selection {
     /// For each shard, those that pass it. There are none in a shard where it fails.
     vertices: Arc<Vec<Bitmap>>,
+    /// For each shard, those that an overflow leaves in doubt, if there are any on this node.
+    overflowed: Option<Arc<Vec<Bitmap>>>,
     /// Why it fails on some row, if it does.
     failure: Option<String>,
 }
@@ -107,7 +148,7 @@ pub struct InputReader<'a> {
 }
 
 impl InputReader<'_> {
-    /// A filter that only `withdrawn` lanes have is not evaluated, since the results that it reads may be gone.
+    /// An expression that only `withdrawn` lanes have is not evaluated, since the results that it reads may be gone.
     pub async fn look_up(
         &self,
         jobs: &[Job],
@@ -118,9 +159,28 @@ impl InputReader<'_> {
         let mut verdicts = self.select(&filters_of(open.map(|(_, job)| job)), directory).await?;
         let mut shards = self.locate(&sources_of(jobs)).await?;
         for filter in filters_of(jobs).into_keys() {
-            let skipped = || vec![Err("the job was withdrawn".to_owned()); shards.len()];
+            let skipped = || vec![Err(WITHDRAWN.to_owned()); shards.len()];
             let by_shard = verdicts.remove(filter).unwrap_or_else(skipped);
             shards.iter_mut().zip(by_shard).for_each(|(shard, verdicts)| shard.verdicts.push(verdicts));
+        }
+        for (lane, job) in jobs.iter().enumerate() {
+            for measure in self.node.config.algorithms.measures(job) {
+                let measuring = Measuring {
+                    snapshot: self.graph.snapshot.clone(),
+                    measure,
+                    used: job.used.clone(),
+                    directory: directory.clone(),
+                    sharing: self.sharing,
+                };
+                let by_shard = match withdrawn.contains(lane) {
+                    true => vec![Err(WITHDRAWN.to_owned()); shards.len()],
+                    false => measuring.run(self.node, &self.routes).await?,
+                };
+                shards
+                    .iter_mut()
+                    .zip(by_shard)
+                    .for_each(|(shard, measured)| shard.measurements.push(measured));
+            }
         }
         Ok(Lookups(shards))
     }
@@ -181,6 +241,8 @@ impl InputReader<'_> {
         let mut numbers_of_texts = Vec::new();
         for (number, id) in ids.iter().enumerate() {
             match id {
+                // A job that skips missing sources may name ids of the wrong type.
+                _ if matches!(id, Id::Text(_)) != self.graph.snapshot.text_ids => {}
                 Id::Int(key) => drop(keys.insert(*key, number)),
                 Id::Text(text) => {
                     texts.push(text.clone());

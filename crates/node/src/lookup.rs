@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::Bitmap;
+use phantom_format::jobs::Measured;
 use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
 use phantom_protocol::{Directory, Fault, Route, Snapshot};
 use phantom_runtime::memory;
@@ -19,6 +20,7 @@ use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Filters, Verdicts};
 use crate::holders::{self, ask_holders};
+use crate::measures::Measurement;
 
 /// Preparing a filter takes up to this much for each byte of its text, since two of those can be a member of a list.
 const PREPARING_BYTES_A_LETTER: usize = 8;
@@ -42,6 +44,8 @@ pub struct Answer {
     pub verdicts: Vec<Verdicts>,
     /// The question's ids that are in this shard, as their positions in the question and their indices in the shard.
     pub found: Vec<(usize, u32)>,
+    /// For each measure of the pass. The node that asks adds these itself.
+    pub measurements: Vec<Measurement>,
 }
 
 /// A question about some shards, on its way to a node that stores them.
@@ -51,10 +55,11 @@ struct Lookup {
     routes: Vec<Route>,
 }
 
-/// An [`Answer`] on its way back. The bitmap of each filter that did not fail is in the bulk, in order.
+/// An [`Answer`] on its way back. The bitmaps of each filter that did not fail are in the bulk, in order.
 #[derive(Serialize, Deserialize)]
 struct PackedAnswer {
-    failures: Vec<Option<String>>,
+    /// For each filter, whether it has overflowed in any row, or why it has failed.
+    filters: Vec<Result<bool, String>>,
     found: Vec<(usize, u32)>,
 }
 
@@ -106,7 +111,7 @@ impl Question {
         }
         let columns = self.columns(node, route);
         let verdicts = self.filters.iter().map(|filter| columns.cached_verdicts(&filter.text).map(Ok));
-        Some(Answer { verdicts: verdicts.collect::<Option<_>>()?, found: Vec::new() })
+        Some(Answer { verdicts: verdicts.collect::<Option<_>>()?, ..Answer::default() })
     }
 
     async fn answer_here(&self, node: &Arc<Context>, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
@@ -123,7 +128,7 @@ impl Question {
             node.workers.drive(async move {
                 let columns = question.columns(&context, &route);
                 let verdicts = filters.select(&columns).await?;
-                Ok(Answer { verdicts, found: columns.locate(&question.ids).await? })
+                Ok(Answer { verdicts, found: columns.locate(&question.ids).await?, measurements: Vec::new() })
             })
         };
         let at_once = routes.len().div_ceil(SHARDS_FOR_ONE_AT_ONCE).min(node.workers.threads());
@@ -165,24 +170,34 @@ fn pack(answers: Vec<Answer>) -> (Vec<PackedAnswer>, Vec<Bytes>) {
 impl Answer {
     /// The form in which a checkpoint keeps it.
     pub fn encode(&self) -> Vec<u8> {
+        let failures = Vec::from_iter(self.measurements.iter().map(|it| it.as_ref().err()));
         let (packed, bitmaps) = self.pack();
-        let mut bytes = postcard::to_stdvec(&packed).expect("any lists can be written");
+        let mut bytes = postcard::to_stdvec(&(packed, failures)).expect("any lists can be written");
+        self.measurements.iter().flatten().for_each(|measured| measured.put(&mut bytes));
         bytes.extend_from_slice(&bitmaps);
         bytes
     }
 
     /// The inverse of [`encode`](Self::encode), for a shard of so many vertices.
     pub fn decode(bytes: &[u8], vertices: usize) -> Option<Self> {
-        let (packed, bitmaps) = postcard::take_from_bytes::<PackedAnswer>(bytes).ok()?;
-        packed.unpack(bitmaps, vertices)
+        let ((packed, failures), mut rest): ((PackedAnswer, Vec<Option<String>>), _) =
+            postcard::take_from_bytes(bytes).ok()?;
+        let measurement = |failure| match failure {
+            Some(reason) => Some(Err(reason)),
+            None => Some(Ok(Measured::take(&mut rest, vertices)?.into())),
+        };
+        let measurements = failures.into_iter().map(measurement).collect::<Option<_>>()?;
+        Some(Self { measurements, ..packed.unpack(rest, vertices)? })
     }
 
     fn pack(&self) -> (PackedAnswer, Bytes) {
-        let words = self.verdicts.iter().flatten().flat_map(Bitmap::words);
-        let failures = self.verdicts.iter().map(|verdicts| verdicts.as_ref().err().cloned()).collect();
+        let bitmaps =
+            self.verdicts.iter().flatten().flat_map(|it| [&it.passing].into_iter().chain(&it.overflowed));
+        let outline =
+            |verdicts: &Verdicts| verdicts.as_ref().map(|it| it.overflowed.is_some()).map_err(String::clone);
         (
-            PackedAnswer { failures, found: self.found.clone() },
-            words.flat_map(|word| word.to_le_bytes()).collect(),
+            PackedAnswer { filters: self.verdicts.iter().map(outline).collect(), found: self.found.clone() },
+            bitmaps.flat_map(Bitmap::words).flat_map(|word| word.to_le_bytes()).collect(),
         )
     }
 }
@@ -191,18 +206,26 @@ impl PackedAnswer {
     fn unpack(self, bitmaps: &[u8], vertices: usize) -> Option<Answer> {
         let (words, rest) = bitmaps.as_chunks();
         let mut words = words.iter().copied().map(u64::from_le_bytes);
+        let mut bitmap = || {
+            let words = (0..vertices.div_ceil(64)).map(|_| words.next()).collect::<Option<_>>()?;
+            Some(Bitmap::from_words(words, vertices))
+        };
         let mut verdicts = Vec::new();
-        for failure in self.failures {
-            verdicts.push(match failure {
-                Some(reason) => Err(reason),
-                None => {
-                    let words = (0..vertices.div_ceil(64)).map(|_| words.next()).collect::<Option<_>>()?;
-                    Ok(Bitmap::from_words(words, vertices))
-                }
+        for filter in self.filters {
+            verdicts.push(match filter {
+                Err(reason) => Err(reason),
+                Ok(has_overflowed) => Ok(phantom_filter::Verdicts {
+                    passing: bitmap()?,
+                    overflowed: if has_overflowed { Some(bitmap()?) } else { None },
+                }),
             });
         }
         let is_all_read = words.next().is_none() && rest.is_empty();
         let is_in_shard = self.found.iter().all(|&(_, index)| (index as usize) < vertices);
-        (is_all_read && is_in_shard).then_some(Answer { verdicts, found: self.found })
+        (is_all_read && is_in_shard).then_some(Answer {
+            verdicts,
+            found: self.found,
+            measurements: Vec::new(),
+        })
     }
 }

@@ -161,6 +161,9 @@ pub struct Answer {
     pub rows: u64,
     /// The sources that the algorithm sampled.
     pub sampled: Vec<Id>,
+    /// The sources that the job left out, because they are unknown or filtered out.
+    #[serde(default)]
+    pub skipped: Vec<Id>,
     /// How many iterations ran, if the job left that open. Every node says the same.
     #[serde(default)]
     pub iterations: Option<u64>,
@@ -170,9 +173,12 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// The length of each sampled id that is a string.
+    /// The length of each sampled or skipped id that is a string.
     pub fn lengths_of_ids(&self) -> impl Iterator<Item = usize> {
-        self.sampled.iter().filter_map(|id| if let Id::Text(text) = id { Some(text.len()) } else { None })
+        self.sampled
+            .iter()
+            .chain(&self.skipped)
+            .filter_map(|id| if let Id::Text(text) = id { Some(text.len()) } else { None })
     }
 }
 

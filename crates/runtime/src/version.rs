@@ -10,7 +10,7 @@ pub const NODE_FOLDER: Format = Format { name: "node folder", oldest: 1, current
 /// The pieces of a shard: keys, string ids, topology, the order of rows and property columns.
 pub const SHARD: Format = Format { name: "shard", oldest: 1, current: 1 };
 /// One job's output for one shard. Clients read it too.
-pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 2 };
+pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 3 };
 /// The catalogue in any store or backup: its head, its log, and the coordinator's records in that log.
 pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 7 };
 /// The `cluster.json` in the folder of a local cluster.

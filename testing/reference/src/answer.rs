@@ -7,6 +7,7 @@ use phantom_format::jobs::Id;
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Graph, Vertex};
+use crate::value::compare_floats;
 
 /// The promised accuracy of ranks and scores.
 pub(crate) const RELATIVE_ERROR: f64 = 1e-6;
@@ -49,6 +50,8 @@ pub(crate) enum Values {
         values: Vec<f64>,
         floor: f64,
     },
+    /// Each is NULL, or a float and the error that it may have.
+    Bounded(Vec<Option<(f64, f64)>>),
 }
 
 /// The right answer to one job.
@@ -120,6 +123,7 @@ impl Answer<'_> {
             Values::Labels(labels) => label(labels[vertex]),
             Values::LabelsOrNulls(labels) => labels[vertex].map_or(Cell::Null, label),
             Values::Reals { values, .. } => Cell::Real(values[vertex]),
+            Values::Bounded(values) => values[vertex].map_or(Cell::Null, |(value, _)| Cell::Real(value)),
         }
     }
 
@@ -129,6 +133,9 @@ impl Answer<'_> {
             (Values::Reals { values, floor }, Cell::Real(found)) => {
                 (found - values[vertex]).abs() <= RELATIVE_ERROR * values[vertex].max(*floor)
             }
+            (Values::Bounded(values), Cell::Real(found)) => values[vertex].is_some_and(|(value, error)| {
+                compare_floats(*found, value).is_eq() || value.is_finite() && (found - value).abs() <= error
+            }),
             _ => *found == self.cell(values, vertex),
         };
         found.len() == self.table.columns.len() && self.table.columns.iter().zip(found).all(is_right)

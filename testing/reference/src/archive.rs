@@ -32,13 +32,14 @@ impl<'g> Archive<'g> {
         let (subgraph, job) = Subgraph::of(self.graph, job, &Used::default())?;
         let mut hash = self.graph_hash.clone();
         (&subgraph.selected, &job.algorithm, job.sources.as_deref(), &job.params).hash(&mut hash);
+        subgraph.stops.iter().for_each(|stops| stops.hash(&mut hash));
         let file = self.folder.join(format!("{:016x}", hash.finish()));
 
         // A file that is torn, or still being written, does not decode.
         if let Some(table) = fs::read(&file).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
             return Ok(Answer { graph: self.graph, table });
         }
-        let answer = solve_on(&subgraph, &job)?;
+        let answer = solve_on(&subgraph, &job, &Default::default())?;
         fs::write(file, postcard::to_stdvec(&answer.table)?)?;
         Ok(answer)
     }

@@ -84,8 +84,15 @@ fn read_properties(
     numbering: &Numbering,
 ) -> Result<Vec<Property>> {
     let is_listed = Mutex::new(vec![false; numbering.len()]);
-    let properties: Vec<_> =
-        fields.iter().map(|_| Mutex::new(PropertyBuilder::new(numbering.len()))).collect();
+    let example = |field: &columns::Field| match field.kind {
+        Kind::Float => value(field, columns::Value::Float(0.0)),
+        Kind::Text | Kind::Bytes => "".into(),
+        _ => value(field, columns::Value::Int(0)),
+    };
+    let properties: Vec<_> = fields
+        .iter()
+        .map(|field| Mutex::new(PropertyBuilder::new(numbering.len(), example(field))))
+        .collect();
     chunks.try_for_each(|chunk| {
         let Chunk::Vertices { ids, columns } = chunk? else { bail!("the vertex table holds edges") };
         let ids: Vec<_> = each_id(&ids).collect();

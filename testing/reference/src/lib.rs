@@ -6,7 +6,7 @@
 //!
 //! - `source` and `input` read a whole `graph` with its `numbering` and `property` columns, and `partial` reads
 //!   only what one filter keeps.
-//! - `filter` evaluates a job's `where` over `value`s and the results that it `uses`, which gives a `subgraph`.
+//! - `filter` evaluates expressions over `value`s and the results that a job `uses`. Its `where` gives a `subgraph`.
 //! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
 //! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
 //! - `proof` checks results against conditions, for graphs whose edges do not fit in memory.

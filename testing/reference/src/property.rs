@@ -10,11 +10,18 @@ pub(crate) struct Property {
     values: Vec<Value>,
     /// For each vertex, the place of its value among those.
     places: Vec<u32>,
+    /// Any value of its type, even if it has none.
+    example: Value,
 }
 
 impl Property {
     pub fn of_each(values: Vec<Value>) -> Self {
-        Self { places: (0..values.len() as u32).collect(), values }
+        let example = values.iter().find(|&value| *value != Value::Null).cloned().unwrap_or(Value::Null);
+        Self { places: (0..values.len() as u32).collect(), values, example }
+    }
+
+    pub fn example(&self) -> &Value {
+        &self.example
     }
 
     pub fn of(&self, vertex: Vertex) -> &Value {
@@ -37,9 +44,9 @@ enum Bits {
 
 impl PropertyBuilder {
     /// Every vertex's value is NULL until it is set.
-    pub fn new(vertices: usize) -> Self {
+    pub fn new(vertices: usize, example: Value) -> Self {
         Self {
-            property: Property { values: vec![Value::Null], places: vec![0; vertices] },
+            property: Property { values: vec![Value::Null], places: vec![0; vertices], example },
             places: HashMap::default(),
         }
     }
@@ -53,11 +60,11 @@ impl PropertyBuilder {
             Value::Float(number) => Bits::Number(number.to_bits()),
             Value::Float32(number) => Bits::Number(number.to_bits().into()),
             Value::Text(bytes) => Bits::Text(bytes.clone()),
-            Value::Decimal(..) | Value::Exact(..) | Value::Instant(..) => {
+            Value::Decimal(..) | Value::Exact(..) | Value::Instant(..) | Value::Overflow => {
                 unreachable!("only a filter makes these")
             }
         };
-        let Property { values, places } = &mut self.property;
+        let Property { values, places, .. } = &mut self.property;
         places[vertex] = *self.places.entry(bits).or_insert_with(|| {
             values.push(value);
             values.len() as u32 - 1

@@ -54,7 +54,7 @@ fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
             let counts = column.as_primitive_opt::<Int64Type>().context("counts are not int64")?;
             counts.iter().map(|count| count.map_or(Cell::Null, |count| Cell::Count(count as u64))).collect()
         }
-        Values::Reals { .. } => {
+        Values::Reals { .. } | Values::Bounded(_) => {
             let reals = column.as_primitive_opt::<Float64Type>().context("values are not doubles")?;
             reals.iter().map(|real| real.map_or(Cell::Null, Cell::Real)).collect()
         }

@@ -34,7 +34,13 @@ impl Graph {
     }
 
     fn read_part(source: &Source, jobs: &[Job], within: Option<&str>) -> Result<Self> {
-        let filters: Vec<_> = jobs.iter().flat_map(Job::filters).collect();
+        let mut filters: Vec<_> = jobs.iter().flat_map(Job::filters).collect();
+        for job in jobs {
+            let values = job.params.get("values").and_then(|values| values.as_object()).into_iter().flatten();
+            filters.extend(
+                values.map(|(_, call)| call).chain(job.params.get("by")).filter_map(|it| it.as_str()),
+            );
+        }
         let is_named = |name: &str| filters.iter().any(|filter| filter.contains(&name.replace('"', "\"\"")));
         match source {
             Source::Files(input) => {

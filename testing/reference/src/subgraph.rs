@@ -4,37 +4,67 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use phantom_format::jobs::{Id, Job};
 use rayon::prelude::*;
+use serde::Deserialize;
 
 use crate::filter;
 use crate::graph::{Graph, Vertex};
 use crate::uses::Used;
 
+/// Which way a job follows the edges.
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Direction {
+    #[default]
+    Out,
+    In,
+    Both,
+}
+
+impl Direction {
+    pub fn reversed(self) -> Self {
+        match self {
+            Self::Out => Self::In,
+            Self::In => Self::Out,
+            Self::Both => Self::Both,
+        }
+    }
+}
+
 /// A view of a graph that hides the vertices filtered out, and their edges.
 pub(crate) struct Subgraph<'g> {
     pub graph: &'g Graph,
     pub selected: Vec<bool>,
+    /// What its `stop_where` says of each vertex, if it has one. There is no verdict where that overflows.
+    pub stops: Option<Vec<Option<bool>>>,
 }
 
 impl<'g> Subgraph<'g> {
-    /// A job's graph, and the job with any `sources_where` spelled out as `sources`. If that picks none, the result must
+    /// A job's graph, and the job with any `sources_where` spelled out as `sources`, less any that it skips. If none is left, the result must
     /// have no rows, so the graph is the empty one.
     pub fn of(graph: &'g Graph, job: &Job, used: &Used) -> Result<(Self, Job)> {
         ensure!(job.sources.as_ref().is_none_or(|ids| !ids.is_empty()), "`sources` is empty");
         let selected = match &job.filter {
-            Some(filter) => filter::select_using(graph, used, filter)?,
+            Some(filter) => filter::select_using(graph, used, filter, |_| true)?,
             None => vec![true; graph.ids().len()],
         };
-        let mut subgraph = Self { graph, selected };
+        let stops =
+            job.stop_where.as_ref().map(|filter| filter::verdicts(graph, used, filter)).transpose()?;
+        ensure!(stops.is_none() || job.algorithm == "bfs", "only a search takes `stop_where`");
+        let mut subgraph = Self { graph, selected, stops };
         let mut job = job.clone();
         if let Some(filter) = job.sources_where.take() {
             ensure!(job.sources.is_none(), "the job has both `sources` and `sources_where`");
-            let is_picked = filter::select_using(graph, used, &filter)?;
+            let is_picked = filter::select_using(graph, used, &filter, |v| subgraph.contains(v))?;
             let sources: Vec<_> =
                 subgraph.vertices().filter(|&v| is_picked[v]).map(|v| graph.ids()[v].clone()).collect();
-            if sources.is_empty() {
-                subgraph.selected.fill(false);
-            }
             job.sources = Some(sources.into());
+        }
+        if job.skips_missing_sources() {
+            let is_present = |id: &&Id| graph.numbering.find(id).is_some_and(|v| subgraph.contains(v));
+            job.sources = job.sources.map(|ids| ids.iter().filter(is_present).cloned().collect());
+        }
+        if job.sources.as_ref().is_some_and(|ids| ids.is_empty()) {
+            subgraph.selected.fill(false);
         }
         Ok((subgraph, job))
     }
@@ -69,6 +99,13 @@ impl<'g> Subgraph<'g> {
     /// The neighbours in the simple undirected graph: a pair linked both ways counts once.
     pub fn neighbours(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {
         self.successors(vertex).merge(self.predecessors(vertex)).dedup()
+    }
+
+    /// The vertices that edges lead to in a direction, each once.
+    pub fn next(&self, vertex: Vertex, direction: Direction) -> impl Iterator<Item = Vertex> {
+        let successors = (direction != Direction::In).then(|| self.successors(vertex));
+        let predecessors = (direction != Direction::Out).then(|| self.predecessors(vertex));
+        successors.into_iter().flatten().merge(predecessors.into_iter().flatten()).dedup()
     }
 
     /// The distinct vertices that `ids` name.

@@ -29,6 +29,8 @@ pub enum Value {
     Exact(f64, Option<Box<String>>),
     /// A literal time, in microseconds since 1970, and whether it is a little later than that.
     Instant(i64, bool),
+    /// The result of arithmetic that has overflowed.
+    Overflow,
 }
 
 impl Value {
@@ -48,6 +50,8 @@ impl Value {
             (Self::Float32(a), Self::Decimal(_, text)) if !text.contains(['e', 'E']) => {
                 compare_floats((*a).into(), text.parse::<f32>()?.into())
             }
+            (Self::Float32(a), Self::Int(b)) => compare_floats((*a).into(), (*b as f32).into()),
+            (Self::Float32(a), Self::Exact(b, _)) => compare_floats((*a).into(), (*b as f32).into()),
             (Self::Float32(a), _) => return Self::Float((*a).into()).compare(other),
             (_, Self::Float32(_)) => return Ok(other.compare(self)?.map(Ordering::reverse)),
             (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
@@ -92,7 +96,7 @@ impl Value {
     }
 
     /// The text of a decimal.
-    fn digits(&self) -> String {
+    pub(crate) fn digits(&self) -> String {
         match self {
             Self::Decimal(_, text) | Self::Exact(_, Some(text)) => text.to_string(),
             Self::Exact(float, None) => float.to_string(),
@@ -117,7 +121,7 @@ impl From<&Id> for Value {
 }
 
 /// As in PostgreSQL, DuckDB and Spark, NaN equals itself and exceeds every other number.
-fn compare_floats(a: f64, b: f64) -> Ordering {
+pub(crate) fn compare_floats(a: f64, b: f64) -> Ordering {
     a.partial_cmp(&b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan()))
 }
 

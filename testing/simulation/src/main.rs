@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm, sick_storm,
-    sparse_storm, storm, structure_storm,
+    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm,
+    sick_storm, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -33,6 +33,9 @@ struct Args {
     /// As --groups, with jobs that use each other's results.
     #[arg(long)]
     uses: bool,
+    /// As --groups, with aggregates and the other questions of an investigation.
+    #[arg(long)]
+    analysis: bool,
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
@@ -48,11 +51,24 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, sick, cramped, loading } =
-        Args::parse();
+    let Args {
+        seeds,
+        from,
+        replay,
+        sparse,
+        groups,
+        structure,
+        uses,
+        analysis,
+        restless,
+        sick,
+        cramped,
+        loading,
+    } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
+        _ if analysis => analysis_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
         _ if sick => sick_storm,

@@ -53,6 +53,11 @@ pub fn dependent_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec, dependent_pools, Setting::Groups)
 }
 
+/// As [`grouped_storm`], with aggregates and the other questions of an investigation.
+pub fn analysis_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, analysis_pools, Setting::Groups)
+}
+
 /// As [`grouped_storm`], under leaders that split jobs, take lanes back and move passes at random. Some batches have a job
 /// that never ends, which the others must not wait for.
 pub fn restless_storm(seed: u64) -> Result<Tally> {
@@ -281,6 +286,28 @@ fn dependent_pools(_: &Spec) -> Result<Pools> {
             json!({"name": "", "uses": uses, "algorithm": "betweenness", "sources_where": sources}),
         ]);
     }
+    Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
+}
+
+/// Jobs that read columns at both ends of edges or by groups, and that stop, skip or go against the edges.
+fn analysis_pools(_: &Spec) -> Result<Pools> {
+    let uses = json!({"c": "cores"});
+    let around =
+        json!({"rows": "count(*)", "risk": "avg(other.risk)", "gap": "max(other.c.core - self.c.core)"});
+    let within = json!({"size": "count(*)", "risk": "sum(risk * 2)", "last": "max(id)"});
+    let flagged = "risk > 0.9";
+    let jobs = [
+        json!({"name": "cores", "algorithm": "kcore", "where": "risk > 0.1"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "direction": "both"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "where": "risk * 2 < 1"}),
+        json!({"name": "", "uses": uses, "algorithm": "summary", "by": "c.core", "values": within}),
+        json!({"name": "", "uses": uses, "algorithm": "summary", "by": "c.id", "values": within, "one_row": true}),
+        json!({"name": "", "uses": uses, "algorithm": "bfs", "sources_where": flagged, "stop_where": "c.core > 3"}),
+        json!({"name": "", "algorithm": "betweenness", "sources": [-1, 1, 2], "missing_sources": "skip"}),
+        json!({"name": "", "algorithm": "pagerank", "direction": "in", "iterations": 6}),
+        json!({"name": "", "algorithm": "pagerank", "direction": "both", "iterations": 6}),
+        json!({"name": "", "algorithm": "cycles", "max_length": 4, "members": true, "sources_where": flagged}),
+    ];
     Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
 }
 

@@ -1,5 +1,6 @@
 //! Whole passes, checked against the reference.
 
+mod aggregates;
 mod betweenness;
 mod cores;
 mod deep;

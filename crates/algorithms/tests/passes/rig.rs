@@ -8,11 +8,13 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use phantom_algorithms::{
-    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Narrowing, Pass, PassReport, Registry, Stop,
+    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Narrowing, Pass, PassReport, Readings,
+    Registry, Stop, Stops,
 };
-use phantom_format::columns::Bitmap;
+use phantom_filter::Quantity;
+use phantom_format::columns::{Bitmap, Column, Field, Kind};
 use phantom_format::graph::{Part, Topology, build_shards, link_shards};
-use phantom_format::jobs::{Id, Job};
+use phantom_format::jobs::{Id, Job, Measure, Measured};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_reference::{Cell, Graph, Value, solve};
 use phantom_runtime::Workers;
@@ -353,11 +355,12 @@ impl Rig {
 
     fn input(&self, node: &Node, job: &Job) -> Input {
         let keys = || node.shards.iter().map(|&shard| &self.keys[shard]);
-        let selection = job.filter.as_ref().map(|filter| {
+        let select = |filter: &String| {
             let limit: i64 =
                 filter.strip_prefix("bucket < ").and_then(|n| n.parse().ok()).expect("a bucket filter");
             Arc::new(keys().map(|keys| Bitmap::matching(keys, |key| bucket(key) < limit)).collect())
-        });
+        };
+        let read = |measure| Readings(keys().map(|keys| Arc::new(measured(&measure, keys))).collect());
         let find = |id| {
             keys()
                 .enumerate()
@@ -365,12 +368,28 @@ impl Rig {
         };
         Input {
             job: job.clone(),
-            selection,
+            selection: job.filter.as_ref().map(select),
+            stops: job
+                .stop_where
+                .as_ref()
+                .map(|it| Stops { certain: select(it), doubtful: select(&"bucket < 0".into()) }),
+            readings: Registry::standard().measures(job).into_iter().map(read).collect(),
             sources: job.sources.iter().flatten().map(find).collect(),
             source_set: None,
             failure: None,
         }
     }
+}
+
+/// A measure of `id` and `bucket`, for the vertices with these keys.
+fn measured(measure: &Measure, keys: &[i64]) -> Measured {
+    let [ids, buckets] = [keys.to_vec(), keys.iter().copied().map(bucket).collect()].map(Column::ints);
+    let fields = ["id", "bucket"].map(|name| Field::new(name, Kind::Int));
+    let recorder = Quantity::parse(measure).unwrap().bind(&fields).unwrap();
+    let mut measured = recorder.blank(keys.len());
+    let indices = Vec::from_iter(0..keys.len() as u32);
+    recorder.record(&indices, |name| if name == "id" { &ids } else { &buckets }, &mut measured).unwrap();
+    measured
 }
 
 fn census_of(layout: &Layout) -> Census {

@@ -5,6 +5,7 @@
 //! on a blocking thread, and hands the verdicts back. The state machine accepts them only if the snapshot is
 //! still the one that they were checked against.
 
+mod expressions;
 mod rehearsal;
 mod uses;
 
@@ -13,14 +14,13 @@ use std::num::NonZeroU32;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, JobId, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
-use phantom_filter::Filter;
 use phantom_format::jobs::{Id, Job, check_name};
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
 
 pub use self::rehearsal::rehearse;
 pub use self::uses::{EarlierJobs, PlannedUse, ids_used_by};
-use self::uses::{Resolver, check_filter, refuse_circles};
+use self::uses::{Resolver, refuse_circles};
 use crate::job_line::JobLine;
 use crate::tables::records::Use;
 
@@ -90,7 +90,10 @@ pub fn check_batch(
             uses.push(planned.unwrap_or_default());
         }
     }
-    let named_columns = verdicts.iter().map(|job| columns_named_by(job.as_ref().ok()?, snapshot?)).collect();
+    let named_columns = verdicts
+        .iter()
+        .map(|job| expressions::columns_named_by(job.as_ref().ok()?, snapshot?, algorithms))
+        .collect();
     let snapshot = snapshot.map(|snapshot| snapshot.id);
     Ok(CheckedBatch {
         key,
@@ -106,13 +109,6 @@ pub fn check_batch(
         uses,
         named_columns,
     })
-}
-
-fn columns_named_by(job: &Job, snapshot: &Snapshot) -> Option<Vec<usize>> {
-    let filters = job.filters().map(|text| Filter::parse(text).ok()).collect::<Option<Vec<_>>>()?;
-    let names = BTreeSet::from_iter(filters.iter().flat_map(|filter| filter.columns_in(&snapshot.fields)));
-    let named = snapshot.fields.iter().enumerate().filter(|(_, field)| names.contains(field.name.as_str()));
-    (!filters.is_empty()).then(|| named.map(|(number, _)| number).collect())
 }
 
 /// Reads a line of a batch, and checks all that can be checked without running it.
@@ -132,9 +128,11 @@ fn check_parsed(job: Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registr
     if uses.len() < job.uses.len() {
         return Err("its `uses` was refused when it was submitted; correct that, and submit it again".into());
     }
-    job.filters().try_for_each(|filter| check_filter(filter, uses, snapshot))?;
+    expressions::check(&job, uses, snapshot, algorithms)?;
     let is_foreign = |source: &&Id| matches!(source, Id::Text(_)) != snapshot.text_ids;
-    if let Some(source) = job.sources.iter().flatten().find(is_foreign) {
+    if let Some(source) = job.sources.iter().flatten().find(is_foreign)
+        && !job.skips_missing_sources()
+    {
         let ids = if snapshot.text_ids { "strings" } else { "integers" };
         return Err(format!("the source {source} is unknown: ids here are {ids}"));
     }

@@ -1,12 +1,11 @@
-//! Checks the `uses` of a batch's jobs: whom they name, that they make no circle, and the columns that filters read.
+//! Checks the `uses` of a batch's jobs: whom they name and that they make no circle.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use phantom_algorithms::Registry;
 use phantom_api::{JobId, Submission};
-use phantom_filter::Filter;
 use phantom_format::jobs::{Job, MAX_USES, Target};
-use phantom_protocol::Snapshot;
 
 use crate::job_line::JobLine;
 use crate::tables::records::Use;
@@ -15,13 +14,13 @@ use crate::tables::records::Use;
 pub type EarlierJobs = BTreeMap<JobId, JobLine>;
 
 /// The names of a result's columns beside `id`, unless its job is wrong.
-type Columns = Option<&'static [&'static str]>;
+type Columns = Option<Arc<[String]>>;
 
 /// A [`Use`] in a batch whose jobs have no ids yet.
 pub struct PlannedUse {
     alias: String,
     job: UsedJob,
-    columns: &'static [&'static str],
+    columns: Arc<[String]>,
 }
 
 enum UsedJob {
@@ -37,11 +36,7 @@ impl PlannedUse {
             UsedJob::InBatch(position) => JobId(first.0 + position as u64),
             UsedJob::Earlier(id) => id,
         };
-        Use {
-            alias: self.alias.clone(),
-            job,
-            columns: self.columns.iter().map(|&name| name.into()).collect(),
-        }
+        Use { alias: self.alias.clone(), job, columns: self.columns.to_vec() }
     }
 }
 
@@ -65,7 +60,7 @@ impl<'a> Resolver<'a> {
         earlier: &EarlierJobs,
         algorithms: Registry,
     ) -> Self {
-        let columns = |job: &Result<Job, String>| algorithms.columns(job.as_ref().ok()?).ok();
+        let columns = |job: &Result<Job, String>| algorithms.columns(job.as_ref().ok()?).ok().map(Arc::from);
         let names = lines.iter().map(|line| line.name.as_str());
         Self {
             in_batch: names.zip(parsed.iter().map(columns).enumerate()).collect(),
@@ -78,16 +73,16 @@ impl<'a> Resolver<'a> {
             let (job, columns, name) = match target {
                 Target::Name(name) => {
                     let missing = || format!("`uses`: this batch has no job named {name:?}");
-                    let &(position, columns) = self.in_batch.get(name.as_str()).ok_or_else(missing)?;
-                    (UsedJob::InBatch(position), columns, format!("{name:?}"))
+                    let (position, columns) = self.in_batch.get(name.as_str()).ok_or_else(missing)?;
+                    (UsedJob::InBatch(*position), columns, format!("{name:?}"))
                 }
                 &Target::Id(id) => {
                     let missing = || format!("`uses`: there is no job {id} whose result you may read");
-                    let &columns = self.earlier.get(&JobId(id)).ok_or_else(missing)?;
+                    let columns = self.earlier.get(&JobId(id)).ok_or_else(missing)?;
                     (UsedJob::Earlier(JobId(id)), columns, id.to_string())
                 }
             };
-            let columns = columns.ok_or_else(|| format!("it uses job {name}, which failed"))?;
+            let columns = columns.clone().ok_or_else(|| format!("it uses job {name}, which failed"))?;
             Ok(PlannedUse { alias: alias.clone(), job, columns })
         };
         job.uses.iter().map(resolve).collect()
@@ -128,36 +123,4 @@ pub fn refuse_circles(parsed: &[Result<Job, String>]) -> Result<(), String> {
         }
     }
     Ok(())
-}
-
-/// Checks a filter against the snapshot and the results that its job uses. The types of those results' columns are
-/// known only once they are stored, so a filter that reads any has its types checked when it runs.
-pub fn check_filter(text: &str, uses: &[Use], snapshot: &Snapshot) -> Result<(), String> {
-    let filter = Filter::parse(text).map_err(|error| error.to_string())?;
-    let fields = snapshot.filterable();
-    let mut reads_a_result = false;
-    let mut unknown = None;
-    for name in filter.columns() {
-        let is_property = fields.iter().any(|field| field.name == name && field.is_visible());
-        let (alias, column) = name.split_once('.').unwrap_or_default();
-        let Some(used) = uses.iter().find(|used| used.alias == alias) else {
-            unknown = unknown.or((!is_property).then_some(name));
-            continue;
-        };
-        if is_property {
-            return Err(format!(
-                "bad filter: `{name}` is also a column of the snapshot; choose another alias"
-            ));
-        }
-        if column != "id" && !used.columns.iter().any(|name| name == column) {
-            let columns: String = used.columns.iter().map(|name| format!(", {name}")).collect();
-            return Err(format!("bad filter: there is no column `{name}`; that result has id{columns}"));
-        }
-        reads_a_result = true;
-    }
-    match unknown {
-        _ if !reads_a_result => filter.check(&fields).map_err(|error| error.to_string()),
-        Some(name) => Err(format!("bad filter: there is no column `{name}`")),
-        None => Ok(()),
-    }
 }

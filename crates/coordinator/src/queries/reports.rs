@@ -39,6 +39,7 @@ pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
         checkpoints: reports.iter().map(|report| report.checkpoints).sum(),
         jobs_in_pass: report.jobs,
         sources: answer.sampled.iter().map(|id| serde_json::json!(id)).collect(),
+        skipped_sources: answer.skipped.iter().map(|id| serde_json::json!(id)).collect(),
         iterations: answer.iterations,
         converged: answer.converged,
         timeline: report.timeline.clone(),

@@ -40,13 +40,13 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
 }
 
 /// A job's result with the properties named in `with`, if all of that can be read. Its algorithm names its `columns`.
-pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<StoredResult> {
+pub fn stored(view: View, id: JobId, columns: &[String], with: &[String]) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
     let (output, _) = output_of(job)?;
     if is_missing(view, job) {
         return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
     }
-    let mut names = BTreeSet::from_iter(["id"].iter().chain(columns).copied());
+    let mut names = BTreeSet::from_iter(["id"].into_iter().chain(columns.iter().map(String::as_str)));
     if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
         return Err(
             ErrorKind::Invalid.because(format!("the result already has a column {name}; leave it out"))
@@ -54,12 +54,12 @@ pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Resul
     }
     let record = &view.tables.snapshots[job.snapshot];
     let properties = properties(view, record, with)?;
-    let columns = columns.iter().map(|&name| name.to_owned()).collect();
+    let columns = columns.to_vec();
     Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
 }
 
 /// The blobs of that.
-pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
+pub fn manifest(view: View, id: JobId, columns: &[String], with: &[String]) -> Result<Manifest> {
     let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with)?;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;

@@ -91,6 +91,7 @@ fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
             merged.rows += answer.rows;
             merged.iterations = answer.iterations;
             merged.converged = answer.converged;
+            merged.skipped.extend(answer.skipped);
             merged.sampled.extend(answer.sampled);
             merged.sampled.sort();
         }

@@ -242,5 +242,8 @@ fn have_one_answer(a: &Job, b: &Job) -> bool {
         && a.filter == b.filter
         && a.sources == b.sources
         && a.sources_where == b.sources_where
+        && a.missing_sources == b.missing_sources
+        && a.stop_where == b.stop_where
+        && a.used == b.used
         && a.share == b.share
 }

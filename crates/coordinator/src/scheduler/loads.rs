@@ -109,7 +109,7 @@ pub fn is_premature(view: View, decision: &Decision) -> bool {
         columns.is_some_and(|(named, stored)| named.iter().all(|column| stored.contains(column)))
     };
     let mut filtered =
-        pass.lanes.iter().zip(&pass.jobs_by_lane).filter(|(lane, _)| lane.filters().next().is_some());
+        pass.lanes.iter().zip(&pass.jobs_by_lane).filter(|(lane, _)| view.algorithms.reads_columns(lane));
     !filtered.all(|(_, jobs)| jobs.iter().all(can_read))
 }
 

@@ -88,6 +88,7 @@ impl Split {
             whole.rows = answer.rows;
             whole.iterations = whole.iterations.max(answer.iterations);
             whole.converged = whole.converged.into_iter().chain(answer.converged).min();
+            whole.skipped.append(&mut answer.skipped);
             whole.sampled.append(&mut answer.sampled);
         }
         whole.sampled.sort();

@@ -95,9 +95,10 @@ impl Graph {
 
     /// Ends a job with its output, unless it is closed already. It waits only if the disks are far behind.
     pub async fn answer(&mut self, job: usize, output: Output) {
-        let names = self.jobs[job].columns;
+        let skipped = std::mem::take(&mut self.jobs[job].skipped);
+        let names = &self.jobs[job].columns;
         let answer = match output.columns {
-            columns if columns == names.len() => Ok(output.into_answer()),
+            columns if columns == names.len() => Ok(Answer { skipped, ..output.into_answer() }),
             columns => Err(format!("the algorithm names the columns {names:?}, but gives {columns}")),
         };
         self.close(job, answer).await;

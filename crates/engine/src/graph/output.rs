@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Bitmap;
-use phantom_format::graph::Part;
+use phantom_format::graph::{Part, PartColumn, Values};
+use phantom_format::jobs::Number;
 
 use super::handle::Graph;
 use super::row::OutputRow;
@@ -14,7 +15,7 @@ use crate::checkpoint::Persist;
 use crate::footprint::Needs;
 use crate::pass::Answer;
 use crate::shard::{Shard, take};
-use crate::state::{Levels, Vertices};
+use crate::state::{Field, Levels, Vertices};
 use crate::vertex::Vertex;
 
 /// One job's output on one node. Checkpoints hold it, so a pass may go on after making it.
@@ -30,11 +31,19 @@ pub struct Output {
     pub converged: Option<bool>,
 }
 
+/// One column of [`output_numbers`](Graph::output_numbers).
+pub struct NumberColumn {
+    /// Each vertex's value.
+    pub numbers: Field<Number>,
+    /// Whether they are whole and never NULL, and are shown as integers.
+    pub is_count: bool,
+}
+
 impl Output {
     pub(super) fn into_answer(self) -> Answer {
         let (rows, parts): (Vec<u64>, _) = std::mem::take(&mut *self.parts.0.lock()).into_iter().unzip();
         let Self { sampled, iterations, converged, .. } = self;
-        Answer { parts, rows: rows.iter().sum(), sampled, iterations, converged }
+        Answer { parts, rows: rows.iter().sum(), sampled, skipped: Vec::new(), iterations, converged }
     }
 }
 
@@ -75,6 +84,22 @@ impl Graph {
         })
     }
 
+    /// Makes an output whose columns a job has chosen, with a row for each member of a set. Floats keep all their bits.
+    pub fn output_numbers(&mut self, set: &Vertices, columns: &[NumberColumn]) -> Output {
+        self.output_parts(set, columns.len(), |shard, len| {
+            let column = |NumberColumn { numbers, is_count }: &NumberColumn| {
+                let numbers = shard.map_members(&set.bits, len, |v| numbers.get(v));
+                let floats = numbers.iter().filter_map(|number| number.get());
+                if *is_count {
+                    return Values::Integers(floats.map(|count| count as i64).collect()).into();
+                }
+                let present = Some(Bitmap::matching(&numbers, |number| number.get().is_some()));
+                PartColumn { present, values: Values::Doubles(floats.collect()) }
+            };
+            columns.iter().map(column).collect()
+        })
+    }
+
     /// `rows` is given a shard and how many members it has.
     pub(crate) fn output_by_shard<R: OutputRow>(
         &mut self,
@@ -82,16 +107,26 @@ impl Graph {
         rows: impl Fn(Shard, usize) -> Vec<R> + Sync,
     ) -> Output {
         self.meter.note(Needs { row_bytes: R::PACKED_BYTES, ..Needs::default() });
+        self.output_parts(set, R::COLUMNS, |shard, len| R::columns(rows(shard, len)))
+    }
+
+    /// `make` is given a shard and how many members it has, and makes so many `columns`.
+    fn output_parts(
+        &mut self,
+        set: &Vertices,
+        columns: usize,
+        make: impl Fn(Shard, usize) -> Vec<PartColumn> + Sync,
+    ) -> Output {
         let engine = &mut self.engine;
         let is_replaying = engine.is_replaying();
         let parts = engine.for_each_shard(|shard| match is_replaying {
             true => Default::default(),
-            false => encode(shard, &set.bits, &rows),
+            false => encode(shard, &set.bits, &make),
         });
         Output {
             parts: engine.containers.track(Parts(Mutex::new(parts))),
             sampled: Vec::new(),
-            columns: R::COLUMNS,
+            columns,
             iterations: None,
             converged: None,
         }
@@ -99,8 +134,8 @@ impl Graph {
 }
 
 /// One shard's part of an output, with its number of rows.
-fn encode<R: OutputRow>(shard: Shard, set: &Bits, rows: impl Fn(Shard, usize) -> Vec<R>) -> (u64, Bytes) {
+fn encode(shard: Shard, set: &Bits, columns: impl Fn(Shard, usize) -> Vec<PartColumn>) -> (u64, Bytes) {
     let members = Bitmap::from_words(shard.bitmap(set), shard.len);
-    let rows = rows(shard, members.count());
-    (rows.len() as u64, Part { rows: members, columns: R::columns(rows) }.encode().into())
+    let rows = members.count();
+    (rows as u64, Part { rows: members, columns: columns(shard, rows) }.encode().into())
 }

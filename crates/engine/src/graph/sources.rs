@@ -5,6 +5,7 @@ use std::sync::Arc;
 use phantom_layout::Address;
 
 use super::handle::Graph;
+use crate::run::{Selection, Stops};
 use crate::state::{VertexSet, Vertices};
 
 impl Graph {
@@ -21,6 +22,18 @@ impl Graph {
         let set = self.set();
         sources.iter().for_each(|&source| self.lend(source, |v| set.insert(v)));
         set
+    }
+
+    /// Whether the job names or picks sources.
+    pub fn has_sources(&self) -> bool {
+        self.jobs[self.job].sources.is_some() || self.jobs[self.job].source_set.is_some()
+    }
+
+    /// The vertices from which no path of a job goes on, if it has a filter for those.
+    pub fn stops_of(&self, job: usize) -> Option<Stops<Vertices>> {
+        let Stops { certain, doubtful } = self.jobs[job].stops.as_ref()?;
+        let set = |selection: &Selection| Vertices { bits: selection.0.vertices.clone(), ..self.vertices() };
+        Some(Stops { certain: set(certain), doubtful: set(doubtful) })
     }
 
     /// The addresses of a job's sources in ascending order, if it names them by id.

@@ -68,14 +68,24 @@ impl Kernel {
         });
         let route = |side| Route::new(&context, side, amounts.width, amounts.words, amounts.remembers);
         let degrees = Degrees::new(&context, amounts.width);
-        let mut kernel =
-            Self { members, lanes, degrees, route: route(usize::from(walk.is_filtered)), has_stepped: false };
+        let leaving = usize::from(walk.is_reversed);
+        // The layout has only the out-degrees of the whole snapshot.
+        let counts_degrees = walk.is_filtered || walk.is_reversed;
+        let mut kernel = Self {
+            members,
+            lanes,
+            degrees,
+            route: route(leaving ^ usize::from(counts_degrees)),
+            has_stepped: false,
+        };
         if walk.is_filtered {
             engine.find_lanes_of_slots(&kernel.lanes, amounts.width).await?;
+        }
+        if counts_degrees {
             kernel.count_degrees(engine, walk).await?;
             // The old route's inbox is free for the new one.
             kernel.route.inbox = None;
-            kernel.route = route(0);
+            kernel.route = route(leaving);
         } else {
             let hubs = for_format!(walk.format, amounts.width, kernel.copy_degrees(engine));
             kernel.degrees.set_hubs(hubs);

@@ -62,6 +62,8 @@ pub struct Walk {
     /// Absent in a replay.
     masks: Option<Masks>,
     is_filtered: bool,
+    /// Whether shares go against the edges.
+    is_reversed: bool,
     /// The most steps that it was made for.
     steps: u64,
     format: Format,
@@ -141,12 +143,27 @@ impl Walk {
     /// # Panics
     /// If the jobs are more than [`most_lanes`](Self::most_lanes).
     pub async fn new(graph: &mut Graph, jobs: Vec<usize>, steps: u64) -> Result<Self> {
-        Self::of_some(graph, jobs, u64::MAX, steps).await
+        Self::make(graph, jobs, u64::MAX, steps, false).await
     }
 
     /// As [`new`](Self::new), but only the jobs whose bit is set in `wanted` get a lane. The others keep a place in it, so
     /// that it takes the course of a walk that had them all, and can resume from the checkpoint of one.
     pub async fn of_some(graph: &mut Graph, places: Vec<usize>, wanted: u64, steps: u64) -> Result<Self> {
+        Self::make(graph, places, wanted, steps, false).await
+    }
+
+    /// As [`of_some`](Self::of_some), on the graph with every edge reversed.
+    pub async fn reversed(graph: &mut Graph, places: Vec<usize>, wanted: u64, steps: u64) -> Result<Self> {
+        Self::make(graph, places, wanted, steps, true).await
+    }
+
+    async fn make(
+        graph: &mut Graph,
+        places: Vec<usize>,
+        wanted: u64,
+        steps: u64,
+        is_reversed: bool,
+    ) -> Result<Self> {
         assert!(places.len() <= Self::most_lanes(steps), "a walk has a place for each job");
         let is_wanted = |job: usize| wanted >> job & 1 == 1;
         let jobs = Vec::from_iter(places.iter().copied().filter(|&job| is_wanted(job)));
@@ -164,6 +181,7 @@ impl Walk {
             source_counts: counts.filter(|&(_, &job)| is_wanted(job)).map(|(count, _)| count).collect(),
             masks: None,
             is_filtered: jobs.iter().any(|&job| graph.is_filtered(job)),
+            is_reversed,
             jobs,
             places,
             steps,
@@ -333,10 +351,10 @@ impl Walk {
             let aside = unsafe { &aside.share()[master * kept.len()..] };
             kept.iter().zip(aside).for_each(|(&word, aside)| aside.set(row[word].get()));
         });
-        let steps = self.steps;
+        let Self { steps, is_reversed, .. } = self;
         drop(self);
 
-        let narrower = Self::of_some(graph, places, wanted, steps).await?;
+        let narrower = Self::make(graph, places, wanted, steps, is_reversed).await?;
         narrower.amounts.for_each_row(&mut graph.engine, |master, row| {
             // SAFETY: as above.
             let aside = unsafe { &aside.share()[master * kept.len()..][..kept.len()] };

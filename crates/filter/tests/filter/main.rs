@@ -129,6 +129,50 @@ fn text_and_dates_compare_even_under_a_keywords_name() {
 }
 
 #[test]
+fn arithmetic_has_sqls_precedence_and_types() {
+    expect(&[
+        ("x * 2 + 1 = 5 AND -x = -2 AND 1 + 2 * 3 - 4 - 1 = 2", &[1]),
+        ("n / 4 = 0.5", &[1]),
+        ("n / x IS NULL", &[0, 2, 4]),
+        ("n * 0.1 + 0.1 = 0.3", &[1]),
+        ("n * 1e-1 + 1e-1 = 3e-1", &[]),
+        ("n * 1.0 - 1 = 9007199254740992", &[3]),
+        ("abs(n) = 1", &[0]),
+        ("coalesce(n, x, 7) > 1e18", &[2, 4]),
+        ("coalesce(user, 'none') IN ('none', 'GB')", &[0, 3]),
+        ("coalesce(date, '1999-01-01') > DATE '1990-01-01'", &[4]),
+        ("NOT coalesce(flag, FALSE)", &[1, 2, 4]),
+        ("flag + (x > 1) BETWEEN 3 - 1 AND 2 * 2", &[3]),
+    ]);
+}
+
+#[test]
+fn an_overflow_fails_only_if_it_decides_a_row() {
+    expect(&[
+        ("n < 9 AND n * n = 4", &[1]),
+        ("n * n = 4 AND n < 9", &[1]),
+        ("n > 9 OR n * n = 4", &[1, 3, 4]),
+        ("NOT (n > 9 OR n * n = 4)", &[0]),
+        ("NULL AND n * n = 4", &[]),
+        ("coalesce(n, n * n) = 2", &[1]),
+    ]);
+    for text in
+        ["n * n = 4", "n * n IS NULL", "(n * n > 0) IS NULL", "NOT (NULL AND n * n = 4)", "abs(-1 - n) > 0"]
+    {
+        assert_eq!(select(text), Err(Error::overflow()), "{text}");
+    }
+}
+
+#[test]
+fn a_column_that_has_no_type_compares_with_anything_while_it_has_no_value() {
+    let fields = [Field { is_untyped: true, ..Field::new("risk", Kind::Text) }];
+    let predicate = Filter::parse("risk > 0.5 OR coalesce(risk, 1) + 1 = 2").unwrap().bind(&fields).unwrap();
+    let (empty, filled) = (Column::nulls(Kind::Text, 2), Column::texts(["0.7", "x"]));
+    assert_eq!(predicate.select(2, |_| &empty).unwrap().count(), 2);
+    assert!(predicate.select(2, |_| &filled).unwrap_err().to_string().contains("--type"));
+}
+
+#[test]
 fn a_list_holds_exactly_the_values_that_equal_its_literals() {
     expect(&[
         ("n IN (2.0, 9007199254740992.0, 9223372036854775808, 0.5, 2)", &[1]),
@@ -243,10 +287,12 @@ fn a_mistake_is_named() {
         ("date = 'today'", "cannot be compared"),
         ("date = DATE '2026-01-01 12:00'", "has a time of day"),
         ("n", "cannot be compared"),
-        ("abs(n) > 1", "unexpected abs"),
+        ("sqrt(n) > 1", "unexpected sqrt"),
         ("n > 1; DROP TABLE t", "unexpected ;"),
         ("n > 1 x", "unexpected \"x\""),
-        ("n + 1 > 2", "not supported"),
+        ("user + 1 > 2", "needs numbers"),
+        ("coalesce(user, 1) = 1", "cannot choose between"),
+        ("n + 1 > 2", "overflows"),
         ("", "Expected"),
     ] {
         let error = select(text).unwrap_err().to_string();
@@ -264,6 +310,8 @@ fn absurd_filters_are_refused_on_a_small_stack() {
         ("", " IS NULL"),
         ("", " = 1"),
         ("n IN (", ")"),
+        ("abs(", ")"),
+        ("1 + (", ")"),
     ];
     let refuse_all = move || {
         for (before, after) in shapes {
@@ -278,7 +326,7 @@ fn absurd_filters_are_refused_on_a_small_stack() {
 
 proptest! {
     #[test]
-    fn no_run_of_tokens_panics(text in "((n|x|user|date|NOT|AND|OR|IN|IS|NULL|BETWEEN|[(),<=-]|1|'a') ){0,14}") {
+    fn no_run_of_tokens_panics(text in "((n|x|user|date|NOT|AND|OR|IN|IS|NULL|BETWEEN|[(),<=*/+-]|abs|coalesce|1|0.5|'a') ){0,14}") {
         let _ = select(&text);
     }
 

@@ -81,12 +81,15 @@ pub struct Field {
     /// Whether it has floats of 32 bits. They are held widened, and expressions round what they meet as SQL does.
     #[serde(default)]
     pub is_float32: bool,
+    /// Whether no file showed a value or a type for it. It is held as text, and compares with anything as NULL.
+    #[serde(default)]
+    pub is_untyped: bool,
 }
 
 impl Field {
     /// A field called `name`.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
-        Self { name: name.into(), kind, is_float32: false }
+        Self { name: name.into(), kind, is_float32: false, is_untyped: false }
     }
 
     /// Whether users know of it, as they do not of a [`decimal`]'s digits.

@@ -13,12 +13,13 @@ use crate::graph::shard::MAX_SHARD_VERTICES;
 use crate::graph::{keys, packed};
 
 /// The most columns that a part may have.
-const MAX_COLUMNS: usize = 16;
+const MAX_COLUMNS: usize = 32;
 
 const COUNTS: u8 = 1;
 const KEYS: u8 = 2;
 const REALS: u8 = 3;
 const INTEGERS: u8 = 4;
+const DOUBLES: u8 = 5;
 /// Is added to the tag of a column that may hold NULLs.
 const NULLABLE: u8 = 0x80;
 
@@ -51,6 +52,8 @@ pub enum Values {
     Reals(Vec<f32>),
     /// Whole numbers that may not fit in 32 bits.
     Integers(Vec<i64>),
+    /// Sums and the like, which keep all their bits. Version 2 had none.
+    Doubles(Vec<f64>),
 }
 
 /// One of the columns that a job computed, with a value for each row of its [`Part`].
@@ -105,6 +108,7 @@ impl PartColumn {
         let mut column = match self.values {
             Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
             Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
+            Values::Doubles(doubles) => Column::floats(doubles),
             Values::Keys(numbers) | Values::Integers(numbers) => Column::ints(numbers),
         };
         if let Some(present) = self.present {
@@ -120,6 +124,7 @@ impl PartColumn {
             Values::Keys(keys) => (KEYS, keys.len()),
             Values::Reals(reals) => (REALS, reals.len()),
             Values::Integers(integers) => (INTEGERS, integers.len()),
+            Values::Doubles(doubles) => (DOUBLES, doubles.len()),
         };
         if let Some(present) = &self.present {
             out.push(tag | NULLABLE);
@@ -133,10 +138,8 @@ impl PartColumn {
             Values::Counts(counts) => packed::put(out, counts),
             Values::Keys(keys) => put_around_mode(out, keys, keys::put),
             Values::Reals(reals) => put_around_mode(out, bytemuck::cast_slice(reals), packed::put),
-            // The high halves are mostly zero, and then pack into almost nothing.
-            Values::Integers(integers) => [0, 32].into_iter().for_each(|shift| {
-                packed::put(out, &Vec::from_iter(integers.iter().map(|integer| (integer >> shift) as u32)));
-            }),
+            Values::Integers(integers) => put_halves(out, integers),
+            Values::Doubles(doubles) => put_around_mode(out, bytemuck::cast_slice(doubles), put_halves),
         }
     }
 
@@ -148,14 +151,24 @@ impl PartColumn {
             COUNTS => Values::Counts(packed::read(reader, count)?),
             KEYS => Values::Keys(read_around_mode(reader, count, |reader, _| keys::read(reader))?),
             REALS => Values::Reals(bytemuck::cast_vec(read_around_mode(reader, count, packed::read)?)),
-            INTEGERS => {
-                let halves = packed::read(reader, count)?.into_iter().zip(packed::read(reader, count)?);
-                Values::Integers(halves.map(|(low, high)| i64::from(high) << 32 | i64::from(low)).collect())
-            }
+            INTEGERS => Values::Integers(read_halves(reader, count)?),
+            DOUBLES => Values::Doubles(bytemuck::cast_vec(read_around_mode(reader, count, read_halves)?)),
             _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
         Ok(Self { present, values })
     }
+}
+
+/// The high halves of counts are mostly zero, as are the low halves of whole floats, and then pack into almost nothing.
+fn put_halves(out: &mut Vec<u8>, words: &[i64]) {
+    for shift in [0, 32] {
+        packed::put(out, &Vec::from_iter(words.iter().map(|word| (word >> shift) as u32)));
+    }
+}
+
+fn read_halves(reader: &mut Reader, count: usize) -> Result<Vec<i64>, Malformed> {
+    let halves = packed::read(reader, count)?.into_iter().zip(packed::read(reader, count)?);
+    Ok(halves.map(|(low, high)| i64::from(high) << 32 | i64::from(low)).collect())
 }
 
 /// Whether a set is stored as the gaps between its members, of about a byte each, rather than as bits.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::jobs::{Job, uses};
+use crate::jobs::{Job, MissingSources, uses};
 
 /// One job of a batch file.
 #[derive(Clone, Debug, PartialEq)]
@@ -91,7 +91,7 @@ fn parse_line(number: usize, text: &str) -> Result<Line, String> {
 /// Reads one line's value as a job.
 pub fn parse_job(value: &Value) -> Result<Job, String> {
     // Serde says what is wrong with a value, but not which field held it.
-    for field in ["user", "algorithm", "where", "sources_where"] {
+    for field in ["user", "algorithm", "where", "sources_where", "stop_where"] {
         if !(value[field].is_string() || value[field].is_null()) {
             return Err(format!("`{field}` must be a string"));
         }
@@ -105,6 +105,10 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     }
     if !value["sources"].is_null() && !value["sources_where"].is_null() {
         return Err("give either `sources` or `sources_where`, not both".to_owned());
+    }
+    if !value["missing_sources"].is_null() && MissingSources::deserialize(&value["missing_sources"]).is_err()
+    {
+        return Err(r#"`missing_sources` must be "fail" or "skip""#.to_owned());
     }
     if value.get("used").is_some() {
         return Err("unknown field `used`; did you mean `uses`?".to_owned());

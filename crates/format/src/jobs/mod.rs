@@ -3,6 +3,7 @@
 //! This module knows no algorithm: each one reads its own parameters from [`Job::params`].
 
 mod batch;
+mod measure;
 mod share;
 mod sources;
 mod uses;
@@ -13,6 +14,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
+pub use measure::{End, Measure, Measured, Number, Purpose};
 pub use share::Share;
 pub use sources::SourceList;
 pub use uses::{MAX_USES, Target, UsedResult, as_written};
@@ -36,6 +38,16 @@ impl fmt::Display for Id {
     }
 }
 
+/// What a job does about a source that is unknown or filtered out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MissingSources {
+    /// It fails.
+    Fail,
+    /// It leaves it out, and lists it in its report.
+    Skip,
+}
+
 /// One line of a batch. It serialises as that line, so it needs a self-describing format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Job {
@@ -55,6 +67,12 @@ pub struct Job {
     /// Instead of `sources`: a SQL boolean that picks them from the job's graph.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources_where: Option<String>,
+    /// What to do about a source that is unknown or filtered out. By default it fails the job.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_sources: Option<MissingSources>,
+    /// A SQL boolean for the vertices from which no path goes on, unless they are sources.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_where: Option<String>,
     /// The jobs whose results its filters read, by the aliases that the filters give them.
     #[serde(default, deserialize_with = "uses::or_none", skip_serializing_if = "BTreeMap::is_empty")]
     pub uses: BTreeMap<String, Target>,
@@ -70,9 +88,14 @@ pub struct Job {
 }
 
 impl Job {
-    /// Its `where` and its `sources_where`, if it has them.
+    /// Its `where`, `sources_where` and `stop_where`, if it has them.
     pub fn filters(&self) -> impl Iterator<Item = &str> {
-        self.filter.iter().chain(&self.sources_where).map(String::as_str)
+        self.filter.iter().chain(&self.sources_where).chain(&self.stop_where).map(String::as_str)
+    }
+
+    /// Whether it leaves out the sources that are not in its graph.
+    pub fn skips_missing_sources(&self) -> bool {
+        self.missing_sources == Some(MissingSources::Skip)
     }
 
     /// Whether it says where to start, in either way.

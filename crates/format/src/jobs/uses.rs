@@ -45,7 +45,7 @@ impl Job {
     /// a filter then decides its verdicts on a snapshot, as it does for every other job. Lanes, families and caches
     /// can therefore all go on comparing filters by their text.
     pub fn bind(&mut self, used: Vec<UsedResult>) {
-        for filter in self.filter.iter_mut().chain(&mut self.sources_where) {
+        for filter in self.filter.iter_mut().chain(&mut self.sources_where).chain(&mut self.stop_where) {
             *filter += &last_line(&used);
         }
         self.used = used;

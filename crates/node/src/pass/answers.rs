@@ -120,9 +120,11 @@ impl Writer {
             }
             News::Answer { lane, answer, held } => {
                 let (answer, parts) = match answer {
-                    Ok(phantom_engine::Answer { parts, rows, sampled, iterations, converged }) => {
+                    Ok(phantom_engine::Answer { parts, rows, sampled, skipped, iterations, converged }) => {
                         match self.ids_of(sampled).await? {
-                            Ok(sampled) => (Ok(Answer { rows, sampled, iterations, converged }), parts),
+                            Ok(sampled) => {
+                                (Ok(Answer { rows, sampled, skipped, iterations, converged }), parts)
+                            }
                             Err(reason) => (Err(reason), Vec::new()),
                         }
                     }
@@ -173,6 +175,7 @@ impl Writer {
                 && id_bytes <= MAX_SAMPLED_ID_BYTES
             {
                 id_bytes += kept.answer.iter().flat_map(Answer::lengths_of_ids).sum::<usize>();
+                id_bytes += kept.answer.iter().map(|it| it.skipped.len() * size_of::<Id>()).sum::<usize>();
                 lanes.push(lane);
                 outputs.extend(kept.answer.is_ok().then(|| (self.run.id.output(lane), parts.clone())));
             }

@@ -49,7 +49,7 @@ pub async fn run(
         }
         None => look_up(run, &graph, &order, &routes).await?,
     };
-    let inputs = lookups.inputs(&order.jobs, &graph);
+    let inputs = lookups.inputs(&order.jobs, &graph, run.node.config.algorithms);
     gauges::report_selections(run, &graph, &inputs);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.

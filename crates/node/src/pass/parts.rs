@@ -27,7 +27,7 @@ pub async fn read_lookups(
     let lookups = (0..routes.len())
         .map(|position| read(run, checkpoint, routes.clone(), graph, position).map_ok(|(lookup, _)| lookup));
     let by_shard = stream::iter(Vec::from_iter(lookups)).buffered(2).try_collect().await?;
-    Lookups::checked(by_shard, jobs).ok_or_else(other_inputs)
+    Lookups::checked(by_shard, jobs, run.node.config.algorithms).ok_or_else(other_inputs)
 }
 
 /// Reads a checkpoint's part for one of the node's shards, and gives its inputs and the engine's state.
@@ -69,6 +69,7 @@ fn other_inputs() -> Fault {
 #[cfg(test)]
 mod tests {
     use phantom_format::columns::Bitmap;
+    use phantom_format::jobs::Measured;
 
     use super::*;
 
@@ -76,7 +77,13 @@ mod tests {
 
     fn sealed() -> (Answer, Bytes) {
         let chosen: Bitmap = (0..100).map(|index| index % 3 == 0).collect();
-        let lookup = Answer { verdicts: vec![Err("a bad date".into()), Ok(chosen)], found: vec![(2, 99)] };
+        let chosen = phantom_filter::Verdicts { passing: chosen.clone(), overflowed: Some(chosen) };
+        let measured = Measured { types: vec![3], widths: [0, 2], words: [Vec::new(), (0..200).collect()] };
+        let lookup = Answer {
+            verdicts: vec![Err("a bad date".into()), Ok(chosen)],
+            found: vec![(2, 99)],
+            measurements: vec![Ok(measured.into()), Err("a bad sum".into())],
+        };
         let part = seal(Bytes::from_static(b"state"), &lookup, BUILD);
         (lookup, part)
     }

@@ -2,14 +2,14 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use phantom_format::jobs::Id;
 use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::answer::{Answer, Values};
 use crate::graph::Vertex;
-use crate::subgraph::Subgraph;
+use crate::subgraph::{Direction, Subgraph};
 
 const UNREACHED: u32 = u32::MAX;
 
@@ -24,32 +24,22 @@ pub struct Parameters {
     paths: bool,
 }
 
-#[derive(Default, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Direction {
-    #[default]
-    Out,
-    In,
-    Both,
-}
-
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
+    let Parameters { direction, .. } = parameters;
     let sources = graph.sources(&parameters.sources)?;
     let max_depth = parameters.max_depth.unwrap_or(u64::MAX);
-    let (levels, distance) = match parameters.direction {
-        Direction::Out => search(graph, sources, max_depth, |v| graph.successors(v)),
-        Direction::In => search(graph, sources, max_depth, |v| graph.predecessors(v)),
-        Direction::Both => search(graph, sources, max_depth, |v| graph.neighbours(v)),
-    };
+    let mut goes_on = graph.stops.clone().unwrap_or_else(|| graph.array(Some(false)));
+    goes_on.iter_mut().for_each(|verdict| *verdict = verdict.map(|stops| !stops));
+    sources.iter().for_each(|&source| goes_on[source] = Some(true));
+    let next = |v: Vertex| (goes_on[v] == Some(true)).then(|| graph.next(v, direction)).into_iter().flatten();
+    let (levels, distance) = search(graph, sources, max_depth, next);
+    let is_in_doubt = |&v: &Vertex| goes_on[v].is_none() && u64::from(distance[v]) < max_depth;
+    ensure!(!levels.iter().flatten().any(is_in_doubt), "`stop_where` overflows at a vertex that is reached");
     let parents = parameters.paths.then(|| {
         let mut parent = graph.array(None);
         for &v in levels[1..].iter().flatten() {
-            let is_nearer = |&u: &Vertex| distance[u] == distance[v] - 1;
-            parent[v] = match parameters.direction {
-                Direction::Out => graph.predecessors(v).filter(is_nearer).min(),
-                Direction::In => graph.successors(v).filter(is_nearer).min(),
-                Direction::Both => graph.neighbours(v).filter(is_nearer).min(),
-            };
+            let is_nearer = |&u: &Vertex| distance[u] == distance[v] - 1 && goes_on[u] == Some(true);
+            parent[v] = graph.next(v, direction.reversed()).filter(is_nearer).min();
         }
         ("parent", Values::LabelsOrNulls(parent))
     });

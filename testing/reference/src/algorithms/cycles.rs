@@ -5,6 +5,7 @@ use phantom_format::jobs::Id;
 use rayon::prelude::*;
 use serde::Deserialize;
 
+use super::bfs;
 use crate::answer::{Answer, Values};
 use crate::graph::Vertex;
 use crate::subgraph::Subgraph;
@@ -14,6 +15,8 @@ use crate::subgraph::Subgraph;
 pub struct Parameters {
     max_length: u32,
     sources: Option<Vec<Id>>,
+    #[serde(default)]
+    members: bool,
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
@@ -27,8 +30,20 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     };
     let found: Vec<_> = sources.par_iter().map_init(|| graph.array(false), search).flatten().collect();
     let mut lengths = graph.array(0);
-    found.iter().for_each(|&(source, length)| lengths[source] = length);
-    Ok(super::answer(graph, found.iter().map(|&(source, _)| source), [("length", Values::Counts(lengths))]))
+    for (source, length) in found {
+        for v in if parameters.members { members(graph, source, length) } else { vec![source] } {
+            lengths[v] = if lengths[v] == 0 { length } else { length.min(lengths[v]) };
+        }
+    }
+    let rows = Vec::from_iter(graph.vertices().filter(|&v| lengths[v] > 0));
+    Ok(super::answer(graph, rows.into_iter(), [("length", Values::Counts(lengths))]))
+}
+
+/// The vertices on a source's cycles of the least `length`.
+fn members(graph: &Subgraph, source: Vertex, length: u32) -> Vec<Vertex> {
+    let (_, there) = bfs::search(graph, vec![source], length.into(), |v| graph.successors(v));
+    let (_, back) = bfs::search(graph, vec![source], length.into(), |v| graph.predecessors(v));
+    graph.vertices().filter(|&v| v == source || there[v].checked_add(back[v]) == Some(length)).collect()
 }
 
 /// Searches until it has seen one of the source's predecessors. `is_seen` is all false before and after.

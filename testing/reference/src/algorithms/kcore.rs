@@ -18,7 +18,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Answer<'g> {
         None => super::answer(graph, graph.vertices(), [("core", Values::Counts(core))]),
         Some(k) => {
             let members = graph.vertices().filter(|&v| u64::from(core[v]) >= k);
-            super::answer(graph, members, [])
+            super::answer(graph, members, None::<(&str, Values)>)
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Each file has the algorithm's `Parameters`, and a `solve` that runs it on a job's subgraph. To add one, write such a
 //! file and give it a line in [`solve_on`].
 
+mod aggregates;
 mod betweenness;
 pub(crate) mod bfs;
 mod cc;
@@ -33,11 +34,12 @@ pub fn solve<'g>(graph: &'g Graph, job: &Job) -> Result<Answer<'g>> {
 /// As [`solve`], for a job that uses other jobs' results.
 pub fn solve_using<'g>(graph: &'g Graph, job: &Job, used: &Used) -> Result<Answer<'g>> {
     let (subgraph, job) = Subgraph::of(graph, job, used)?;
-    solve_on(&subgraph, &job)
+    solve_on(&subgraph, &job, used)
 }
 
-pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<'g>> {
+pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job, used: &Used) -> Result<Answer<'g>> {
     match job.algorithm.as_str() {
+        "aggregate" => aggregates::aggregate(subgraph, used, parameters(job)?),
         "betweenness" => betweenness::solve(subgraph, parameters(job)?),
         "bfs" => bfs::solve(subgraph, parameters(job)?),
         "cc" => Ok(cc::solve(subgraph, parameters(job)?)),
@@ -47,6 +49,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),
+        "summary" => aggregates::summary(subgraph, used, parameters(job)?),
         "triangles" => Ok(triangles::solve(subgraph, parameters(job)?)),
         other => bail!("there is no algorithm {other:?}"),
     }
@@ -65,10 +68,10 @@ pub(crate) fn parameters<P: DeserializeOwned>(job: &Job) -> Result<P> {
 fn answer<'g>(
     subgraph: &Subgraph<'g>,
     rows: impl Iterator<Item = Vertex>,
-    columns: impl IntoIterator<Item = (&'static str, Values)>,
+    columns: impl IntoIterator<Item = (impl Into<String>, Values)>,
 ) -> Answer<'g> {
     let mut present = subgraph.array(false);
     rows.for_each(|vertex| present[vertex] = true);
-    let columns = columns.into_iter().map(|(name, values)| (name.to_owned(), values)).collect();
+    let columns = columns.into_iter().map(|(name, values)| (name.into(), values)).collect();
     Answer { graph: subgraph.graph, table: Table { columns, present, iterations: None, converged: None } }
 }

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::answer::{Answer, Values};
-use crate::subgraph::Subgraph;
+use crate::subgraph::{Direction, Subgraph};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -15,6 +15,8 @@ pub struct Parameters {
     iterations: Option<u64>,
     tolerance: Option<f64>,
     sources: Option<Vec<Id>>,
+    #[serde(default)]
+    direction: Direction,
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
@@ -28,7 +30,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     let mut teleport = graph.array(0.0);
     let each = 1.0 / sources.len() as f64;
     sources.into_iter().for_each(|source| teleport[source] = each);
-    let degree = graph.map(0, |v| graph.successors(v).count() as u32);
+    let degree = graph.map(0, |v| graph.next(v, parameters.direction).count() as u32);
 
     let mut rank = teleport.clone();
     let mut iterations = 0;
@@ -39,8 +41,11 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         let dangling: f64 = graph.vertices().filter(|&v| degree[v] == 0).map(|v| rank[v]).sum();
         let share = graph.map(0.0, |v| rank[v] / f64::from(degree[v].max(1)));
         rank.par_iter_mut().enumerate().filter(|&(v, _)| graph.contains(v)).for_each(|(v, rank)| {
-            // A vertex that is filtered out never has rank, so its share adds nothing.
-            let received: f64 = graph.graph.predecessors.of(v).map(|u| share[u]).sum();
+            let received: f64 = match parameters.direction {
+                // A vertex that is filtered out never has rank, so its share adds nothing.
+                Direction::Out => graph.graph.predecessors.of(v).map(|u| share[u]).sum(),
+                direction => graph.next(v, direction.reversed()).map(|u| share[u]).sum(),
+            };
             *rank = damping * (received + dangling * teleport[v]) + (1.0 - damping) * teleport[v];
         });
         iterations += 1;

@@ -1,14 +1,19 @@
-//! `where`, evaluated a row at a time in SQL's three-valued logic.
+//! Expressions, evaluated a row at a time in SQL's three-valued logic.
+//!
+//! Arithmetic that overflows gives [`Value::Overflow`], and a comparison with that might have any outcome. So a condition
+//! has a *set* of possible truths, and only a caller that needs to know which it is fails.
 
+mod arithmetic;
 mod parse;
 mod tokens;
 
 use std::cmp::Ordering;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
+pub(crate) use self::arithmetic::{Width, double};
 use crate::graph::{Graph, Vertex};
 use crate::property::Property;
 use crate::uses::Used;
@@ -17,9 +22,12 @@ use crate::value::Value;
 /// Which orders of its two sides make a comparison true.
 type Comparison = fn(Ordering) -> bool;
 
+/// A vertex, and the far end of one of its edges. Without an edge, both are the vertex.
+pub(crate) type Row = [Vertex; 2];
+
 /// `IN` and `BETWEEN` are absent: the parser spells them out as SQL defines them.
 #[derive(Clone)]
-enum Expression<'g> {
+pub(crate) enum Expression<'g> {
     Literal(Value),
     Property(&'g Property),
     /// The floats and the digits of a decimal column.
@@ -27,6 +35,12 @@ enum Expression<'g> {
     /// A column of another job's result.
     Used(&'g [Value]),
     Id(&'g [Id]),
+    /// A column at the far end.
+    Other(Box<Self>),
+    Arithmetic(Box<Self>, Vec<(char, Self)>),
+    Abs(Box<Self>),
+    /// With the widest type among its parts, if they are numbers.
+    Coalesce(Vec<Self>, Option<Width>),
     Compare(Box<[Self; 2]>, Comparison),
     Is(Box<Self>, Value),
     Not(Box<Self>),
@@ -34,18 +48,41 @@ enum Expression<'g> {
     Any(Vec<Self>),
 }
 
+/// The least and the most that a condition may be, where 0 is false, 1 is unknown and 2 is true.
+type Truths = (u8, u8);
+
+const FALSE: Truths = (0, 0);
+const UNKNOWN: Truths = (1, 1);
+const TRUE: Truths = (2, 2);
+const ANY: Truths = (0, 2);
+
 /// For each vertex, whether `filter` is true of it.
 pub(crate) fn select(graph: &Graph, filter: &str) -> Result<Vec<bool>> {
-    select_using(graph, &Used::default(), filter)
+    select_using(graph, &Used::default(), filter, |_| true)
 }
 
-/// As [`select`], for a filter that may also read other jobs' results.
-pub(crate) fn select_using(graph: &Graph, used: &Used, filter: &str) -> Result<Vec<bool>> {
-    let select = || -> Result<_> {
-        let expression = parse::parse(graph, used, tokens::split(filter)?)?;
-        (0..graph.ids().len()).into_par_iter().map(|v| Ok(expression.truth(v)? == Some(true))).collect()
+/// As [`select`], for a filter that may also read other jobs' results, and is needed only at some vertices.
+pub(crate) fn select_using(
+    graph: &Graph,
+    used: &Used,
+    filter: &str,
+    is_needed: impl Fn(Vertex) -> bool,
+) -> Result<Vec<bool>> {
+    let verdict = |(v, verdict): (Vertex, Option<bool>)| {
+        ensure!(verdict.is_some() || !is_needed(v), "{filter:?} overflows at vertex {}", graph.ids()[v]);
+        Ok(verdict == Some(true))
     };
-    select().with_context(|| format!("in the filter {filter:?}"))
+    verdicts(graph, used, filter)?.into_iter().enumerate().map(verdict).collect()
+}
+
+/// For each vertex, whether `filter` is true of it, unless an overflow leaves that open.
+pub(crate) fn verdicts(graph: &Graph, used: &Used, filter: &str) -> Result<Vec<Option<bool>>> {
+    let verdicts = || -> Result<_> {
+        let expression = parse::parse(graph, used, filter, false)?;
+        let verdict = |(least, most): Truths| ((least == 2) == (most == 2)).then_some(least == 2);
+        (0..graph.ids().len()).into_par_iter().map(|v| expression.truths([v, v]).map(verdict)).collect()
+    };
+    verdicts().with_context(|| format!("in the filter {filter:?}"))
 }
 
 /// Whether `filter` has the word `id`, even in a string.
@@ -53,62 +90,130 @@ pub(crate) fn may_name_id(filter: &str) -> bool {
     filter.split(|c: char| !c.is_alphanumeric() && c != '_').any(|word| word.eq_ignore_ascii_case("id"))
 }
 
-impl Expression<'_> {
-    /// `None` is SQL's unknown.
-    fn truth(&self, v: Vertex) -> Result<Option<bool>> {
+impl<'g> Expression<'g> {
+    /// One of edges names its columns `self.x` and `other.x`.
+    pub fn parse(graph: &'g Graph, used: &'g Used, text: &str, is_of_edges: bool) -> Result<Self> {
+        parse::parse(graph, used, text, is_of_edges).with_context(|| format!("in the expression {text:?}"))
+    }
+
+    pub fn value(&self, row: Row) -> Result<Value> {
+        self.with_value(row, |value| Ok(value.clone()))
+    }
+
+    /// Its type, if it is a number.
+    pub fn width(&self) -> Option<Width> {
+        match self {
+            Self::Literal(value) => Width::of(value),
+            Self::Property(property) => Width::of(property.example()),
+            Self::Decimal(..) => Some(Width::Decimal),
+            Self::Used(values) => values.iter().find_map(Width::of),
+            Self::Id(_) => None,
+            Self::Other(inner) | Self::Abs(inner) => inner.width(),
+            Self::Arithmetic(first, rest) => {
+                let first = first.width().unwrap_or(Width::Integer);
+                Some(
+                    rest.iter()
+                        .fold(first, |all, (sign, next)| all.max(next.width().unwrap_or(all)).after(*sign)),
+                )
+            }
+            Self::Coalesce(_, width) => *width,
+            Self::Compare(..) | Self::Is(..) | Self::Not(_) | Self::All(_) | Self::Any(_) => {
+                Some(Width::Integer)
+            }
+        }
+    }
+
+    fn truths(&self, row: Row) -> Result<Truths> {
+        let certain = |truth: Option<bool>| truth.map_or(UNKNOWN, |truth| if truth { TRUE } else { FALSE });
         match self {
             Self::Compare(sides, accept) => {
-                let [left, right] = &**sides;
-                // An integer literal is rounded beside a 32-bit float, and an integer column is not.
-                let compare = |a: &Value, b: &Value| match (left, a, right, b) {
-                    (Self::Literal(Value::Int(a)), _, _, Value::Float32(_)) => {
-                        Value::Float32(*a as f32).compare(b)
-                    }
-                    (_, Value::Float32(_), Self::Literal(Value::Int(b)), _) => {
-                        a.compare(&Value::Float32(*b as f32))
-                    }
-                    _ => a.compare(b),
+                let compare = |left: &Value, right: &Value| match [left, right] {
+                    [Value::Overflow, _] | [_, Value::Overflow] => Ok(ANY),
+                    _ => Ok(certain(left.compare(right)?.map(accept))),
                 };
-                let order = left.with_value(v, |a| right.with_value(v, |b| compare(a, b)))?;
-                Ok(order.map(accept))
+                sides[0].with_value(row, |left| sides[1].with_value(row, |right| compare(left, right)))
             }
-            Self::Is(operand, expected) => operand.with_value(v, |value| Ok(Some(value == expected))),
-            Self::Not(operand) => Ok(operand.truth(v)?.map(|truth| !truth)),
-            Self::All(terms) => Self::decide(terms, v, false),
-            Self::Any(terms) => Self::decide(terms, v, true),
-            Self::Literal(_) | Self::Property(_) | Self::Decimal(..) | Self::Used(_) | Self::Id(_) => {
-                self.with_value(v, Value::truth)
+            Self::Is(operand, expected) if operand.is_condition() => {
+                let ((least, most), (expected, _)) = (operand.truths(row)?, certain(expected.truth()?));
+                let is_possible = (least..=most).contains(&expected);
+                Ok(if is_possible && least < most { ANY } else { certain(Some(is_possible)) })
             }
+            Self::Is(operand, expected) => operand.with_value(row, |value| {
+                Ok(if *value == Value::Overflow { ANY } else { certain(Some(value == expected)) })
+            }),
+            Self::Not(operand) => operand.truths(row).map(|(least, most)| (2 - most, 2 - least)),
+            Self::All(terms) => Self::decide(terms, row, TRUE, FALSE, u8::min),
+            Self::Any(terms) => Self::decide(terms, row, FALSE, TRUE, u8::max),
+            _ => self.with_value(row, |value| {
+                if *value == Value::Overflow { Ok(ANY) } else { value.truth().map(certain) }
+            }),
         }
     }
 
-    /// One `decisive` term settles an AND or an OR; failing that, one unknown term makes it unknown.
-    fn decide(terms: &[Self], v: Vertex, decisive: bool) -> Result<Option<bool>> {
-        let mut verdict = Some(!decisive);
+    fn is_condition(&self) -> bool {
+        matches!(self, Self::Compare(..) | Self::Is(..) | Self::Not(_) | Self::All(_) | Self::Any(_))
+    }
+
+    /// An AND is the least of its terms and an OR the most, so it ends once it is `settled`.
+    fn decide(
+        terms: &[Self],
+        row: Row,
+        mut all: Truths,
+        settled: Truths,
+        join: fn(u8, u8) -> u8,
+    ) -> Result<Truths> {
         for term in terms {
-            match term.truth(v)? {
-                Some(truth) if truth == decisive => return Ok(Some(decisive)),
-                Some(_) => {}
-                None => verdict = None,
+            let (least, most) = term.truths(row)?;
+            all = (join(all.0, least), join(all.1, most));
+            if all == settled {
+                break;
             }
         }
-        Ok(verdict)
+        Ok(all)
     }
 
-    fn with_value<T>(&self, v: Vertex, visit: impl FnOnce(&Value) -> Result<T>) -> Result<T> {
+    fn with_value<T>(&self, row @ [v, _]: Row, visit: impl FnOnce(&Value) -> Result<T>) -> Result<T> {
         match self {
             Self::Literal(value) => visit(value),
             Self::Property(property) => visit(property.of(v)),
-            Self::Decimal(floats, digits) => visit(&match (floats.of(v), digits.of(v)) {
+            Self::Used(values) => visit(&values[v]),
+            _ => visit(&self.compute(row)?),
+        }
+    }
+
+    fn compute(&self, row @ [v, other]: Row) -> Result<Value> {
+        Ok(match self {
+            Self::Decimal(floats, digits) => match (floats.of(v), digits.of(v)) {
                 (Value::Float(float), Value::Text(text)) => {
                     Value::Exact(*float, Some(Box::new(String::from_utf8(text.to_vec())?)))
                 }
                 (Value::Float(float), _) => Value::Exact(*float, None),
                 _ => Value::Null,
-            }),
-            Self::Used(values) => visit(&values[v]),
-            Self::Id(ids) => visit(&Value::from(&ids[v])),
-            condition => visit(&condition.truth(v)?.map_or(Value::Null, Value::Bool)),
-        }
+            },
+            Self::Id(ids) => Value::from(&ids[v]),
+            Self::Other(column) => column.value([other, other])?,
+            Self::Arithmetic(first, rest) => {
+                rest.iter().try_fold(first.value(row)?, |all, (operator, next)| {
+                    arithmetic::apply(&all, *operator, &next.value(row)?)
+                })?
+            }
+            Self::Abs(inner) => arithmetic::abs(&inner.value(row)?)?,
+            Self::Coalesce(parts, width) => {
+                let first =
+                    parts.iter().map(|part| part.value(row)).find(|value| !matches!(value, Ok(Value::Null)));
+                match (first.unwrap_or(Ok(Value::Null))?, width) {
+                    (value, Some(width @ (Width::Decimal | Width::Single | Width::Double))) => {
+                        width.convert(value)?
+                    }
+                    (value, _) => value,
+                }
+            }
+            condition => match condition.truths(row)? {
+                FALSE => Value::Bool(false),
+                UNKNOWN => Value::Null,
+                TRUE => Value::Bool(true),
+                _ => Value::Overflow,
+            },
+        })
     }
 }

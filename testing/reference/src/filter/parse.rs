@@ -6,7 +6,7 @@ use std::vec;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::tokens::Token;
+use super::tokens::{self, Token};
 use super::{Comparison, Expression};
 use crate::graph::Graph;
 use crate::uses::Used;
@@ -26,8 +26,14 @@ const COMPARISONS: [(&str, Comparison); 8] = [
     (">=", Ordering::is_ge),
 ];
 
-pub(super) fn parse<'g>(graph: &'g Graph, used: &'g Used, tokens: Vec<Token>) -> Result<Expression<'g>> {
-    let mut parser = Parser { graph, used, tokens: tokens.into_iter().peekable(), depth: 0 };
+pub(super) fn parse<'g>(
+    graph: &'g Graph,
+    used: &'g Used,
+    text: &str,
+    is_of_edges: bool,
+) -> Result<Expression<'g>> {
+    let tokens = tokens::split(text)?.into_iter().peekable();
+    let mut parser = Parser { graph, used, is_of_edges, tokens, depth: 0 };
     let expression = parser.disjunction()?;
     match parser.tokens.next() {
         Some(token) => bail!("unexpected {token:?}"),
@@ -38,6 +44,7 @@ pub(super) fn parse<'g>(graph: &'g Graph, used: &'g Used, tokens: Vec<Token>) ->
 struct Parser<'g> {
     graph: &'g Graph,
     used: &'g Used,
+    is_of_edges: bool,
     tokens: Peekable<vec::IntoIter<Token>>,
     depth: usize,
 }
@@ -60,10 +67,10 @@ impl<'g> Parser<'g> {
     }
 
     fn predicate(&mut self) -> Result<Expression<'g>> {
-        let left = self.operand()?;
+        let left = self.sum()?;
         let compare = |accept, right| Expression::Compare(Box::new([left.clone(), right]), accept);
         if let Some(&(_, accept)) = COMPARISONS.iter().find(|(symbol, _)| self.eat(symbol)) {
-            return Ok(compare(accept, self.operand()?));
+            return Ok(compare(accept, self.sum()?));
         }
         if self.eat("is") {
             let negated = self.eat("not");
@@ -75,19 +82,63 @@ impl<'g> Parser<'g> {
         let negated = self.eat("not");
         if self.eat("in") {
             self.expect("(")?;
-            let equal = |parser: &mut Self| Ok(compare(Ordering::is_eq, parser.operand()?));
+            let equal = |parser: &mut Self| Ok(compare(Ordering::is_eq, parser.sum()?));
             let any = self.chain(",", equal, Expression::Any)?;
             self.expect(")")?;
             return Ok(negate_if(negated, any));
         }
         if self.eat("between") {
-            let from = compare(Ordering::is_ge, self.operand()?);
+            let from = compare(Ordering::is_ge, self.sum()?);
             self.expect("and")?;
-            let to = compare(Ordering::is_le, self.operand()?);
+            let to = compare(Ordering::is_le, self.sum()?);
             return Ok(negate_if(negated, Expression::All(vec![from, to])));
         }
         ensure!(!negated, "expected IN or BETWEEN after NOT");
         Ok(left)
+    }
+
+    fn sum(&mut self) -> Result<Expression<'g>> {
+        self.arithmetic(['+', '-'], |parser| parser.arithmetic(['*', '/'], Self::signed))
+    }
+
+    fn arithmetic(
+        &mut self,
+        operators: [char; 2],
+        term: fn(&mut Self) -> Result<Expression<'g>>,
+    ) -> Result<Expression<'g>> {
+        let first = term(self)?;
+        let mut rest = Vec::new();
+        while let Some(operator) = operators.into_iter().find(|operator| self.eat(&operator.to_string())) {
+            rest.push((operator, term(self)?));
+        }
+        Ok(if rest.is_empty() { first } else { Expression::Arithmetic(Box::new(first), rest) })
+    }
+
+    fn signed(&mut self) -> Result<Expression<'g>> {
+        let mut is_negated = false;
+        while let Some(sign) = ["+", "-"].into_iter().find(|sign| self.eat(sign)) {
+            is_negated ^= sign == "-";
+        }
+        let opposite =
+            |text: &str| tokens::literal(&text.strip_prefix('-').map_or(format!("-{text}"), str::to_owned));
+        Ok(match self.operand()? {
+            operand if !is_negated => operand,
+            Expression::Literal(Value::Int(number)) => Expression::Literal(opposite(&number.to_string())?),
+            Expression::Literal(Value::Decimal(_, text)) => Expression::Literal(opposite(&text)?),
+            operand => {
+                Expression::Arithmetic(Box::new(operand), vec![('*', Expression::Literal(Value::Int(-1)))])
+            }
+        })
+    }
+
+    /// The arguments of a function, with their parentheses.
+    fn arguments(&mut self) -> Result<Vec<Expression<'g>>> {
+        self.expect("(")?;
+        let mut arguments = vec![self.disjunction()?];
+        while self.eat(",") {
+            arguments.push(self.disjunction()?);
+        }
+        self.expect(")").map(|()| arguments)
     }
 
     fn operand(&mut self) -> Result<Expression<'g>> {
@@ -100,6 +151,15 @@ impl<'g> Parser<'g> {
             ("(", _) => {
                 let inner = self.disjunction()?;
                 return self.expect(")").map(|()| inner);
+            }
+            ("abs", Some(Token::Word(next))) if next == "(" => {
+                let [inner] = self.arguments()?.try_into().ok().context("abs takes one argument")?;
+                return Ok(Expression::Abs(Box::new(inner)));
+            }
+            ("coalesce", Some(Token::Word(next))) if next == "(" => {
+                let parts = self.arguments()?;
+                let width = parts.iter().filter_map(Expression::width).max();
+                return Ok(Expression::Coalesce(parts, width));
             }
             ("null", _) => Value::Null,
             ("true", _) => Value::Bool(true),
@@ -121,6 +181,15 @@ impl<'g> Parser<'g> {
             };
             return self.column(&format!("{name}.{column}"));
         }
+        match name.split_once('.') {
+            _ if !self.is_of_edges => self.vertex_column(name),
+            Some(("self", name)) => self.vertex_column(name),
+            Some(("other", name)) => Ok(Expression::Other(Box::new(self.vertex_column(name)?))),
+            _ => bail!("there is no edge column {name:?}"),
+        }
+    }
+
+    fn vertex_column(&self, name: &str) -> Result<Expression<'g>> {
         let digits = self.graph.columns.get(&phantom_format::columns::decimal::digits_name(name));
         let property = self.graph.columns.get(name).map(|values| match digits {
             Some(digits) => Expression::Decimal(values, digits),

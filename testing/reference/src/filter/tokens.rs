@@ -13,7 +13,8 @@ pub enum Token {
     Literal(Value),
 }
 
-const OPERATORS: [&str; 12] = ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", "."];
+const OPERATORS: [&str; 16] =
+    ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", ".", "+", "-", "*", "/"];
 
 pub fn split(mut text: &str) -> Result<Vec<Token>> {
     let mut tokens = Vec::new();
@@ -30,7 +31,7 @@ pub fn split(mut text: &str) -> Result<Vec<Token>> {
             }
             Some('"') => quoted(text, '"').map(|(name, rest)| (Token::Quoted(name), rest))?,
             Some('.') if !text[1..].starts_with(|c: char| c.is_ascii_digit()) => word(text)?,
-            Some('0'..='9' | '.' | '-' | '+') => number(text)?,
+            Some('0'..='9' | '.') => number(text)?,
             Some(_) => word(text)?,
         };
         tokens.push(token);
@@ -55,15 +56,20 @@ fn quoted(mut text: &str, quote: char) -> Result<(String, &str)> {
     Ok((pieces.join(&quote.to_string()), text))
 }
 
+/// A sign belongs to a number only in its exponent.
 fn number(text: &str) -> Result<(Token, &str)> {
-    let (sign, text) = text.split_at(usize::from(text.starts_with(['-', '+'])));
-    let text = text.trim_start();
-    let end = text.find(|c| !matches!(c, '0'..='9' | '.' | 'e' | 'E' | '-' | '+')).unwrap_or(text.len());
-    let (digits, rest) = text.split_at(end);
-    let digits = format!("{sign}{digits}");
-    let decimal = |nearest| Value::Decimal(nearest, Box::new(digits.clone()));
-    let value = digits.parse().map(Value::Int).or_else(|_| digits.parse().map(decimal));
-    Ok((Token::Literal(value.with_context(|| format!("{digits} is not a number"))?), rest))
+    let is_in_number = |&(at, c): &(usize, char)| {
+        matches!(c, '0'..='9' | '.' | 'e' | 'E') || matches!(c, '-' | '+') && text[..at].ends_with(['e', 'E'])
+    };
+    let (digits, rest) = text.split_at(text.char_indices().take_while(is_in_number).count());
+    Ok((Token::Literal(literal(digits)?), rest))
+}
+
+/// The number with this text.
+pub fn literal(text: &str) -> Result<Value> {
+    let decimal = |nearest| Value::Decimal(nearest, Box::new(text.to_owned()));
+    let value = text.parse().map(Value::Int).or_else(|_| text.parse().map(decimal));
+    value.with_context(|| format!("{text} is not a number"))
 }
 
 fn word(text: &str) -> Result<(Token, &str)> {

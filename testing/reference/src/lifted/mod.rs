@@ -77,8 +77,11 @@ impl Quotient {
     /// The right answer to `job` on the lifted graph. A job that could tell the members of a fibre apart is refused.
     pub fn solve(&self, job: &Job) -> Result<Expected<'_>> {
         ensure!(
-            job.uses.is_empty() && job.sources_where.is_none(),
-            "`uses` and `sources_where` cannot be checked"
+            job.uses.is_empty()
+                && job.sources_where.is_none()
+                && job.stop_where.is_none()
+                && !job.skips_missing_sources(),
+            "`uses`, `sources_where`, `stop_where` and skipped sources cannot be checked"
         );
         ensure!(!job.filter.as_deref().is_some_and(filter::may_name_id), "a filter on ids cannot be checked");
         let sources = job.sources.as_ref().map(|ids| ids.iter().map(|id| self.fibre_of_source(id)).collect());
@@ -88,7 +91,7 @@ impl Quotient {
         let wanted = match job.algorithm.as_str() {
             "bfs" => {
                 // A path in the quotient lifts to a path from any member of its first fibre, and to any of its last.
-                let mut table = solve_on(&graph, &job)?.table;
+                let mut table = solve_on(&graph, &job, &Used::default())?.table;
                 let Some((_, Values::Counts(distances))) = table.columns.pop() else {
                     bail!("parents cannot be checked")
                 };

@@ -27,8 +27,17 @@ use crate::{Source, filter};
 
 /// Gives a verdict on each job's result in `folder/<name>/`. Ids must be integers, and all in the vertex table.
 pub fn prove(source: &Source, jobs: &[Job], folder: &Path) -> Result<Vec<Result<()>>> {
-    if let Some(job) = jobs.iter().find(|job| job.sources_where.is_some() || !job.uses.is_empty()) {
-        bail!("job {:?} has `uses` or `sources_where`, which only the whole reference can check", job.name);
+    let is_beyond_proof = |job: &&Job| {
+        job.sources_where.is_some()
+            || job.stop_where.is_some()
+            || job.skips_missing_sources()
+            || !job.uses.is_empty()
+    };
+    if let Some(job) = jobs.iter().find(is_beyond_proof) {
+        bail!(
+            "job {:?} has `uses`, `sources_where`, `stop_where` or `missing_sources`, which only the whole reference can check",
+            job.name
+        );
     }
     match source {
         Source::Files(input) => {

@@ -357,6 +357,16 @@ fn every_promise_holds_for_jobs_that_use_each_others_results() {
     }
 }
 
+#[test]
+fn every_promise_holds_for_aggregates_and_the_other_questions_of_an_investigation() {
+    let storm = phantom_simulation::analysis_storm;
+    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --analysis: {error:#}"));
+    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["aggregate", "summary", "pagerank", "cycles"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
+}
+
 /// A search is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
 #[test]
 fn a_search_from_another_jobs_result_resumes_from_its_checkpoints() {

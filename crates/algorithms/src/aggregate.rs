@@ -1,0 +1,79 @@
+//! SQL's aggregate functions over each vertex's edges or neighbours, of expressions that read the columns of both ends.
+//!
+//! It is a join of the edges with the vertices, grouped by one end. Each distinct expression takes one superstep.
+
+use phantom_engine::{Direction, EdgeRuns, Error, Graph, Needs, Over, Result};
+use phantom_filter::Quantity;
+use phantom_format::jobs::Measure;
+use serde::Deserialize;
+
+use crate::algorithm::{Planned, SharedAlgorithm};
+use crate::totals::Totals;
+use crate::values::Values;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Aggregate {
+    values: Values,
+    #[serde(default)]
+    direction: Direction,
+    #[serde(default)]
+    over: Over,
+}
+
+impl SharedAlgorithm for Aggregate {
+    const LANES: usize = 1;
+    const IS_DENSE: bool = true;
+
+    fn columns(&self) -> &'static [&'static str] {
+        &[]
+    }
+
+    fn chosen_columns(&self) -> Vec<String> {
+        self.values.names()
+    }
+
+    fn measures(&self) -> Vec<Measure> {
+        self.values.measures(true)
+    }
+
+    async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
+        let [job @ Self { values, direction, over }] = jobs else { unreachable!("it has one lane") };
+        let vertices = graph.vertices();
+        let columns = values.columns(graph);
+        for (number, measure) in job.measures().iter().enumerate() {
+            if !graph.is_open(0) {
+                return Ok(());
+            }
+            let readings = graph.readings(number);
+            // A node that has no shard has no edge to evaluate.
+            let combiner = readings.0.first().map(|shard| Quantity::parse(measure)?.combiner(shard));
+            let combiner =
+                combiner.transpose().map_err(|error| Error::Failed(error.in_measure(&measure.text)))?;
+            let with_extremes = values.wants_extremes(number);
+            let fold = |EdgeRuns { records, ends }: EdgeRuns, totals: &mut Vec<Totals>| {
+                let (Some(combiner), Some(&edges)) = (&combiner, ends.last()) else { return };
+                let numbers = combiner.numbers(records, edges as usize);
+                let mut start = 0;
+                let runs = ends.iter().map(|&end| std::mem::replace(&mut start, end as usize)..end as usize);
+                totals.extend(runs.map(|run| Totals::of(&numbers[run], with_extremes)));
+            };
+            let totals = graph.gather(*direction, *over, &readings, fold).await?;
+            values.fill(graph, &columns, number, &vertices, &totals).await?;
+        }
+        let output = graph.output_numbers(&vertices, &columns);
+        graph.answer(0, output).await;
+        Ok(())
+    }
+
+    fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
+        let job = &jobs[0].job;
+        let words = job.measures().iter().map(Measure::most_words).max().unwrap_or(0);
+        job.values.needs(Needs::of_gathering::<Totals>(words))
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        let flows = if self.direction == Direction::Both { 2.0 } else { 1.0 };
+        2.0 + 3.0 * flows * self.values.count_measures() as f64
+    }
+}

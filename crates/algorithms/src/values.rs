@@ -1,0 +1,174 @@
+//! A job's `values`: output columns, each an aggregate function of an expression.
+//!
+//! Values that have the same expression share one [`Measure`], and so one superstep.
+
+use std::collections::BTreeMap;
+
+use phantom_engine::{Cost, Error, Field, Graph, Needs, NumberColumn, Or, Result, Vertices};
+use phantom_format::jobs::{Measure, Number, Purpose};
+use serde::Deserialize;
+
+use crate::totals::Totals;
+
+const MOST_VALUES: usize = 32;
+const LONGEST_NAME: usize = 200;
+
+#[derive(Deserialize)]
+#[serde(try_from = "BTreeMap<String, String>")]
+pub struct Values {
+    /// In order of name.
+    values: Vec<Value>,
+    /// Each distinct expression.
+    arguments: Vec<String>,
+}
+
+struct Value {
+    name: String,
+    function: Function,
+    /// The position of its expression. `count(*)` goes with the first.
+    argument: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Function {
+    CountRows,
+    Count,
+    Sum,
+    Average,
+    Least,
+    Greatest,
+}
+
+impl Function {
+    const NAMED: [(&str, Self); 5] = [
+        ("count", Self::Count),
+        ("sum", Self::Sum),
+        ("avg", Self::Average),
+        ("min", Self::Least),
+        ("max", Self::Greatest),
+    ];
+
+    /// Splits a call into its function and its argument.
+    fn parse(call: &str) -> Option<(Self, &str)> {
+        let (name, rest) = call.split_once('(')?;
+        let &(_, function) = Self::NAMED.iter().find(|(known, _)| known.eq_ignore_ascii_case(name.trim()))?;
+        let argument = rest.trim_end().strip_suffix(')')?.trim();
+        Some((if (function, argument) == (Self::Count, "*") { Self::CountRows } else { function }, argument))
+    }
+
+    fn counts(self) -> bool {
+        matches!(self, Self::CountRows | Self::Count)
+    }
+
+    #[inline]
+    fn of(self, totals: Totals) -> Number {
+        let count = totals.rows - totals.nulls;
+        Number::of(match self {
+            Self::CountRows => totals.rows as f64,
+            Self::Count => count as f64,
+            _ if count == 0 => return Number::NULL,
+            Self::Sum => totals.sum(),
+            Self::Average => totals.sum() / count as f64,
+            Self::Least => totals.least(),
+            Self::Greatest => totals.greatest(),
+        })
+    }
+}
+
+impl TryFrom<BTreeMap<String, String>> for Values {
+    type Error = String;
+
+    fn try_from(calls: BTreeMap<String, String>) -> Result<Self, String> {
+        if !(1..=MOST_VALUES).contains(&calls.len()) {
+            return Err(format!("it must have 1 to {MOST_VALUES} entries, not {}", calls.len()));
+        }
+        let mut values = Vec::new();
+        let mut arguments: Vec<String> = Vec::new();
+        for (name, call) in calls {
+            let is_plain = (1..=LONGEST_NAME).contains(&name.len()) && !name.contains(char::is_control);
+            if !is_plain || name.eq_ignore_ascii_case("id") {
+                return Err(format!(
+                    "{name:.200?} cannot name a column; use 1 to {LONGEST_NAME} printable bytes other than id"
+                ));
+            }
+            let (function, text) = Function::parse(&call).ok_or_else(|| {
+                format!("`{name}` must be count(*), or count, sum, avg, min or max of an expression")
+            })?;
+            let known = arguments.iter().position(|known| known == text);
+            let argument = known.or((function == Function::CountRows).then_some(0)).unwrap_or_else(|| {
+                arguments.push(text.to_owned());
+                arguments.len() - 1
+            });
+            values.push(Value { name, function, argument });
+        }
+        if arguments.is_empty() {
+            arguments.push("0".to_owned());
+        }
+        Ok(Self { values, arguments })
+    }
+}
+
+impl Values {
+    pub fn names(&self) -> Vec<String> {
+        self.values.iter().map(|value| value.name.clone()).collect()
+    }
+
+    /// How many [`measures`](Self::measures) it has.
+    pub fn count_measures(&self) -> usize {
+        self.arguments.len()
+    }
+
+    pub fn measures(&self, is_of_edges: bool) -> Vec<Measure> {
+        let measure = |(number, text): (usize, &String)| {
+            let is_only_counted = self.functions_of(number).all(Function::counts);
+            let purpose = if is_only_counted { Purpose::Presence } else { Purpose::Number };
+            Measure { text: text.clone(), is_of_edges, purpose }
+        };
+        self.arguments.iter().enumerate().map(measure).collect()
+    }
+
+    /// Whether the least or the greatest of a measure is wanted.
+    pub fn wants_extremes(&self, measure: usize) -> bool {
+        self.functions_of(measure).any(|function| matches!(function, Function::Least | Function::Greatest))
+    }
+
+    /// What it takes to hold the columns and to pack them, beside what `finding` the totals takes.
+    pub fn needs(&self, finding: Needs) -> Needs {
+        let row = size_of::<Number>() * self.values.len();
+        // A shard's columns are unpacked until all of them are packed.
+        Needs { state: finding.state + Cost::bytes(row), row_bytes: 2 * row, ..finding }
+    }
+
+    /// A column for each value, still to be filled.
+    pub fn columns(&self, graph: &mut Graph) -> Vec<NumberColumn> {
+        let column =
+            |value: &Value| NumberColumn { numbers: graph.field(), is_count: value.function.counts() };
+        self.values.iter().map(column).collect()
+    }
+
+    /// Fills in some rows of the columns that go by a measure, from each row's totals.
+    pub async fn fill(
+        &self,
+        graph: &mut Graph,
+        columns: &[NumberColumn],
+        measure: usize,
+        rows: &Vertices,
+        totals: &Field<Totals>,
+    ) -> Result<()> {
+        let filled =
+            Vec::from_iter(self.values.iter().zip(columns).filter(|(value, _)| value.argument == measure));
+        let overflows = graph.reduce(rows, |v| {
+            let totals = totals.get(v);
+            filled.iter().for_each(|(value, column)| column.numbers.set(v, value.function.of(totals)));
+            Or(u8::from(totals.has_overflowed()))
+        });
+        match overflows.await? {
+            Or(0) => Ok(()),
+            _ => Err(Error::Failed(phantom_filter::Error::overflow().in_measure(&self.arguments[measure]))),
+        }
+    }
+
+    fn functions_of(&self, measure: usize) -> impl Iterator<Item = Function> {
+        self.values.iter().filter(move |value| value.argument == measure).map(|value| value.function)
+    }
+}

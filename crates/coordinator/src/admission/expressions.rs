@@ -1,0 +1,77 @@
+//! Checks a job's filters and measures against the snapshot and the results that the job uses.
+//!
+//! The types of those results' columns are known only once they are stored, so an expression that reads any has its types
+//! checked when it runs.
+
+use std::collections::BTreeSet;
+
+use phantom_algorithms::Registry;
+use phantom_filter::{Filter, Quantity};
+use phantom_format::columns::Field;
+use phantom_format::jobs::Job;
+use phantom_protocol::Snapshot;
+
+use crate::tables::records::Use;
+
+pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Result<(), String> {
+    let fields = snapshot.filterable();
+    for text in job.filters() {
+        let filter = Filter::parse(text).map_err(|error| error.to_string())?;
+        if !reads_a_result(filter.columns(), uses, &fields)
+            .map_err(|reason| format!("bad filter: {reason}"))?
+        {
+            filter.check(&fields).map_err(|error| error.to_string())?;
+        }
+    }
+    for measure in algorithms.measures(job) {
+        let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
+        let quantity = Quantity::parse(&measure).map_err(describe)?;
+        if !reads_a_result(quantity.columns(), uses, &fields)? {
+            quantity.bind(&fields).map_err(describe)?;
+        }
+    }
+    Ok(())
+}
+
+/// The numbers of the snapshot's columns that a job reads, if it has any expression.
+pub fn columns_named_by(job: &Job, snapshot: &Snapshot, algorithms: Registry) -> Option<Vec<usize>> {
+    let mut names = BTreeSet::new();
+    for text in job.filters() {
+        names.extend(Filter::parse(text).ok()?.columns_in(&snapshot.fields));
+    }
+    for measure in algorithms.measures(job) {
+        names.extend(Quantity::parse(&measure).ok()?.columns_in(&snapshot.fields));
+    }
+    let named = snapshot.fields.iter().enumerate().filter(|(_, field)| names.contains(field.name.as_str()));
+    algorithms.reads_columns(job).then(|| named.map(|(number, _)| number).collect())
+}
+
+/// Whether any of some names is a column of a used result. If so, all of them are checked to exist.
+fn reads_a_result<'a>(
+    names: impl IntoIterator<Item = &'a str>,
+    uses: &[Use],
+    fields: &[Field],
+) -> Result<bool, String> {
+    let mut reads_a_result = false;
+    let mut unknown = None;
+    for name in names {
+        let is_property = fields.iter().any(|field| field.name == name && field.is_visible());
+        let (alias, column) = name.split_once('.').unwrap_or_default();
+        let Some(used) = uses.iter().find(|used| used.alias == alias) else {
+            unknown = unknown.or((!is_property).then_some(name));
+            continue;
+        };
+        if is_property {
+            return Err(format!("`{name}` is also a column of the snapshot; choose another alias"));
+        }
+        if column != "id" && !used.columns.iter().any(|name| name == column) {
+            let columns: String = used.columns.iter().map(|name| format!(", {name}")).collect();
+            return Err(format!("there is no column `{name}`; that result has id{columns}"));
+        }
+        reads_a_result = true;
+    }
+    match unknown {
+        Some(name) if reads_a_result => Err(format!("there is no column `{name}`")),
+        _ => Ok(reads_a_result),
+    }
+}

@@ -1,0 +1,104 @@
+//! An expression as it was written. It may be a condition, a number or any other value.
+
+use std::collections::BTreeSet;
+
+use phantom_format::columns::{Field, decimal};
+
+use crate::operand::{List, Literal, Operand};
+use crate::scalar::Operator;
+
+#[derive(Clone, Debug)]
+pub enum Expression {
+    Operand(Operand),
+    /// An operation on some parts. A long chain of one kind is one flat list, so that it is not a deep tree.
+    Operation(Operation, Vec<Expression>),
+}
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    All,
+    Any,
+    Not,
+    /// Whether its part is true, false or (for `None`) NULL. This is never unknown itself.
+    Is(Option<bool>),
+    Compare(Operator),
+    In(List),
+    /// Whether its first part is between the other two.
+    Between,
+    Compute(Function),
+}
+
+/// An operation that gives a value, where the others give a truth.
+#[derive(Clone, Debug)]
+pub enum Function {
+    /// The signs between its parts, which apply from left to right.
+    Arithmetic(Vec<Sign>),
+    Negate,
+    Abs,
+    Coalesce,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sign {
+    Plus,
+    Minus,
+    Times,
+    Over,
+}
+
+impl Expression {
+    pub fn literal(literal: Literal) -> Self {
+        Self::Operand(Operand::Literal(literal))
+    }
+
+    pub fn parts(&self) -> &[Self] {
+        if let Self::Operation(_, parts) = self { parts } else { &[] }
+    }
+
+    /// Whether it is an operation that gives a truth.
+    pub fn is_condition(&self) -> bool {
+        !matches!(self, Self::Operand(_) | Self::Operation(Operation::Compute(_), _))
+    }
+
+    /// The columns that it names.
+    pub fn columns(&self) -> BTreeSet<&str> {
+        let mut names = BTreeSet::new();
+        let mut unread = vec![self];
+        while let Some(expression) = unread.pop() {
+            if let Self::Operand(Operand::Column(name)) = expression {
+                names.insert(name.as_str());
+            }
+            unread.extend(expression.parts());
+        }
+        names
+    }
+
+    /// Whether it asks if a column is NULL, with `IS` or in a `coalesce`.
+    pub fn asks_for_null(&self, column: &str) -> bool {
+        match self {
+            Self::Operation(Operation::Is(_) | Operation::Compute(Function::Coalesce), _) => {
+                self.columns().contains(column)
+            }
+            _ => self.parts().iter().any(|part| part.asks_for_null(column)),
+        }
+    }
+
+    /// The same expression, with NULL in place of some columns.
+    pub fn with_nulls(&self, columns: &[String]) -> Self {
+        match self {
+            Self::Operand(Operand::Column(name)) if columns.contains(name) => Self::literal(Literal::Null),
+            Self::Operand(_) => self.clone(),
+            Self::Operation(operation, parts) => Self::Operation(
+                operation.clone(),
+                parts.iter().map(|part| part.with_nulls(columns)).collect(),
+            ),
+        }
+    }
+}
+
+/// Some columns of a table with these `fields`, and the digits of the decimals among them.
+pub fn with_digits(named: &BTreeSet<&str>, fields: &[Field]) -> BTreeSet<String> {
+    let is_wanted = |name: &&str| decimal::owner(name).is_some_and(|owner| named.contains(owner));
+    let digits = fields.iter().map(|field| field.name.as_str()).filter(is_wanted);
+    named.iter().copied().chain(digits).map(str::to_owned).collect()
+}

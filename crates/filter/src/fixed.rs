@@ -1,0 +1,64 @@
+//! Exact arithmetic on decimals of up to 38 digits, so that `0.1 + 0.2` is `0.3`, as in SQL.
+
+use phantom_format::columns::decimal;
+
+/// A whole number below this, and a power of ten up to it, is a float with no rounding.
+const SHORT: i128 = 10i128.pow(decimal::FLOAT_DIGITS as u32);
+
+/// `units` × 10^−`scale`.
+#[derive(Clone, Copy)]
+pub struct Fixed {
+    units: i128,
+    scale: u32,
+}
+
+impl Fixed {
+    pub fn whole(number: i64) -> Self {
+        Self { units: number.into(), scale: 0 }
+    }
+
+    /// The number with this [plain](decimal::plain) form, unless it has too many digits.
+    pub fn parse(plain: &str) -> Option<Self> {
+        let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
+        Some(Self { units: [whole, fraction].concat().parse().ok()?, scale: fraction.len() as u32 })
+    }
+
+    /// The shortest decimal whose nearest float this is.
+    pub fn of_float(float: f64) -> Option<Self> {
+        let mut power = 1.0;
+        for scale in 0..decimal::FLOAT_DIGITS as u32 {
+            let units = (float * power).round();
+            if units / power == float && units.abs() < SHORT as f64 {
+                return Some(Self { units: (units as i64).into(), scale });
+            }
+            power *= 10.0;
+        }
+        Self::parse(&decimal::spelling(float))
+    }
+
+    /// Its nearest float, and its [digits](decimal::digits) if that does not tell them.
+    pub fn stored(self) -> (f64, Option<String>) {
+        if self.units.unsigned_abs() < SHORT as u128 && self.scale < decimal::FLOAT_DIGITS as u32 {
+            return (self.units as i64 as f64 / 10i64.pow(self.scale) as f64, None);
+        }
+        let scale = self.scale as usize;
+        let digits = format!("{:0>width$}", self.units.unsigned_abs(), width = scale + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - scale);
+        let text = format!("{}{whole}.{fraction}", if self.units < 0 { "-" } else { "" });
+        (text.parse().expect("it is a number"), decimal::digits(&text))
+    }
+
+    pub fn plus(self, other: Self) -> Option<Self> {
+        let scale = self.scale.max(other.scale);
+        let aligned = |it: Self| it.units.checked_mul(10i128.checked_pow(scale - it.scale)?);
+        Some(Self { units: aligned(self)?.checked_add(aligned(other)?)?, scale })
+    }
+
+    pub fn times(self, other: Self) -> Option<Self> {
+        Some(Self { units: self.units.checked_mul(other.units)?, scale: self.scale + other.scale })
+    }
+
+    pub fn negated(self) -> Option<Self> {
+        Some(Self { units: self.units.checked_neg()?, ..self })
+    }
+}

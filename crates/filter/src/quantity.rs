@@ -1,0 +1,326 @@
+//! What a [`Measure`] computes: a number for each vertex or edge, or the key of a vertex's group.
+//!
+//! The ends of an edge may be on different nodes. So its expression is cut into *terms*, the largest parts that read only
+//! one end. A [`Recorder`] evaluates those at each vertex, and packs them into a record of a few words. Only records
+//! travel, and a [`Combiner`] evaluates the rest of the expression from the records of both ends.
+//!
+//! If all of the expression reads one end, the record is that one [`Number`]. Otherwise it is a word of [flags](NULL), and
+//! then a word for each term. Text is a 64-bit hash there, and a decimal is its nearest float.
+
+use std::collections::BTreeSet;
+
+use arrow_array::{BooleanArray, PrimitiveArray};
+use arrow_buffer::{BooleanBuffer, NullBuffer};
+use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::jobs::{End, Measure, Measured, Number, Purpose};
+
+use crate::bind::{Test, bind, or_untyped_as_null};
+use crate::computed::{Computed, Type, if_any};
+use crate::error::Error;
+use crate::evaluate::Chunk;
+use crate::expression::{Expression, Operation, with_digits};
+use crate::formula::Formula;
+use crate::operand::Operand;
+use crate::parse::parse;
+
+/// A term has two bits in its record's word of flags.
+const NULL: u64 = 1;
+const OVERFLOWED: u64 = 2;
+
+/// A parsed measure, which knows nothing yet of any table.
+pub struct Quantity {
+    whole: Expression,
+    purpose: Purpose,
+    /// What the names of the columns of each [`End`] begin with.
+    prefixes: &'static [&'static str],
+    /// By end.
+    terms: [Vec<Expression>; 2],
+    /// The expression with a column in place of each term, if it reads both ends.
+    rest: Option<Expression>,
+}
+
+impl Quantity {
+    /// Parses a measure, and cuts it into terms.
+    pub fn parse(measure: &Measure) -> Result<Self, Error> {
+        let whole = match (parse(&measure.text), measure.purpose) {
+            (Ok(column @ Expression::Operand(Operand::Column(_))), _) => column,
+            (_, Purpose::Key) => Expression::Operand(Operand::Column(measure.text.clone())),
+            (parsed, _) => parsed?,
+        };
+        let prefixes: &[&str] = if measure.is_of_edges { &["self.", "other."] } else { &[""] };
+        let has_prefix = |name: &&str| prefixes.iter().any(|prefix| name.starts_with(prefix));
+        if let Some(name) = whole.columns().into_iter().find(|name| !has_prefix(name)) {
+            return Err(Error(format!(
+                "`{name:.200}` would be an edge column, and jobs cannot read those yet; \
+                 a vertex's columns are `other.{name:.200}` and `self.{name:.200}`"
+            )));
+        }
+        let mut quantity =
+            Self { whole, purpose: measure.purpose, prefixes, terms: Default::default(), rest: None };
+        let whole = quantity.whole.clone();
+        match quantity.ends_read_by(&whole) {
+            [true, true] => quantity.rest = Some(quantity.cut(whole)),
+            [_, reads_other] => quantity.terms[usize::from(reads_other)].push(whole),
+        }
+        if quantity.terms.iter().any(|terms| terms.len() > Measure::MOST_TERMS) {
+            return Err(Error(format!(
+                "it reads one end of an edge in more than {} places",
+                Measure::MOST_TERMS
+            )));
+        }
+        Ok(quantity)
+    }
+
+    /// The vertex columns that it reads at either end.
+    pub fn columns(&self) -> BTreeSet<&str> {
+        self.whole.columns().into_iter().map(|name| without_prefix(name, self.prefixes)).collect()
+    }
+
+    /// Those, and the digits of the decimals among them, in a table with these `fields`.
+    pub fn columns_in(&self, fields: &[Field]) -> BTreeSet<String> {
+        with_digits(&self.columns(), fields)
+    }
+
+    /// Checks it against the fields of the vertices, and prepares it for them.
+    pub fn bind(&self, fields: &[Field]) -> Result<Recorder, Error> {
+        let at_end = |prefix| {
+            fields.iter().map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
+        };
+        let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end));
+        let (of_type, untyped) = or_untyped_as_null(&self.whole, &fields, |whole| {
+            match Formula::bind(whole, &fields, bind)?.of_type {
+                of_type if self.purpose == Purpose::Number && !of_type.is_number() => {
+                    Err(Error(format!("it must be a number or a boolean, and is {}", of_type.kind())))
+                }
+                of_type => Ok(of_type),
+            }
+        })?;
+        if self.purpose == Purpose::Key && of_type.kind() == Kind::Float {
+            return Err(Error("a float cannot name a group; use a column of another type".into()));
+        }
+        let bind_all = |end: End| {
+            self.terms[end as usize]
+                .iter()
+                .map(|term| Formula::bind(&term.with_nulls(&untyped), &fields, bind))
+                .collect::<Result<_, _>>()
+        };
+        let recorder = Recorder {
+            terms: [bind_all(End::Own)?, bind_all(End::Other)?],
+            untyped,
+            prefixes: self.prefixes,
+            is_key: self.purpose == Purpose::Key,
+            is_cut: self.rest.is_some(),
+        };
+        self.combiner(&recorder.blank(0)).map(|_| recorder)
+    }
+
+    /// Prepares to evaluate it from records like these.
+    pub fn combiner(&self, measured: &Measured) -> Result<Combiner, Error> {
+        let Some(rest) = &self.rest else { return Ok(Combiner(None)) };
+        let mut types = measured.types.iter().map(|&code| Type::ALL[usize::from(code)]);
+        let mut terms = Vec::new();
+        for end in End::BOTH {
+            for (position, of_type) in (0..self.terms[end as usize].len()).zip(&mut types) {
+                terms.push(Term { name: term_name(end, position), end, position, of_type });
+            }
+        }
+        refuse_more_than_equality(rest, &terms)?;
+        let fields = Vec::from_iter(terms.iter().flat_map(|term| term.packed_type().fields(&term.name)));
+        Ok(Combiner(Some((terms, Formula::bind(rest, &fields, bind)?))))
+    }
+
+    fn ends_read_by(&self, expression: &Expression) -> [bool; 2] {
+        let names = expression.columns();
+        [0, 1].map(|end| {
+            self.prefixes.get(end).is_some_and(|&it| names.iter().any(|name| name.starts_with(it)))
+        })
+    }
+
+    /// Moves the terms out of an expression.
+    fn cut(&mut self, expression: Expression) -> Expression {
+        match (self.ends_read_by(&expression), expression) {
+            ([true, true], Expression::Operation(operation, parts)) => {
+                Expression::Operation(operation, parts.into_iter().map(|part| self.cut(part)).collect())
+            }
+            ([false, false], constant) => constant,
+            ([_, reads_other], term) => {
+                let end = End::BOTH[usize::from(reads_other)];
+                let terms = &mut self.terms[end as usize];
+                terms.push(term);
+                Expression::Operand(Operand::Column(term_name(end, terms.len() - 1)))
+            }
+        }
+    }
+}
+
+fn term_name(end: End, position: usize) -> String {
+    format!("{end:?} {position}")
+}
+
+fn without_prefix<'a>(name: &'a str, prefixes: &[&str]) -> &'a str {
+    prefixes.iter().find_map(|prefix| name.strip_prefix(prefix)).expect("each name has been checked")
+}
+
+/// A hash says nothing of its text but whether it is another's.
+fn refuse_more_than_equality(expression: &Expression, terms: &[Term]) -> Result<(), Error> {
+    let is_text = |part: &Expression| {
+        matches!(part, Expression::Operand(Operand::Column(name))
+            if terms.iter().any(|term| term.name == *name && term.of_type.is_string()))
+    };
+    match expression {
+        Expression::Operation(Operation::Compare(operator), parts)
+            if !operator.orders() && parts.iter().all(is_text) =>
+        {
+            Ok(())
+        }
+        _ if is_text(expression) => {
+            Err(Error("text at one end of an edge meets text at the other only in = or <>".into()))
+        }
+        _ => expression.parts().iter().try_for_each(|part| refuse_more_than_equality(part, terms)),
+    }
+}
+
+/// Makes the records of a measure from the columns of some vertices.
+pub struct Recorder {
+    terms: [Vec<Formula<Test>>; 2],
+    /// The columns that were bound as NULLs.
+    untyped: Vec<String>,
+    prefixes: &'static [&'static str],
+    is_key: bool,
+    is_cut: bool,
+}
+
+impl Recorder {
+    /// Room for the records of so many vertices.
+    pub fn blank(&self, vertices: usize) -> Measured {
+        let extra = usize::from(self.is_key || self.is_cut);
+        let widths =
+            self.terms.each_ref().map(|terms| if terms.is_empty() { 0 } else { terms.len() + extra });
+        Measured {
+            types: self.terms.iter().flatten().map(|term| term.of_type as u8).collect(),
+            widths,
+            words: widths.map(|width| vec![0; width * vertices]),
+        }
+    }
+
+    /// Fills in the records at some `indices`. `column` gives each of the [columns](Quantity::columns_in), with a row for each.
+    pub fn record<'a>(
+        &self,
+        indices: &[u32],
+        column: impl Fn(&str) -> &'a Column,
+        measured: &mut Measured,
+    ) -> Result<(), Error> {
+        let column = |name: &str| column(without_prefix(name, self.prefixes));
+        let chunk = Chunk::new(indices.len(), &column);
+        chunk.check_untyped(&self.untyped)?;
+        for ((terms, words), width) in self.terms.iter().zip(&mut measured.words).zip(measured.widths) {
+            for (position, term) in terms.iter().enumerate() {
+                let computed = term.compute(&chunk)?;
+                if !self.is_key && !self.is_cut {
+                    indices
+                        .iter()
+                        .zip(numbers(computed))
+                        .for_each(|(&index, it)| words[index as usize] = it.0);
+                    continue;
+                }
+                for (row, &index) in indices.iter().enumerate() {
+                    let record = &mut words[index as usize * width..][..width];
+                    let value = computed.column.get(row);
+                    if self.is_key {
+                        record.copy_from_slice(&packed(value));
+                        continue;
+                    }
+                    let has_overflowed = computed.overflowed.as_ref().is_some_and(|rows| rows.value(row));
+                    let flags =
+                        NULL * u64::from(value == Value::Null) + OVERFLOWED * u64::from(has_overflowed);
+                    record[0] |= flags << (2 * position);
+                    record[1 + position] = packed(value)[0];
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A value as a key. The first word tells values of one kind apart, and with the second it does so among billions.
+fn packed(value: Value) -> [u64; 2] {
+    match value {
+        Value::Null => Measured::NO_KEY,
+        Value::Int(number) => [number as u64, 1],
+        Value::Float(number) => [number.to_bits(), 1],
+        Value::String(text) => {
+            let hash = blake3::hash(text);
+            let word = |at: usize| u64::from_le_bytes(hash.as_bytes().as_chunks().0[at]);
+            [word(0), word(1) | 1]
+        }
+    }
+}
+
+/// A value that is no number can only be counted, and stands as 0.
+fn numbers(computed: Computed) -> Vec<Number> {
+    let (nulls, overflowed) = (computed.nulls().cloned(), computed.overflowed.clone());
+    let mut numbers = match computed.of_type.is_number() {
+        true => computed.widened(Type::Float).float_values().iter().map(|&float| Number::of(float)).collect(),
+        false => vec![Number::of(0.0); computed.column.len()],
+    };
+    for (rows, number) in
+        [(nulls.map(|nulls| !nulls.inner()), Number::NULL), (overflowed, Number::OVERFLOWED)]
+    {
+        rows.iter().flat_map(BooleanBuffer::set_indices).for_each(|row| numbers[row] = number);
+    }
+    numbers
+}
+
+/// One term's place in the records.
+struct Term {
+    name: String,
+    end: End,
+    position: usize,
+    of_type: Type,
+}
+
+impl Term {
+    fn packed_type(&self) -> Type {
+        if self.of_type.is_string() { Type::Int } else { self.of_type }
+    }
+
+    /// Its values in so many records.
+    fn unpack(&self, records: &[u64], rows: usize) -> Computed {
+        let width = records.len() / rows;
+        let records = || records.chunks_exact(width);
+        let all_flags = records().fold(0, |all, record| all | record[0]) >> (2 * self.position);
+        let records_with = |flag: u64| {
+            let has_flag = |record: &[u64]| record[0] >> (2 * self.position) & flag != 0;
+            (all_flags & flag != 0).then(|| records().map(has_flag).collect()).and_then(if_any)
+        };
+        let nulls = records_with(NULL).map(|rows| NullBuffer::new(!&rows));
+        let words = records().map(|record| record[1 + self.position]);
+        let column = match self.packed_type().kind() {
+            Kind::Bool => Column::Bool(BooleanArray::new(words.map(|word| word != 0).collect(), nulls)),
+            Kind::Float => Column::Float(PrimitiveArray::new(words.map(f64::from_bits).collect(), nulls)),
+            Kind::Date => Column::Date(PrimitiveArray::new(words.map(|word| word as i32).collect(), nulls)),
+            Kind::Timestamp => {
+                Column::Timestamp(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls))
+            }
+            _ => Column::Int(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls)),
+        };
+        Computed { overflowed: records_with(OVERFLOWED), ..Computed::new(self.packed_type(), column) }
+    }
+}
+
+/// Evaluates a measure on edges, from the records of their ends.
+pub struct Combiner(Option<(Vec<Term>, Formula<Test>)>);
+
+impl Combiner {
+    /// The number of each of one or more `edges`, given the records of each [`End`], edge by edge.
+    pub fn numbers(&self, records: [&[u64]; 2], edges: usize) -> Vec<Number> {
+        let Some((terms, rest)) = &self.0 else {
+            return records.iter().flat_map(|words| words.iter().copied().map(Number)).collect();
+        };
+        let unpack = |term: &Term| term.unpack(records[term.end as usize], edges);
+        let given = Vec::from_iter(terms.iter().map(|term| (term.name.as_str(), unpack(term))));
+        let no_column = |name: &str| unreachable!("{name:?} is a term");
+        let computed = rest.compute(&Chunk { given: &given, ..Chunk::new(edges, &no_column) });
+        numbers(computed.expect("only text fails a comparison, and none is left"))
+    }
+}

@@ -1,0 +1,65 @@
+//! Evaluates what an algorithm [measures](Measure), on the shards that this node computes on.
+//!
+//! A measure's records are about as large as the columns that it names. So unlike a filter it is evaluated here, and only
+//! those columns are fetched if the shard is on another disk.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use phantom_filter::{Quantity, Recorder};
+use phantom_format::columns::Field;
+use phantom_format::jobs::{Measure, Measured, UsedResult};
+use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
+use phantom_protocol::{Directory, Fault, Route, Snapshot};
+
+use crate::columns::ShardColumns;
+use crate::context::Context;
+use crate::scan::{Rows, Scan};
+
+/// A measure's records in one shard, or why it fails there.
+pub type Measurement = Result<Arc<Measured>, String>;
+
+/// One measure of one job.
+pub struct Measuring {
+    pub snapshot: Arc<Snapshot>,
+    pub measure: Measure,
+    pub used: Vec<UsedResult>,
+    pub directory: Directory,
+    /// Whether to use the node's cache.
+    pub sharing: bool,
+}
+
+impl Measuring {
+    /// Gives a measurement for each route.
+    pub async fn run(self, node: &Arc<Context>, routes: &[Route]) -> Result<Vec<Measurement>, Fault> {
+        let quantity = match Quantity::parse(&self.measure) {
+            Ok(quantity) => quantity,
+            Err(error) => return Ok(vec![Err(error.in_measure(&self.measure.text)); routes.len()]),
+        };
+        let shared = Arc::new((self, quantity, node.clone()));
+        let measure = |route: Route| {
+            let shared = shared.clone();
+            node.workers.drive(async move { shared.0.in_shard(&shared.1, &shared.2, &route).await })
+        };
+        let at_once = routes.len().div_ceil(SHARDS_FOR_ONE_AT_ONCE).clamp(1, node.workers.threads());
+        stream::iter(routes.to_vec()).map(measure).buffered(at_once).try_collect().await
+    }
+
+    async fn in_shard(
+        &self,
+        quantity: &Quantity,
+        node: &Context,
+        route: &Route,
+    ) -> Result<Measurement, Fault> {
+        let shard = &ShardColumns { node, snapshot: &self.snapshot, route, sharing: self.sharing };
+        let names = &quantity.columns_in(&self.snapshot.fields);
+        let begin = |fields: &[Field]| quantity.bind(fields).map(|it| (it.blank(shard.vertices()), it));
+        let record = |(measured, recorder): &mut (Measured, Recorder), rows: &Rows| {
+            recorder.record(rows.indices, |name| &rows.columns[name], measured)
+        };
+        let scanned =
+            Scan { shard, directory: &self.directory, used: &self.used, names }.run(begin, record).await?;
+        let reason = |error: &phantom_filter::Error| error.in_measure(&self.measure.text);
+        Ok(scanned.map(|(measured, _)| measured.into()).map_err(|failure| failure.describe(reason)))
+    }
+}

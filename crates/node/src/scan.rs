@@ -1,0 +1,92 @@
+//! Shows one expression the columns that it names in one shard: properties, `id`, and other jobs' results.
+//!
+//! Rows come in the order in which properties are stored, a chunk at a time or as many as are [read](crate::used) at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_filter::Error;
+use phantom_format::columns::{Column, Field};
+use phantom_format::jobs::UsedResult;
+use phantom_protocol::{Directory, Fault, Snapshot};
+
+use crate::columns::ShardColumns;
+use crate::used::UsedColumns;
+
+/// Some vertices of one shard, and some of their columns.
+pub struct Rows<'a> {
+    pub indices: &'a [u32],
+    pub columns: BTreeMap<&'a str, Arc<Column>>,
+}
+
+/// One reading of the columns with some `names`.
+pub struct Scan<'a> {
+    pub shard: &'a ShardColumns<'a>,
+    pub directory: &'a Directory,
+    pub used: &'a [UsedResult],
+    pub names: &'a BTreeSet<String>,
+}
+
+/// Why an expression has no values. It fails only its own jobs.
+pub enum Failure {
+    Expression(Error),
+    Columns(String),
+}
+
+impl Failure {
+    pub fn describe(self, error_of_expression: impl FnOnce(&Error) -> String) -> String {
+        match self {
+            Self::Expression(error) => error_of_expression(&error),
+            Self::Columns(reason) => reason,
+        }
+    }
+}
+
+impl Scan<'_> {
+    /// `begin` is given the fields, since only a stored part says what types a result has. What it makes is shown every row.
+    pub async fn run<T>(
+        self,
+        begin: impl FnOnce(&[Field]) -> Result<T, Error>,
+        visit: impl Fn(&mut T, &Rows) -> Result<(), Error>,
+    ) -> Result<Result<T, Failure>, Fault> {
+        let Self { shard, directory, used, names } = self;
+        let chunks = shard.chunks().await?;
+        let order = chunks.concat();
+        let mut used = UsedColumns::open(shard, directory, used, names, &order).await?;
+        let mut fields = shard.snapshot.filterable();
+        fields.extend(used.fields());
+        let mut state = match begin(&fields) {
+            Ok(state) => state,
+            Err(error) => return Ok(Err(Failure::Expression(error))),
+        };
+        let (properties, fields) = properties_among(names, shard.snapshot);
+        for (chunk, indices) in chunks.iter().enumerate() {
+            let of_chunk = shard.properties(&fields, &chunks, chunk..chunk + 1).await?;
+            let mut done = 0;
+            while done < indices.len() {
+                let (count, columns) = used.next(indices.len() - done).await?;
+                if let Some(reason) = used.excess() {
+                    return Ok(Err(Failure::Columns(reason)));
+                }
+                let mut columns = BTreeMap::from_iter(columns);
+                let cut = of_chunk.iter().map(|column| column.slice(done, count).into());
+                columns.extend(properties.iter().copied().zip(cut));
+                if let Err(error) =
+                    visit(&mut state, &Rows { indices: &indices[done..done + count], columns })
+                {
+                    return Ok(Err(Failure::Expression(error)));
+                }
+                done += count;
+                // Nothing else here need wait, and a run that has been stopped ends only where it does.
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(Ok(state))
+    }
+}
+
+/// Those of the `names` that are properties, and their positions among the snapshot's fields.
+pub fn properties_among<'n>(names: &'n BTreeSet<String>, snapshot: &Snapshot) -> (Vec<&'n str>, Vec<usize>) {
+    let field_of = |name: &str| snapshot.fields.iter().position(|field| field.name == name && name != "id");
+    names.iter().filter_map(|name| Some((name.as_str(), field_of(name)?))).unzip()
+}

@@ -1,0 +1,158 @@
+//! `aggregate` and `summary`: SQL's aggregate functions, over a list of rows for each vertex.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use crate::answer::{Answer, Values};
+use crate::filter::{Expression, Row, Width, double};
+use crate::graph::Vertex;
+use crate::subgraph::{Direction, Subgraph};
+use crate::uses::Used;
+use crate::value::{Value, compare_floats};
+
+/// The promised error of a sum, relative to the sum of its terms' sizes.
+const SUM_ERROR: f64 = 1e-9;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Aggregate {
+    values: BTreeMap<String, String>,
+    #[serde(default)]
+    direction: Direction,
+    #[serde(default)]
+    over: Over,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Over {
+    #[default]
+    Rows,
+    Neighbours,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Summary {
+    by: String,
+    values: BTreeMap<String, String>,
+    #[serde(default)]
+    one_row: bool,
+}
+
+pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -> Result<Answer<'g>> {
+    let rows_of = |v: Vertex| {
+        let others = match parameters.direction {
+            _ if !graph.contains(v) => Vec::new(),
+            Direction::Both if parameters.over == Over::Rows => {
+                graph.successors(v).chain(graph.predecessors(v)).collect()
+            }
+            direction => graph.next(v, direction).collect(),
+        };
+        others.into_iter().map(|other| [v, other]).collect()
+    };
+    let calls = parse_calls(graph, used, &parameters.values, true)?;
+    let column = |call: &Call| {
+        let results = (0..graph.selected.len()).into_par_iter().map(|v| call.apply(rows_of(v)));
+        Ok((call.name.clone(), call.column(results.collect::<Result<_>>()?)))
+    };
+    Ok(super::answer(graph, graph.vertices(), calls.iter().map(column).collect::<Result<Vec<_>>>()?))
+}
+
+pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Result<Answer<'g>> {
+    let parse = |text: &str| Expression::parse(graph.graph, used, text, false);
+    let by =
+        parse(&format!("\"{}\"", parameters.by.replace('"', "\"\""))).or_else(|_| parse(&parameters.by))?;
+    ensure!(by.width() <= Some(Width::Integer), "`by` is a float");
+    let mut keyed: Vec<_> = graph.vertices().map(|v| Ok((by.value([v, v])?, v))).collect::<Result<_>>()?;
+    keyed.retain(|(key, _)| *key != Value::Null);
+    keyed.sort_by(|(a, _), (b, _)| a.compare(b).ok().flatten().unwrap_or(Ordering::Equal));
+    // Vertices are numbered in the order of their ids, and the sort is stable, so a group begins with its smallest.
+    let groups =
+        keyed.chunk_by(|(a, _), (b, _)| a == b).map(|group| group.iter().map(|&(_, v)| v).collect_vec());
+    let groups = groups.collect_vec();
+
+    let column = |call: &Call| {
+        let mut results = graph.array(None);
+        for group in &groups {
+            let result = call.apply(group.iter().map(|&v| [v, v]).collect())?;
+            group.iter().for_each(|&v| results[v] = result);
+        }
+        Ok((call.name.clone(), call.column(results)))
+    };
+    let calls = parse_calls(graph, used, &parameters.values, false)?;
+    let rows = groups.iter().flat_map(|group| if parameters.one_row { &group[..1] } else { group }).copied();
+    Ok(super::answer(graph, rows, calls.iter().map(column).collect::<Result<Vec<_>>>()?))
+}
+
+/// One output column.
+struct Call<'g> {
+    name: String,
+    function: String,
+    argument: Expression<'g>,
+}
+
+/// A value that is not NULL, and the error that it may have.
+type Bounded = (f64, f64);
+
+fn parse_calls<'g>(
+    graph: &Subgraph<'g>,
+    used: &'g Used,
+    values: &BTreeMap<String, String>,
+    is_of_edges: bool,
+) -> Result<Vec<Call<'g>>> {
+    ensure!((1..=32).contains(&values.len()) && !values.contains_key("id"), "`values` has the wrong names");
+    let parse = |(name, text): (&String, &String)| {
+        let call = text.trim_end().strip_suffix(')').and_then(|text| text.split_once('('));
+        let (function, argument) = call.with_context(|| format!("{text:?} calls no function"))?;
+        let function = function.trim().to_lowercase();
+        ensure!(
+            ["count", "sum", "avg", "min", "max"].contains(&function.as_str()),
+            "there is no function {function:?}"
+        );
+        let argument = if function == "count" && argument.trim() == "*" { "1" } else { argument };
+        Ok(Call {
+            name: name.clone(),
+            function,
+            argument: Expression::parse(graph.graph, used, argument, is_of_edges)?,
+        })
+    };
+    values.iter().map(parse).collect()
+}
+
+impl Call<'_> {
+    fn apply(&self, rows: Vec<Row>) -> Result<Option<Bounded>> {
+        let mut values: Vec<Value> = rows.into_iter().map(|row| self.argument.value(row)).try_collect()?;
+        values.retain(|value| *value != Value::Null);
+        ensure!(!values.contains(&Value::Overflow), "`{}` overflows", self.name);
+        let count = values.len() as f64;
+        if self.function == "count" {
+            return Ok(Some((count, 0.0)));
+        }
+        let numbers: Vec<f64> = values.iter().map(double).try_collect()?;
+        // Adding in a balanced tree keeps the reference's own error far below the promise.
+        let sum = numbers.iter().copied().tree_reduce(|a, b| a + b);
+        let error = SUM_ERROR * numbers.iter().map(|number| number.abs()).sum::<f64>();
+        Ok(match self.function.as_str() {
+            "sum" => sum.map(|sum| (sum, error)),
+            "avg" => sum.map(|sum| (sum / count, error / count)),
+            "min" => numbers.into_iter().min_by(|a, b| compare_floats(*a, *b)).map(|least| (least, 0.0)),
+            "max" => numbers.into_iter().max_by(|a, b| compare_floats(*a, *b)).map(|most| (most, 0.0)),
+            other => bail!("there is no function {other:?}"),
+        })
+    }
+
+    fn column(&self, results: Vec<Option<Bounded>>) -> Values {
+        match self.function.as_str() {
+            "count" => Values::LargeCounts(
+                results.iter().map(|it| it.map_or(0, |(count, _)| count as u64)).collect(),
+            ),
+            _ => Values::Bounded(results),
+        }
+    }
+}
