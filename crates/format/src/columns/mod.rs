@@ -85,6 +85,9 @@ pub struct Field {
     /// Whether it has floats of 32 bits. They are held widened, and expressions round what they meet as SQL does.
     #[serde(default)]
     pub is_float32: bool,
+    /// Whether no file showed a value or a type for it. It is held as text, and compares with anything as NULL.
+    #[serde(default)]
+    pub is_untyped: bool,
 }
 
 impl Field {
