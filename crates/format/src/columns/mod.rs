@@ -78,10 +78,6 @@ pub struct Field {
     pub name: String,
     /// What its values mean.
     pub kind: Kind,
-    /// Whether its files neither declare a kind nor have shown a value. It is held as text, and compares with anything
-    /// for as long as it is NULL.
-    #[serde(default)]
-    pub is_untyped: bool,
     /// Whether it has floats of 32 bits. They are held widened, and expressions round what they meet as SQL does.
     #[serde(default)]
     pub is_float32: bool,
