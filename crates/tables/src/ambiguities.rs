@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use phantom_format::columns::{Field, Kind};
 use phantom_store::file::File;
 
+use crate::csv::nulls;
 use crate::csv::sample::Sample;
 use crate::survey::{self, Evidence, Found, Survey};
 use crate::{Error, Input};
@@ -35,9 +36,13 @@ pub fn refuse_properties(input: &Input, surveys: &[Survey], properties: &[Field]
 /// Why the column `name` may not be text, if only a few words make it so.
 fn stray_words(name: &str, sample: Sample) -> Option<String> {
     let Sample { numbers, others, stray, spelled_null, has_code, .. } = sample;
+    let is_stray = |word: &String| {
+        let may_be_null = word == "?" || nulls::may_mean_null(word.as_bytes());
+        !has_code && numbers >= others * if may_be_null { 1 } else { NUMBERS_FOR_A_STRAY }
+    };
     let (word, place) = match numbers + others {
         0 => (spelled_null?, "and nothing else"),
-        _ => (stray.filter(|_| numbers >= others * NUMBERS_FOR_A_STRAY && !has_code)?, "among its numbers"),
+        _ => (stray.filter(is_stray)?, "among its numbers"),
     };
     Some(format!(
         "`{name:.200}` has {word:?} {place}; if that stands for NULL, pass --null '{word}', and if not, --type {name:.200}=text"

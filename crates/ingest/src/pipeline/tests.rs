@@ -38,6 +38,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
     let input = Input {
         edges: vec![write("edges.csv", format!("src,dst\n{edges}"))],
         vertices: vec![write("vertices.csv", format!("id,x\n{vertices}"))],
+        allow_unmatched: true,
         ..Input::default()
     };
     let source = Arc::new(Source::Files(input.plan().unwrap()));

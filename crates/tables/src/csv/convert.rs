@@ -107,6 +107,9 @@ fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>
     // A spreadsheet writes a long number as `1.23457E+11`. Other programs write all digits, and spell the exponent otherwise.
     let is_from_spreadsheet = text.windows(2).any(|pair| pair == b"E+");
     match value::whole_float(text) {
+        Some(id) if !is_chosen && value::may_be_thousands(text) => refuse(&format!(
+            "may be {id} or {id}000; write ids without separators, or if it is {id}, pass --type {name}=integer"
+        )),
         Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => {
             Ok(Value::Int(id as i64))
         }
@@ -115,7 +118,10 @@ fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>
         None if text[0].is_ascii_punctuation() && text[0] != b'-' && text[0] != b'+' => refuse(
             "is not an int64; if such lines are comments, pass --comment, and if ids are strings, --string-ids",
         ),
-        None => refuse("is not an int64; if ids are strings, pass --string-ids"),
+        None => refuse(
+            "is not an int64; remove a line that is no row, such as a total, and write numbers without separators, \
+             or if ids are strings, pass --string-ids",
+        ),
     }
 }
 
@@ -127,8 +133,11 @@ fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -
         return Err(nulls::doubt(name, &excerpt(cell.text)));
     }
     let whole = || {
-        value::whole_float(cell.text)
-            .filter(|whole| *kind == Kind::Int && whole.abs() < value::EXACT_FLOATS as f64)
+        value::whole_float(cell.text).filter(|whole| {
+            *kind == Kind::Int
+                && (is_chosen || !value::may_be_thousands(cell.text))
+                && whole.abs() < value::EXACT_FLOATS as f64
+        })
     };
     let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
     let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;

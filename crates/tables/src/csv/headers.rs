@@ -39,7 +39,10 @@ pub fn find(
     reading: &Reading,
 ) -> Result<Header, Error> {
     let ids = reading.ids;
-    if (positions(first, ids).is_some() || twin_ends(first, ids).is_some()) && !reading.has_no_headers {
+    // One name in other capitals is not enough, since `ID` is also Indonesia.
+    let names_ends =
+        || ids.len() == 2 && (twin_ends(first, ids).is_some() || in_other_capitals(first, ids).is_some());
+    if (positions(first, ids).is_some() || names_ends()) && !reading.has_no_headers {
         return Ok(Header::FirstLine);
     }
     let first_ids = || first[..ids.len()].iter().map(String::as_bytes);
@@ -167,6 +170,9 @@ fn names_ids_elsewhere(names: &[impl AsRef<[u8]>], ids: &[IdColumn]) -> bool {
 /// The names of the columns under a `header`. If it names no id, and shows where they are, those get their usual names.
 pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> Vec<String> {
     let ids = reading.ids;
+    if let Some(places) = in_other_capitals(&header, ids) {
+        places.into_iter().zip(ids).for_each(|(place, id)| id.name.clone_into(&mut header[place]));
+    }
     if ids.iter().all(|id| id.name == id.flag && !header.iter().any(|name| name == id.name)) {
         let (first, others) = samples.split_at(ids.len());
         let is_rival = |other: &Sample| {
@@ -184,6 +190,15 @@ pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> 
     }
     let name = |(position, name): (_, String)| if name.is_empty() { numbered(position) } else { name };
     header.into_iter().enumerate().map(name).collect()
+}
+
+/// Where a `header` has the ids if capitals are ignored, provided that it has each once.
+fn in_other_capitals(header: &[String], ids: &[IdColumn]) -> Option<Vec<usize>> {
+    let place = |id: &IdColumn| {
+        let mut places = (0..header.len()).filter(|&place| header[place].eq_ignore_ascii_case(id.name));
+        places.next().filter(|_| places.next().is_none())
+    };
+    ids.iter().map(place).collect()
 }
 
 /// Where a `header` has the two ends of an edge, if it calls both after the vertices' id, as LDBC's `Person.id|Person.id` does.

@@ -15,7 +15,7 @@ mod delimiter;
 mod doubts;
 pub mod headers;
 mod line;
-mod nulls;
+pub mod nulls;
 mod plain;
 mod preface;
 mod read;

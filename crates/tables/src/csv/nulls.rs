@@ -73,6 +73,7 @@ pub fn spells_null(text: &[u8]) -> bool {
             | b"(null)"
             | b"NA"
             | b"N/A"
+            | b"n/a"
             | b"#N/A"
             | b"<NA>"
             | b"NaT"

@@ -211,7 +211,10 @@ impl Reader {
         if is_refused {
             // The first row to be refused is read again by itself, so that the error names its line.
             self.records.advance(self.end)?;
-            return Err(self.records.error(self.push_rows(batch).expect_err("it has been refused once")));
+            let reason = self.push_rows(batch).err();
+            return Err(self
+                .records
+                .error(reason.as_deref().unwrap_or("a field of this row cannot be read")));
         }
         Ok(rows > 0)
     }

@@ -43,6 +43,11 @@ pub fn whole_float(text: &[u8]) -> Option<f64> {
     (float.fract() == 0.0 && !is_zero_padded(text.as_bytes()) && !has_fraction()).then_some(float)
 }
 
+/// Whether the whole float `text` may be a thousand times as much, as `4.000` is in much of Europe.
+pub fn may_be_thousands(text: &[u8]) -> bool {
+    unsigned(text).strip_suffix(b".000").is_some_and(|thousands| thousands.len() <= 3 && thousands != b"0")
+}
+
 #[inline]
 pub fn parse_int(text: &[u8]) -> Option<i64> {
     let digits = unsigned(text);

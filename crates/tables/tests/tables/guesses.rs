@@ -215,6 +215,7 @@ fn a_few_words_do_not_make_text_of_a_column() {
     assert_settled(files.input(), "--null=NA", &["1 NULL", "2 NULL"]);
     assert_settled(files.input(), "--type=closed=text", &["1 'NA'", "2 NULL"]);
     assert_eq!(rows(&typed(files.input(), "closed", Kind::Date)).unwrap(), ["1 NULL", "2 NULL"]);
+    assert_settled(vertices("id,x\n1,5\n2,#DIV/0!").input(), "--null=#DIV/0!", &["1 5", "2 NULL"]);
     let files = vertices(format!("id,risk\n0,?\n{}", "1,1.5\n".repeat(9)));
     assert_refused(&files.input(), "`risk` has \"?\" among its numbers");
     assert_eq!(rows(&told(files.input(), "--null=?")).unwrap()[..2], ["0 NULL", "1 1.5"]);

@@ -24,6 +24,7 @@ fn an_ordinary_file_needs_no_flag() {
         ("Excel", "\u{feff}sep=;\r\nsrc;dst;x,y\r\n1;2;0,5\r\n;;\r\n3;4;1,5\r\n;;\r\n"),
         ("Excel, with a title", "Payments of March,,\n\n,,\nsrc,dst,amount\n1,2,5\n3,4,6\n"),
         ("a report", "Payments\nMade on 1 March\nsrc\tdst\n1\t2\n3\t4\n"),
+        ("Snowflake", "AMOUNT,DST,SRC\n5,2,1\n6,4,3\n"),
         ("KONECT", "% asym unweighted\n% 2 4 4\n1 2 \n3 4 \n"),
         ("Matrix Market", "%%MatrixMarket matrix coordinate real general\n%\n4 4 2\n1 2 .5\n3 4 1e3\n"),
         ("LDBC", "Person.id|Person.id\n1|2\n3|4\n"),
@@ -110,6 +111,7 @@ fn an_id_that_was_written_as_a_float_is_that_integer_or_is_refused() {
     for rounded in ["9007199254740992.0", "1.2345678901234568e+18", "1.23457E+11"] {
         assert_refused(&edges(format!("src,dst\n1,{rounded}")).input(), "may have lost digits");
     }
+    assert_settled(edges("src;dst\n1;4.000").input(), "--type=dst=integer", &["1 4"]);
     assert_refused(&edges("src,dst\n1,2.0000000000000000001").input(), "is not an int64");
     assert_refused(&told(edges("src,dst\n2,2.0").input(), "--string-ids"), "--type dst=integer");
     assert_eq!(rows(&told(edges("src,dst\n2,2.0").input(), "--type=dst=text")).unwrap(), ["'2' '2.0'"]);
