@@ -3,11 +3,13 @@
 //! A table is first written whole under hidden names. Its publisher then takes a `turn`, in which it surveys the folder's
 //! `contents`, removes the marker, exchanges the files, and writes the marker. So the marker stands only beside one whole
 //! table. `origin` reads from a file's footer whether Phantom wrote it, and nothing else is ever removed. `surroundings`
-//! refuses folders where a reader would mix the table with another, and `place` hides whether all this is on a disk.
+//! refuses folders where a reader would mix the table with another, `logs` those that a lake's table owns, and `place`
+//! hides whether all this is on a disk.
 //!
 //! Downloads come here through [`output`], and exports through [`staging`]. [`owners`] says which user may export where.
 
 mod contents;
+mod logs;
 mod origin;
 pub mod output;
 pub mod owners;
@@ -23,6 +25,7 @@ use std::io;
 use rustix::io::Errno;
 
 use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
+use logs::refuse_logged_table;
 pub use origin::{Origin, Shape};
 pub use phantom_tables::LABEL_KEY;
 use place::{Kind, Place, for_each};

@@ -106,6 +106,18 @@ pub(super) fn is_parquet(place: &Place, entry: &Entry) -> io::Result<bool> {
     Ok(footer_length(place, entry)?.is_some())
 }
 
+/// Whether `place` has such a file of this `name`, as far as this process may know.
+pub(super) fn is_parquet_at(place: &Place, name: &str) -> io::Result<bool> {
+    let find = || match place.has(name)? {
+        true => {
+            place.entries()?.iter().find(|it| it.name == name).map_or(Ok(false), |it| is_parquet(place, it))
+        }
+        false => Ok(false),
+    };
+    find()
+        .or_else(|error| if phantom_store::Outage::behind(&error).is_some() { Err(error) } else { Ok(false) })
+}
+
 fn footer_length(place: &Place, entry: &Entry) -> io::Result<Option<u64>> {
     if entry.kind != Kind::File || entry.len < TAIL_BYTES {
         return Ok(None);

@@ -39,6 +39,7 @@ pub fn create_folder(path: &str) -> io::Result<()> {
 /// Makes the folder that is to hold a folder for each job. It fails if that is itself a table.
 pub fn create_parent(path: &str) -> Result<(), Error> {
     let place = Place::at(path);
+    Outage::wait_out(|| crate::refuse_logged_table(&place))?;
     place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
     Outage::wait_out(|| crate::refuse_enclosing_table(&place))?;
     Outage::wait_out(|| crate::refuse_partitions(&place))
@@ -47,6 +48,7 @@ pub fn create_parent(path: &str) -> Result<(), Error> {
 /// Fails if a download of this `shape` could not be published in `folder`, and changes nothing.
 pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
     let place = Place::at(folder);
+    Outage::wait_out(|| crate::refuse_logged_table(&place))?;
     let absolute = if place.is_s3() { Ok(folder.into()) } else { std::path::absolute(folder) };
     if let Some(parent) = absolute.as_deref().ok().and_then(Path::parent).and_then(Path::to_str) {
         Outage::wait_out(|| crate::refuse_enclosing_table(&Place::at(parent)))?;
@@ -87,7 +89,10 @@ pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), 
     let contents = survey(&place)?;
     if decide(&contents).is_some() {
         change(&place, true, |_, contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
-            true => withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error)),
+            true => {
+                crate::refuse_logged_table(&place)?;
+                withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error))
+            }
             false => Err(error),
         })?;
     }
@@ -122,6 +127,7 @@ pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<boo
     if !contents.has_marker || origins.is_empty() || !origins.iter().all(may_go) {
         return Ok(false);
     }
+    Outage::wait_out(|| crate::refuse_logged_table(&place))?;
     let taken = || Error::at(aside(folder), "this is not a folder that Phantom made");
     let aside = own_aside(folder)?.ok_or_else(taken)?;
     aside.create().map_err(|error| cannot_write(&aside.path, error))?;

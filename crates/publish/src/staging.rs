@@ -52,6 +52,7 @@ impl Folder {
     /// Makes the destination of the export that has this table. It is private unless it exists. This fails if the table
     /// would lie inside another.
     pub fn create_destination(&self) -> Result<(), Error> {
+        crate::refuse_logged_table(&Place::at(self.destination()))?;
         let parent = self.create_parent().map_err(|error| cannot_write(&self.path, error))?;
         crate::refuse_enclosing_table(&parent)?;
         if self.is_joined { Ok(()) } else { crate::refuse_partitions(&parent) }

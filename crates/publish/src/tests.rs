@@ -382,6 +382,62 @@ fn no_table_is_written_into_another_nor_takes_its_marker() {
     });
 }
 
+#[test]
+fn nothing_is_changed_at_or_below_the_root_of_a_table_that_names_its_files() {
+    let summary = file_of(json!({}));
+    let logs: [(&str, &[u8]); 5] = [
+        ("_delta_log/00000000000000000000.json", b"{}"),
+        ("metadata/00001-a.metadata.json", b"{}"),
+        (".hoodie/hoodie.properties", b"a"),
+        ("_spark_metadata/0", b"v1"),
+        ("_metadata", &summary),
+    ];
+    for ((log, bytes), below) in
+        logs.into_iter().flat_map(|log| ["", "/day=1", "/data/a/b"].map(|it| (log, it)))
+    {
+        for adopted in [Act::Export(1), Act::Download(1)] {
+            on_both(|root| {
+                let path = &format!("{root}{below}");
+                adopted.complete(path);
+                Act::Export(2).stage(path);
+                put(&format!("{root}/{log}"), bytes);
+                for later in [Act::Export(2), Act::ExportFailed] {
+                    let folder = Folder { job: Some((2, 0)), ..later.folder(path) };
+                    let error = folder.begin_publishing().unwrap().unwrap().finish(false).unwrap_err();
+                    assert!(error.to_string().contains("names its own files"), "{error}");
+                }
+                output::withdraw(path, |_| true).unwrap_err();
+                output::set_aside(path, |_| true).unwrap_err();
+                assert_only(path, adopted, &format!("{log} in {root}, above {below}"));
+
+                let fresh = &format!("{path}/day=2");
+                Folder { is_joined: true, ..Act::Export(2).folder(fresh) }.create_destination().unwrap_err();
+                output::check(fresh, output::Shape::Downloaded).unwrap_err();
+                output::create_parent(fresh).unwrap_err();
+                assert!(Place::at(path).entries().unwrap().iter().all(|entry| entry.name != "day=2"));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_table_with_a_log_is_found_through_links_and_does_not_claim_its_neighbours() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |name: &str| format!("{}/{name}", root.path().display());
+    put(&at("table/_delta_log/0.json"), b"{}");
+    for name in ["table/day=1/notes.txt", "elsewhere/metadata/notes.json", "elsewhere/_metadata"] {
+        put(&at(name), b"These are no table.");
+    }
+    std::os::unix::fs::symlink(at("table/day=1"), at("latest")).unwrap();
+    std::os::unix::fs::symlink(at("elsewhere"), at("table/day=2")).unwrap();
+    for inside in ["latest", "latest/new/er", "table/day=2"] {
+        output::check(&at(inside), output::Shape::Downloaded).unwrap_err();
+    }
+    for outside in ["table/../out", "table-2", "elsewhere/out"] {
+        output::check(&at(outside), output::Shape::Downloaded).unwrap();
+    }
+}
+
 fn put(path: &str, bytes: &[u8]) {
     let (folder, name) = path.rsplit_once('/').unwrap();
     let place = Place::at(folder);

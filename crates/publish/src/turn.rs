@@ -137,6 +137,7 @@ impl Turn {
         let path = self.place.path.clone();
         let failure = |error| cannot_write(&path, error);
         let outcome = (|| {
+            crate::refuse_logged_table(&self.place)?;
             self.end_others().map_err(failure)?;
             let contents = Contents::of(&self.place, version).map_err(failure)?;
             match decide(&self, &contents)? {

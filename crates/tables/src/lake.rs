@@ -105,20 +105,26 @@ fn is_hive_folder(name: &str) -> bool {
 fn enclosing_table(path: &str) -> Result<Option<&'static str>, Error> {
     // A link may lead into a table from outside it.
     let resolved = fs::canonicalize(path).unwrap_or_else(|_| path.into());
-    let mut child = resolved.as_path();
-    while let Some(root) = child.parent().filter(|root| *root != Path::new("s3:")) {
-        for (log, table) in LOG_FOLDERS {
-            if !names_in(&root.join(log))?.is_empty() {
-                return Ok(Some(table));
-            }
+    for root in resolved.ancestors().skip(1).take_while(|root| *root != Path::new("s3:")) {
+        if let Some(table) = logged_table_at(root).map_err(|error| undecided(root, error))? {
+            return Ok(Some(table));
         }
-        // `metadata` and `manifest` are common words, so the names in them decide.
-        for (folder, table) in [("metadata", ICEBERG), ("manifest", PAIMON)] {
-            if names_in(&root.join(folder))?.iter().any(|name| table_marked_by(name) == Some(table)) {
-                return Ok(Some(table));
-            }
+    }
+    Ok(None)
+}
+
+/// The kind of table, such as "a Delta table", whose log lies directly in `root`.
+pub fn logged_table_at(root: &Path) -> io::Result<Option<&'static str>> {
+    for (log, table) in LOG_FOLDERS {
+        if !first_names(&root.join(log))?.is_empty() {
+            return Ok(Some(table));
         }
-        child = root;
+    }
+    // `metadata` and `manifest` are common words, so the names in them decide.
+    for (folder, table) in [("metadata", ICEBERG), ("manifest", PAIMON)] {
+        if first_names(&root.join(folder))?.iter().any(|name| table_marked_by(name) == Some(table)) {
+            return Ok(Some(table));
+        }
     }
     Ok(None)
 }
@@ -126,14 +132,17 @@ fn enclosing_table(path: &str) -> Result<Option<&'static str>, Error> {
 /// The first names in `folder`. There are none if it is missing, or if this process may not look into it. A fault that hides
 /// them is an error.
 pub fn names_in(folder: &Path) -> Result<Vec<String>, Error> {
+    first_names(folder).map_err(|error| undecided(folder, error))
+}
+
+fn first_names(folder: &Path) -> io::Result<Vec<String>> {
     const MOST_NAMES: usize = 1000;
     let url = folder.to_string_lossy();
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    let names = match s3::is_s3(&url) {
+    unless_unreadable(match s3::is_s3(&url) {
         true => s3::first_names(&url, MOST_NAMES),
         false => fs::read_dir(folder).and_then(|entries| entries.take(MOST_NAMES).map(name).collect()),
-    };
-    unless_unreadable(&url, names)
+    })
 }
 
 /// A name directly in `folder` that starts with one of `prefixes`, however many others there are.
@@ -154,11 +163,11 @@ pub fn name_starting(folder: &Path, prefixes: &[&str]) -> Result<Option<String>,
         }
         Ok(None)
     };
-    unless_unreadable(&url, find())
+    unless_unreadable(find()).map_err(|error| undecided(folder, error))
 }
 
-/// What was `found` in the folder at `url`, or nothing if that is missing or forbidden.
-fn unless_unreadable<T: Default>(url: &str, found: io::Result<T>) -> Result<T, Error> {
+/// What was `found` in a folder, or nothing if that is missing or forbidden.
+fn unless_unreadable<T: Default>(found: io::Result<T>) -> io::Result<T> {
     let is_fault = |error: &io::Error| match Errno::from_io_error(error) {
         Some(
             Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::PERM | Errno::LOOP | Errno::NAMETOOLONG,
@@ -166,9 +175,11 @@ fn unless_unreadable<T: Default>(url: &str, found: io::Result<T>) -> Result<T, E
         errno => errno.is_some() || Outage::behind(error).is_some(),
     };
     match found.inspect_err(note_want) {
-        Err(error) if is_fault(&error) => {
-            Err(Error::at(url, format!("cannot tell whether this belongs to the input's table: {error}")))
-        }
+        Err(error) if is_fault(&error) => Err(error),
         found => Ok(found.unwrap_or_default()),
     }
+}
+
+fn undecided(folder: &Path, error: io::Error) -> Error {
+    Error::at(folder.display(), format!("cannot tell whether this belongs to the input's table: {error}"))
 }

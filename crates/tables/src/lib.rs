@@ -32,6 +32,7 @@ use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
+pub use lake::logged_table_at;
 pub use notes::Notes;
 pub use original::Original;
 pub use phantom_store::{Digest, Error};
