@@ -97,7 +97,12 @@ impl Budget {
     }
 
     pub fn spill_buffer(&self, portion: Portion) -> SpillBuffer {
-        SpillBuffer::new(self.of(portion), self.scratch.clone())
+        self.shared_spill_buffer(portion, 1)
+    }
+
+    /// One of so many `buffers` that share a portion.
+    pub fn shared_spill_buffer(&self, portion: Portion, buffers: usize) -> SpillBuffer {
+        SpillBuffer::new(self.of(portion) / buffers, self.scratch.clone())
     }
 
     /// Records that a table of vertices went from `before` bytes to `after`, and fails if they no longer all fit.

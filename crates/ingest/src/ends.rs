@@ -17,7 +17,7 @@ const KEPT_SECTIONS: usize = 3;
 
 /// One value for each end of this node's edges.
 pub struct EndValues<'a> {
-    edges: &'a Edges,
+    pub edges: &'a Edges,
     /// By section.
     ghosts: &'a [Ghosts],
     /// The values of this node's own vertices, by local shard and ordinal.
@@ -52,14 +52,14 @@ impl<'a> EndValues<'a> {
         Self { edges, ghosts, own, kept: Vec::new() }
     }
 
-    /// Runs a round for each section, in which `send` is called for each batch of edges. It gets their ends as
+    /// Runs a round for each section, in which `send` is called for each batch of edges. It gets its number, and the ends as
     /// [`Edges::ends`] lists them.
     pub async fn exchange(
         &mut self,
         loader: &Loader,
         rounds: &mut Rounds,
         progress: Range<f64>,
-        send: impl Fn(Ends, &SectionValues, &Outbox) -> Result<()> + Sync,
+        send: impl Fn(usize, Ends, &SectionValues, &Outbox) -> Result<()> + Sync,
         receive: impl Fn(usize, &mut FrameReader) -> Result<()> + Sync,
     ) -> Result<()> {
         let edges = self.edges;
@@ -73,7 +73,7 @@ impl<'a> EndValues<'a> {
             let send = |task: usize, outbox: &Outbox| {
                 let batch = batches.start + task;
                 loader.output.report_progress(progress.clone(), batch as f64 / all_batches as f64);
-                send(edges.ends(batch)?, values, outbox)
+                send(batch, edges.ends(batch)?, values, outbox)
             };
             rounds.exchange(batches.len(), (), send, &receive).await?;
             if section >= KEPT_SECTIONS {

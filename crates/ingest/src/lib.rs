@@ -10,6 +10,7 @@
 //! 5. `partition` gives every vertex a shard and a position, if that would bring neighbours together, and `placement`
 //!    moves it there. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
+//!    Edge columns, if any are kept, are sorted with them and stored with one of the two.
 //! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk. Given room,
 //!    this runs beside the packing, and beside the building of a layout.
 //!

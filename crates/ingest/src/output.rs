@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Host, Result};
-use phantom_format::graph::{Piece, ShardId};
+use phantom_format::graph::{Piece, Series, ShardId};
 use phantom_runtime::mounts::Reader;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,9 @@ pub struct Stored {
     pub bytes: u64,
     /// Those of them that are string ids.
     pub id_bytes: u64,
+    /// The edge columns are counted apart from the rest.
+    pub row_pieces: u64,
+    pub row_bytes: u64,
 }
 
 pub struct Output {
@@ -137,6 +140,11 @@ impl Output {
         self.queued_bytes.fetch_sub(PIECE_BYTES + bytes, Relaxed);
         let mut stored = self.stored.lock();
         let stored = stored.entry(shard).or_default();
+        if let (Series::Rows, _) = piece.place() {
+            stored.row_pieces += 1;
+            stored.row_bytes += bytes as u64;
+            return;
+        }
         stored.pieces += 1;
         stored.bytes += bytes as u64;
         stored.id_bytes += if piece == Piece::IDS { bytes as u64 } else { 0 };

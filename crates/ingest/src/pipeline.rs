@@ -172,7 +172,7 @@ async fn shuffle_by_rank(
     rounds: &mut Rounds,
     graph: &HashedGraph<'_>,
     described_ends: Option<EndValues<'_>>,
-) -> Result<blocks::BlockEdges> {
+) -> Result<blocks::Held> {
     if let Some(ends) = described_ends {
         return blocks::shuffle(loader, rounds, ends, |shard, end| (shard, End(end).rank())).await;
     }
@@ -199,6 +199,8 @@ async fn summarise(
                 pieces: stored.pieces,
                 bytes: stored.bytes,
                 id_bytes: stored.id_bytes,
+                row_pieces: stored.row_pieces,
+                row_bytes: stored.row_bytes,
             },
         )
     });

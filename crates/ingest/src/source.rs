@@ -73,6 +73,7 @@ impl Source {
             vertices: of_vertices.iter().map(|&split| whole.vertices[split].clone()).collect(),
             edges: of_edges.iter().map(|&split| whole.edges[split - vertex_splits].clone()).collect(),
             fields: whole.fields.clone(),
+            edge_fields: whole.edge_fields.clone(),
             warnings: Vec::new(),
             ..*whole
         };
@@ -108,9 +109,10 @@ impl Source {
         with_plan!(self, plan => plan.edge_rows + plan.vertex_rows)
     }
 
-    /// About how many bytes both tables have, at 16 for an edge.
+    /// About how many bytes both tables have, at 16 for an edge and 8 for each of its columns.
     pub fn bytes(&self) -> u64 {
-        with_plan!(self, plan => plan.edge_rows.saturating_mul(16).saturating_add(plan.property_bytes))
+        let row_bytes = 16 + 8 * self.edge_fields().iter().filter(|field| field.is_visible()).count() as u64;
+        with_plan!(self, plan => plan.edge_rows.saturating_mul(row_bytes).saturating_add(plan.property_bytes))
     }
 
     /// The size of the files that it reads.
@@ -121,6 +123,11 @@ impl Source {
     /// The vertices' properties.
     pub fn fields(&self) -> &[Field] {
         with_plan!(self, plan => &plan.fields)
+    }
+
+    /// The edge columns that are kept.
+    pub fn edge_fields(&self) -> &[Field] {
+        with_plan!(self, plan => &plan.edge_fields)
     }
 
     /// What its user should know of how it is read.

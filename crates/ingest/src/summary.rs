@@ -29,10 +29,14 @@ pub struct ShardSummary {
     pub vertices: u32,
     /// How many linked pairs of vertices have an end in it.
     pub links: u64,
-    /// How many pieces it has.
+    /// How many pieces it has, besides those of its edge columns.
     pub pieces: u64,
-    /// The size of all its pieces.
+    /// The size of those pieces.
     pub bytes: u64,
     /// The size of its string ids, if it has those.
     pub id_bytes: u64,
+    /// How many pieces its edge columns have.
+    pub row_pieces: u64,
+    /// The size of those.
+    pub row_bytes: u64,
 }

@@ -2,13 +2,15 @@
 //!
 //! Arrow has dozens of types, and Phantom has seven [`Kind`]s: readers of files convert to these, so nothing else
 //! has to know the rest. A [`Column`] is immutable, and a [`ColumnBuilder`] makes one. A [`Bitmap`] is a set of rows.
-//! `codec` gives a column its stored form, [`time`] reads and prints dates, and a [`decimal`] is two columns.
+//! `codec` gives a column its stored form and `compressed` a smaller one,
+//! [`time`] reads and prints dates, and a [`decimal`] is two columns.
 //! Nothing here does I/O.
 
 mod bitmap;
 mod builder;
 mod codec;
 mod column;
+mod compressed;
 pub mod decimal;
 mod json;
 mod strings;

@@ -5,8 +5,9 @@
 //! shard's list of keys records that choice.
 //!
 //! A shard is stored as a few [`Piece`]s: its `keys`, its [`Topology`] (one `block` of edges for each other shard,
-//! which is read in [`Segment`]s), and chunks of its property columns. A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings
-//! that these share, and `build` makes shards in memory for tests.
+//! which is read in [`Segment`]s), chunks of its property columns, and chunks of its `rows` if edge columns are kept.
+//! A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings that these share,
+//! and `build` makes shards in memory for tests.
 //!
 //! This module does no I/O and knows nothing of nodes. Its decoders return an error on any bad bytes.
 
@@ -19,6 +20,7 @@ mod keys;
 mod packed;
 mod part;
 mod piece;
+mod rows;
 mod segment;
 mod shard;
 mod standing;
@@ -32,7 +34,9 @@ pub use cursor::{LinkBatch, visit_block};
 pub use excerpt::{block_ranges, omit_blocks};
 pub use keys::{decode_keys, encode_keys};
 pub use part::{Part, PartColumn, ResultColumn, Values};
-pub use piece::{Order, Piece, decode_column, read_column};
+pub use piece::{Order, Piece, Series, decode_column, read_column};
+pub use rows::{
+ ROWS_A_CHUNK, RowIndex, Span, decode_edge_column, decode_starts, encode_edge_column, encode_starts, holder};
 pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use standing::Standing;

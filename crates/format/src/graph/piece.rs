@@ -12,7 +12,24 @@ use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::packed;
 use crate::graph::shard::MAX_SHARD_VERTICES;
 
-/// One blob of a shard. A shard's pieces are numbered from zero, with no gaps.
+/// Pieces that are kept, repaired and removed together. Within a series, a shard's pieces are numbered from zero, with no
+/// gaps. Another kind of piece is another series, which leaves these as they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Series {
+    /// The keys and the string ids. They outlive the rest, for the sake of results.
+    Ids = 0,
+    /// The topology and the properties.
+    Body = 1,
+    /// The edge columns, if any are kept.
+    Rows = 2,
+}
+
+impl Series {
+    /// Every series.
+    pub const ALL: [Self; 3] = [Self::Ids, Self::Body, Self::Rows];
+}
+
+/// One blob of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Piece(pub u64);
 
@@ -26,6 +43,29 @@ impl Piece {
     /// The [`Order`].
     pub const ORDER: Self = Self(3);
     const FIRST_CHUNK: u64 = 4;
+    /// The [`RowIndex`](crate::graph::RowIndex).
+    pub const ROW_INDEX: Self = Self(1 << 48);
+
+    /// Its series, and its number there.
+    pub fn place(self) -> (Series, u64) {
+        if self >= Self::ROW_INDEX {
+            (Series::Rows, self.0 - Self::ROW_INDEX.0)
+        } else if self >= Self::TOPOLOGY {
+            (Series::Body, self.0 - Self::TOPOLOGY.0)
+        } else {
+            (Series::Ids, self.0)
+        }
+    }
+
+    /// The [starts](crate::graph::decode_starts) of one chunk of rows, in a snapshot with so many edge `columns`.
+    pub fn row_starts(chunk: usize, columns: usize) -> Self {
+        Self(Self::ROW_INDEX.0 + 1 + (chunk * (columns + 1)) as u64)
+    }
+
+    /// One chunk of one of a snapshot's `columns` [edge columns](crate::graph::decode_edge_column).
+    pub fn edge_column(chunk: usize, column: usize, columns: usize) -> Self {
+        Self(Self::row_starts(chunk, columns).0 + 1 + column as u64)
+    }
 
     /// One chunk of one of a snapshot's `columns` property columns: an encoded [`Column`].
     pub fn chunk(chunk: usize, column: usize, columns: usize) -> Self {

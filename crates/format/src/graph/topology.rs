@@ -155,4 +155,19 @@ impl Topology {
             segment.visit(|batch| batch.iter().for_each(|(here, there, way)| visit(here, there, way)));
         }
     }
+
+    /// Calls `visit(index here, index in other, whether it leaves here)` for each directed edge between the two shards.
+    /// Both shards see the same order, which is that of the block's stored rows.
+    pub fn edges(&self, other: ShardId, mut visit: impl FnMut(u32, u32, bool)) {
+        let is_row_here = self.shard <= other;
+        self.links(other, |here, there, way| {
+            if way == Way::Both {
+                // The edge that leaves the link's row comes first.
+                visit(here, there, is_row_here);
+                visit(here, there, !is_row_here);
+            } else {
+                visit(here, there, way.has_out());
+            }
+        });
+    }
 }

@@ -3,16 +3,15 @@
 //! In one round, each holder sorts and packs its blocks and sends each to both of its shards, so that the two store the
 //! same bytes. Every shard then joins the blocks that it was sent.
 
-use std::cmp::Ordering;
-use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer, Tasks};
-use phantom_format::graph::{Link, Piece, ShardId, Topology, Way, pack_block};
+use phantom_format::graph::{Link, Piece, ShardId, Topology, pack_block};
 
-use super::shuffle::BlockEdges;
+use super::chunks::RowChunks;
+use super::shuffle::{BlockEdges, Held, link};
 use crate::budget::Portion;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
@@ -38,25 +37,31 @@ struct Arrivals {
     links: u64,
 }
 
-/// Stores the topology of this node's shards.
+/// Stores the topology of this node's shards, and their edge columns.
 pub async fn store(
     loader: &Loader,
     rounds: &mut Rounds,
     numbering: &Numbering,
-    edges: BlockEdges,
+    held: Held,
 ) -> Result<Packed> {
     let received = loader.budget.spill_buffer(Portion::Blocks);
     let nothing = Arrivals { sizes: vec![0; loader.shards.count()], links: 0 };
     let round = PackBlocks {
         loader,
-        edges,
-        tasks: Tasks::new(loader.shards.count() * loader.local_shards()),
+        work: match held {
+            Held::Edges(edges) => Work::Edges(edges, Tasks::new(loader.shards.count() * loader.local_shards())),
+            Held::Rows(rows) => Work::Rows(RowChunks::new(loader, rows).into()),
+        },
         received: &received,
         arrivals: (0..loader.local_shards()).map(|_| Mutex::new(nothing.clone())).collect(),
         distinct_edges: AtomicU64::new(0),
     };
     rounds.run(&round).await?;
-    let PackBlocks { arrivals, distinct_edges, .. } = round;
+    let PackBlocks { work, arrivals, distinct_edges, .. } = round;
+    match work {
+        Work::Edges(edges, _) => drop(edges),
+        Work::Rows(chunks) => chunks.finish().await?,
+    }
     let arrivals = Vec::from_iter(arrivals.into_iter().map(Mutex::into_inner));
     store_topologies(loader, numbering, &received, &arrivals).await?;
     let links = arrivals.iter().map(|arrivals| arrivals.links).collect();
@@ -97,11 +102,16 @@ async fn store_topologies(
     Ok(())
 }
 
-/// A task packs one block.
+enum Work<'a> {
+    /// A task packs one block.
+    Edges(BlockEdges, Tasks),
+    /// A block is packed when its rows have been stored.
+    Rows(Box<RowChunks<'a>>),
+}
+
 struct PackBlocks<'a> {
     loader: &'a Loader,
-    edges: BlockEdges,
-    tasks: Tasks,
+    work: Work<'a>,
     /// By local shard, frames of the other shard and the bytes of a block.
     received: &'a SpillBuffer,
     /// By local shard.
@@ -110,23 +120,16 @@ struct PackBlocks<'a> {
 }
 
 impl PackBlocks<'_> {
-    /// The links of one block, sorted and distinct.
-    fn take_links(&self, local: usize, other: usize) -> Result<Vec<Link>> {
+    /// The links of one block, sorted.
+    fn take_links(&self, edges: &BlockEdges, local: usize, other: usize) -> Result<Vec<Link>> {
         let shard_order = self.loader.shards.local()[local].cmp(&other);
         let mut links = Vec::new();
         let affordable =
             self.loader.budget.of(Portion::Topology) / self.loader.workers.threads() / size_of::<Link>() / 2;
         let mut collapse_at = affordable.max(FIRST_COLLAPSE);
-        self.edges.take(local, other, |near_ends, far_ends| {
-            links.extend(near_ends.iter().zip(far_ends).map(|(&near_end, &far)| {
-                let near = near_end as u32 / 2;
-                let far = far as u32;
-                // A link's row is its end in the lesser shard or, within one shard, its lesser index.
-                let near_is_row = shard_order.then(near.cmp(&far)) == Ordering::Less;
-                let near_is_source = near_end % 2 == 0;
-                let way = select_unpredictable(near_is_row == near_is_source, Way::Out, Way::In);
-                select_unpredictable(near_is_row, Link::new(near, far, way), Link::new(far, near, way))
-            }));
+        edges.take(local, other, |near_ends, far_ends| {
+            let ends = near_ends.iter().zip(far_ends);
+            links.extend(ends.map(|(&near_end, &far)| link(shard_order, near_end as u32, far as u32)));
             // One pair may be most of the input, so memory must follow the distinct links and not the rows.
             if links.len() > collapse_at {
                 links.sort_unstable();
@@ -135,15 +138,15 @@ impl PackBlocks<'_> {
             }
         })?;
         links.sort_unstable();
-        self.distinct_edges.fetch_add(Link::collapse(&mut links), Relaxed);
         Ok(links)
     }
 
-    /// Packs the links between `shard` and `other`, and sends them to both.
-    fn send_block(&self, outbox: &Outbox, shard: usize, other: usize, links: Vec<Link>) -> Result<()> {
+    /// Packs the sorted links between `shard` and `other`, and sends them to both.
+    fn send_block(&self, outbox: &Outbox, shard: usize, other: usize, mut links: Vec<Link>) -> Result<()> {
         if links.is_empty() {
             return Ok(());
         }
+        self.distinct_edges.fetch_add(Link::collapse(&mut links), Relaxed);
         let link_count = links.len();
         let block = pack_block(&links);
         drop(links);
@@ -159,8 +162,16 @@ impl Round for PackBlocks<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some(task) = self.tasks.next() else { return Ok(false) };
         let shards = &self.loader.shards;
+        let (edges, tasks) = match &self.work {
+            Work::Edges(edges, tasks) => (edges, tasks),
+            Work::Rows(chunks) => {
+                self.loader.output.report_progress(PROGRESS, chunks.progress());
+                return chunks
+                    .advance(|local, other, links| self.send_block(outbox, shards.local()[local], other, links));
+            }
+        };
+        let Some(task) = tasks.next() else { return Ok(false) };
         let local = task % shards.local().len();
         let shard = shards.local()[local];
         // Each shard begins with the block within itself, which is by far its largest if vertices were placed.
@@ -169,8 +180,8 @@ impl Round for PackBlocks<'_> {
             other if other == shard => shards.spread_over_nodes(0),
             other => other,
         };
-        self.send_block(outbox, shard, other, self.take_links(local, other)?)?;
-        self.loader.output.report_progress(PROGRESS, self.tasks.progress());
+        self.send_block(outbox, shard, other, self.take_links(edges, local, other)?)?;
+        self.loader.output.report_progress(PROGRESS, tasks.progress());
         Ok(true)
     }
 

@@ -3,14 +3,19 @@
 //! Edges are sorted twice, each time in batches large enough that the headers of the pieces cost little: by holder on
 //! the node that sends them, and by block on the node that receives them.
 
+use std::cmp::Ordering;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
+use phantom_format::columns::Column;
+use phantom_format::graph::{Link, ShardId, Way, holder};
 
+use super::rows::BlockRows;
 use crate::budget::Portion;
-use crate::edges::{Ends, batch_size};
+use crate::columns::{Batch, WriteColumns};
+use crate::edges::{BATCH_BYTES, Ends, batch_size};
 use crate::ends::{EndValues, SectionValues};
 use crate::loader::{Loader, Rounds};
 
@@ -22,19 +27,37 @@ pub struct BlockEdges {
     local_shards: usize,
 }
 
-/// The near ends of some edges, and the shards and indices of their far ends.
-#[derive(Default)]
-struct Unsorted {
-    near: Vec<u32>,
-    far_shards: Vec<u32>,
-    far: Vec<u32>,
+/// What has reached this node's shards.
+pub enum Held {
+    Edges(BlockEdges),
+    /// Edges with their columns.
+    Rows(BlockRows),
 }
 
-/// Whether the first of two shards holds their block. Every shard holds half of its blocks.
+/// The near ends of some edges, the shards and indices of their far ends, and their columns.
+pub(super) struct Unsorted {
+    pub near: Vec<u32>,
+    pub far_shards: Vec<u32>,
+    pub far: Vec<u32>,
+    pub values: Batch,
+}
+
+impl Unsorted {
+    fn with_capacity(loader: &Loader, edges: usize) -> Self {
+        let room = || Vec::with_capacity(edges);
+        Self { near: room(), far_shards: room(), far: room(), values: Batch::new(loader.source.edge_fields()) }
+    }
+}
+
+/// The link of an edge in a block whose holder and other shard are in this `shard_order`.
 #[inline]
-fn holds_block(first: u32, second: u32) -> bool {
-    let have_same_parity = (first ^ second) & 1 == 0;
-    (first <= second) == have_same_parity
+pub(super) fn link(shard_order: Ordering, near_end: u32, far: u32) -> Link {
+    let near = near_end / 2;
+    // A link's row is its end in the lesser shard or, within one shard, its lesser index.
+    let near_is_row = shard_order.then(near.cmp(&far)) == Ordering::Less;
+    let near_is_source = near_end.is_multiple_of(2);
+    let way = select_unpredictable(near_is_row == near_is_source, Way::Out, Way::In);
+    select_unpredictable(near_is_row, Link::new(near, far, way), Link::new(far, near, way))
 }
 
 /// Returns the edges that this node's shards hold. `locate` gives an end's shard and index from its hash shard and its value.
@@ -43,17 +66,30 @@ pub async fn shuffle(
     rounds: &mut Rounds,
     mut ends: EndValues<'_>,
     locate: impl Fn(u32, u32) -> (u32, u32) + Sync,
-) -> Result<BlockEdges> {
-    let send = |mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
+) -> Result<Held> {
+    let edges = ends.edges;
+    let send = |batch: usize, mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
         values.look_up(&mut ends);
         for (shard, number) in ends.shards.iter_mut().zip(&mut ends.numbers) {
             (*shard, *number) = locate(*shard, *number);
         }
-        send_to_holders(loader, &ends, outbox)
+        send_to_holders(loader, &ends, &edges.columns(batch)?, outbox)
     };
-    let edges =
-        BlockEdges { lists: loader.budget.spill_buffer(Portion::Edges), local_shards: loader.local_shards() };
-    let inboxes: Vec<Mutex<Unsorted>> = loader.for_each_local();
+    let held = match loader.source.edge_fields() {
+        [] => Held::Edges(BlockEdges {
+            lists: loader.budget.spill_buffer(Portion::Edges),
+            local_shards: loader.local_shards(),
+        }),
+        _ => Held::Rows(BlockRows::new(loader)),
+    };
+    let add = |local: usize, unsorted: Unsorted| match &held {
+        Held::Edges(edges) => edges.add(loader, local, &unsorted),
+        Held::Rows(rows) => rows.add(loader, local, unsorted),
+    };
+    let inboxes =
+        Vec::from_iter((0..loader.local_shards()).map(|_| Mutex::new(Unsorted::with_capacity(loader, 0))));
+    // A growing column may take twice its size.
+    let most_value_bytes = loader.budget.of(Portion::Small) / loader.local_shards().max(1) / 2;
     let receive = |_, message: &mut FrameReader| {
         let local = loader.shards.recipient(message)?;
         let mut inbox = inboxes[local].lock();
@@ -62,34 +98,42 @@ pub async fn shuffle(
         {
             return Err(Error::malformed());
         }
+        inbox.values.read(message, count)?;
         // A shard holds blocks with only half of all shards, so half a batch gives each as many edges.
-        if inbox.near.len() < batch_size(loader) / 2 {
+        if inbox.near.len() < batch_size(loader) / 2 && inbox.values.memory() <= most_value_bytes.min(BATCH_BYTES) {
             return Ok(());
         }
-        let room = || Vec::with_capacity(batch_size(loader) * 5 / 8);
-        let full = std::mem::replace(&mut *inbox, Unsorted { near: room(), far_shards: room(), far: room() });
+        let full = std::mem::replace(&mut *inbox, Unsorted::with_capacity(loader, batch_size(loader) * 5 / 8));
         drop(inbox);
-        edges.add(loader, local, &full)
+        add(local, full)
     };
     ends.exchange(loader, rounds, PROGRESS, send, receive).await?;
-    let add_rest = |local: usize| edges.add(loader, local, &inboxes[local].lock());
-    loader.map_local(add_rest).into_iter().collect::<Result<()>>()?;
-    Ok(edges)
+    let add_rest = |(local, inbox): (usize, Mutex<Unsorted>)| add(local, inbox.into_inner());
+    loader.workers.map(inboxes.into_iter().enumerate(), add_rest).into_iter().collect::<Result<()>>()?;
+    Ok(held)
 }
 
 /// The numbers of `ends` are indices.
-fn send_to_holders(loader: &Loader, ends: &Ends, outbox: &Outbox) -> Result<()> {
-    let holder =
-        |[(from, _), (to, _)]: [(u32, u32); 2]| select_unpredictable(holds_block(from, to), from, to);
+fn send_to_holders(loader: &Loader, ends: &Ends, columns: &[Column], outbox: &Outbox) -> Result<()> {
+    let holder = |[(from, _), (to, _)]: [(u32, u32); 2]| holder(ShardId(from), ShardId(to)).0;
     let holders = Vec::from_iter(ends.edges().map(holder));
     let edges = ends.edges().zip(&holders).map(|([(from, source), (to, target)], &holder)| {
         select_unpredictable(holder == from, [2 * source, to, target], [2 * target + 1, from, source])
     });
-    loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), &holders, edges), |frame, edges| {
+    let edges = Buckets::new(loader.shards.count(), &holders, edges);
+    let write_ends = |frame: Frame, edges: &[[u32; 3]]| {
         frame
             .numbers(edges.iter().map(|&[near, ..]| near))
             .numbers(edges.iter().map(|&[_, far_shard, _]| far_shard))
             .numbers(edges.iter().map(|&[.., far]| far))
+    };
+    if columns.is_empty() {
+        return loader.shards.scatter(outbox, &edges, write_ends);
+    }
+    loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), &holders, 0u32..), |frame, rows| {
+        let frame = write_ends(frame, edges.get(holders[rows[0] as usize] as usize));
+        let rows = rows.to_vec().into();
+        columns.iter().fold(frame, |frame, column| frame.column(&column.take_rows(&rows)))
     })
 }
 

@@ -14,9 +14,11 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use phantom_bsp::{Error, FrameReader, Result, SpillBuffer};
+use phantom_format::columns::Column;
 
 use self::dictionary::Dictionary;
 use crate::budget::Portion;
+use crate::columns::ReadColumns;
 use crate::loader::Loader;
 use crate::reader::SplitReader;
 use crate::source::Table;
@@ -24,6 +26,8 @@ use crate::source::Table;
 /// A batch has about this many edges for each shard, or more if there are few shards.
 const EDGES_A_SHARD: usize = 32;
 const SMALLEST_BATCH: usize = 32 << 10;
+/// A batch ends sooner if its edge columns take this much.
+pub const BATCH_BYTES: usize = 1 << 20;
 
 /// Edges are kept on a disk that has this many times their size free. Two copies of a shard take about as much as they do.
 const FREE_DISK_FACTOR: u64 = 2;
@@ -36,6 +40,8 @@ pub fn batch_size(loader: &Loader) -> usize {
 pub struct Edges {
     /// A list for each batch of edges.
     lists: SpillBuffer,
+    /// The same for their columns, if any are kept. They are not needed until the edges go to their blocks.
+    columns: Option<SpillBuffer>,
     /// A list for each section and hash shard. They are absent if they were given up once they had been registered.
     ghosts: Option<SpillBuffer>,
     shards: usize,
@@ -80,8 +86,11 @@ pub struct Section {
 
 impl Edges {
     pub fn new(loader: &Loader) -> Self {
+        let has_columns = !loader.source.edge_fields().is_empty();
+        let buffer = || loader.budget.shared_spill_buffer(Portion::Input, 1 + usize::from(has_columns));
         Self {
-            lists: loader.budget.spill_buffer(Portion::Input),
+            lists: buffer(),
+            columns: has_columns.then(buffer),
             ghosts: Some(loader.budget.spill_buffer(Portion::Ghosts)),
             shards: loader.shards.count(),
             sections: Vec::new(),
@@ -131,6 +140,16 @@ impl Edges {
         if ends.shards.is_empty() { Err(Error::malformed()) } else { Ok(ends) }
     }
 
+    /// The edge columns of one batch, in the order of its [`ends`](Self::ends).
+    pub fn columns(&self, batch: usize) -> Result<Vec<Column>> {
+        let mut columns = Vec::new();
+        if let Some(lists) = &self.columns {
+            let read = |frame: &mut FrameReader| frame.column().map(|column| columns.push(column));
+            self.step(|| lists.read(batch as u64, read))?;
+        }
+        Ok(columns)
+    }
+
     /// Visits a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
     /// two lists of numbers as a frame: their keys, and how many edges each has here.
     pub fn for_ghosts(
@@ -171,7 +190,7 @@ impl Edges {
     }
 
     fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {
-        std::iter::once(&self.lists).chain(&self.ghosts)
+        std::iter::once(&self.lists).chain(&self.columns).chain(&self.ghosts)
     }
 
     fn ghosts(&self) -> &SpillBuffer {

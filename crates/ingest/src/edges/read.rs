@@ -6,10 +6,12 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result, Round, Sums};
+use phantom_format::columns::Column;
 use phantom_io::tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
-use super::{Edges, Ends, Section, batch_size};
+use super::{BATCH_BYTES, Edges, Ends, Section, batch_size};
+use crate::columns::{Batch, WriteColumns};
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
 use crate::reader;
@@ -81,15 +83,15 @@ struct ReadSection<'a> {
 }
 
 impl ReadSection<'_> {
-    /// The keys of some edges' sources, and those of their targets.
-    fn next_chunk(&self) -> Result<Option<(Vec<i64>, Vec<i64>)>> {
+    /// The keys of some edges' sources, those of their targets, and their columns.
+    fn next_chunk(&self) -> Result<Option<(Vec<i64>, Vec<i64>, Vec<Column>)>> {
         if let Some(string_ids) = self.string_ids {
             return string_ids.next_edges();
         }
         match self.edges.reader.next(|split| reader::open(self.loader, split, Columns::Ids))? {
             None => Ok(None),
-            Some((_, Chunk::Edges { src: Ids::Int(sources), dst: Ids::Int(targets) })) => {
-                Ok(Some((sources, targets)))
+            Some((_, Chunk::Edges { src: Ids::Int(sources), dst: Ids::Int(targets), columns })) => {
+                Ok(Some((sources, targets, columns)))
             }
             Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
         }
@@ -97,19 +99,24 @@ impl ReadSection<'_> {
 
     /// Returns false if there was nothing to read.
     fn read_batch(&self) -> Result<bool> {
-        let Some((mut sources, mut targets)) = self.next_chunk()? else { return Ok(false) };
+        let Some((mut sources, mut targets, columns)) = self.next_chunk()? else { return Ok(false) };
+        let mut values = Batch::new(self.loader.source.edge_fields());
+        values.append(&columns);
         while 2 * sources.len() <= batch_size(self.loader)
+            && 2 * values.memory() <= BATCH_BYTES
             && !self.loader.input.should_give_way()
-            && let Some((more_sources, more_targets)) = self.next_chunk()?
+            && let Some((more_sources, more_targets, columns)) = self.next_chunk()?
         {
             sources.extend(more_sources);
             targets.extend(more_targets);
+            values.append(&columns);
         }
         self.edges.rows.fetch_add(sources.len() as u64, Relaxed);
         self.loader.output.note_edges(self.edges.rows());
 
         // A self-loop is dropped, but its vertex exists all the same.
-        let looped = remove_self_loops(&mut sources, &mut targets);
+        let mut columns = values.finish();
+        let looped = remove_self_loops(&mut sources, &mut targets, &mut columns);
         if !looped.is_empty() {
             self.edges.self_loops.fetch_add(looped.len() as u64, Relaxed);
             self.dictionary.encode(self.loader, &looped, 0)?;
@@ -121,19 +128,31 @@ impl ReadSection<'_> {
             let frame = Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied());
             let batch = self.edges.batches.fetch_add(1, Relaxed);
             self.edges.lists.put(batch as u64, &frame)?;
+            if let Some(lists) = &self.edges.columns {
+                lists.put(batch as u64, &Frame::default().columns(&columns))?;
+            }
         }
         Ok(true)
     }
 }
 
 /// Returns the keys of the self-loops.
-fn remove_self_loops(sources: &mut Vec<i64>, targets: &mut Vec<i64>) -> Vec<i64> {
+fn remove_self_loops(sources: &mut Vec<i64>, targets: &mut Vec<i64>, columns: &mut [Column]) -> Vec<i64> {
+    // Which row of the columns each edge has.
+    let mut rows = Vec::from_iter(0..columns.first().map_or(0, Column::len) as u32);
     let mut looped = Vec::new();
     let mut from = 0;
     while let Some(offset) = sources[from..].iter().zip(&targets[from..]).position(|(a, b)| a == b) {
         from += offset;
         targets.swap_remove(from);
         looped.push(sources.swap_remove(from));
+        if !columns.is_empty() {
+            rows.swap_remove(from);
+        }
+    }
+    if !looped.is_empty() {
+        let rows = rows.into();
+        columns.iter_mut().for_each(|column| *column = column.take_rows(&rows));
     }
     looped
 }

@@ -113,12 +113,14 @@ impl Round for FindDistinct<'_> {
         let open = |split| reader::open(loader, split, Columns::Ids);
         let Some((chunk_id, chunk)) = self.reader.next(open)? else { return Ok(false) };
         let mut table = StringTable::default();
+        let mut edge_columns = Vec::new();
         let ordinals: Vec<_> = match chunk {
             Chunk::Vertices { ids: Ids::Text(ids), .. } => {
                 self.vertex_chunks.lock().push(chunk_id);
                 ids.iter().map(|id| table.add(id)).collect()
             }
-            Chunk::Edges { src: Ids::Text(sources), dst: Ids::Text(targets) } => {
+            Chunk::Edges { src: Ids::Text(sources), dst: Ids::Text(targets), columns } => {
+                edge_columns = columns;
                 self.edge_chunks.lock().push(chunk_id);
                 sources.iter().chain(targets.iter()).map(|id| table.add(id)).collect()
             }
@@ -134,7 +136,7 @@ impl Round for FindDistinct<'_> {
             code_of[ordinal as usize] = code;
         }
         let codes = ordinals.iter().map(|&ordinal| code_of[ordinal as usize]);
-        self.codes.put(chunk_id.list(), &Frame::default().numbers(codes))?;
+        self.codes.put(chunk_id.list(), &Frame::default().numbers(codes).value(edge_columns.len()).columns(&edge_columns))?;
 
         loader.shards.scatter(outbox, &dictionary, |frame, ordinals| {
             let stretch =

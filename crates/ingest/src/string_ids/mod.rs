@@ -24,7 +24,7 @@ use crate::vertices::Vertices;
 
 /// The keys of the ids that this node read, and the ids of the vertices in its shards.
 pub struct StringIds {
-    /// By chunk, each id's code in the chunk's dictionary of distinct ids.
+    /// By chunk, each id's code in the chunk's dictionary of distinct ids, and then its edge columns.
     codes: SpillBuffer,
     /// By chunk, the keys of its dictionary, in frames of a first code and the keys from there on.
     dictionary_keys: SpillBuffer,
@@ -60,10 +60,14 @@ impl StringIds {
         })
     }
 
-    /// The keys of the ids of a chunk that this node read. They can be taken only once.
-    fn take_keys(&self, chunk: ChunkId) -> Result<Vec<i64>> {
+    /// The keys of the ids of a chunk that this node read, and its edge columns. They can be taken only once.
+    fn take_keys(&self, chunk: ChunkId) -> Result<(Vec<i64>, Vec<Column>)> {
         let mut codes = Vec::new();
-        self.codes.take(chunk.list(), |frame| frame.numbers_in(&mut codes).map(drop))?;
+        let mut columns = Vec::new();
+        self.codes.take(chunk.list(), |frame| {
+            frame.numbers_in(&mut codes)?;
+            (0..frame.value::<usize>()?).try_for_each(|_| frame.column().map(|column| columns.push(column)))
+        })?;
         let mut dictionary = vec![0; codes.len()];
         self.dictionary_keys.take(chunk.list(), |frame| {
             let first_code: usize = frame.value()?;
@@ -72,22 +76,22 @@ impl StringIds {
             entries.ok_or_else(Error::malformed)?.copy_from_slice(&keys);
             Ok(())
         })?;
-        Ok(codes.into_iter().map(|code| dictionary[code as usize]).collect())
+        Ok((codes.into_iter().map(|code| dictionary[code as usize]).collect(), columns))
     }
 
-    /// The keys of the sources and of the targets of another chunk of edges.
-    pub fn next_edges(&self) -> Result<Option<(Vec<i64>, Vec<i64>)>> {
+    /// The keys of the sources and of the targets of another chunk of edges, and its columns.
+    pub fn next_edges(&self) -> Result<Option<(Vec<i64>, Vec<i64>, Vec<Column>)>> {
         let Some(next) = self.edge_chunks_taken.next() else { return Ok(None) };
-        let mut sources = self.take_keys(self.edge_chunks[next])?;
+        let (mut sources, columns) = self.take_keys(self.edge_chunks[next])?;
         let targets = sources.split_off(sources.len() / 2);
-        Ok(Some((sources, targets)))
+        Ok(Some((sources, targets, columns)))
     }
 
     /// Another chunk of the vertex table, and its keys.
     pub fn next_vertices(&self) -> Result<Option<(ChunkId, Vec<i64>)>> {
         let Some(next) = self.vertex_chunks_taken.next() else { return Ok(None) };
         let chunk = self.vertex_chunks[next];
-        Ok(Some((chunk, self.take_keys(chunk)?)))
+        Ok(Some((chunk, self.take_keys(chunk)?.0)))
     }
 
     /// How many of the edges have been taken, from 0 to 1.

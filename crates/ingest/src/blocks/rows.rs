@@ -1,0 +1,225 @@
+//! The rows that a node's shards hold, if the load keeps edge columns. They wait in one list for each block, and are
+//! taken out in the order of their links, a portion at a time.
+//!
+//! A block that is too large to sort in memory is first divided at a sample of its links, as in a sample sort. The rows
+//! of a sampled link need no sorting and may be cut anywhere, so one pair of vertices may have any number.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use phantom_bsp::{Buckets, Frame, FrameReader, Result, SpillBuffer};
+use phantom_format::columns::Column;
+use phantom_format::graph::{Link, Way};
+
+use super::shuffle::{Unsorted, link};
+use crate::budget::Portion;
+use crate::columns::{Batch, WriteColumns};
+use crate::loader::Loader;
+
+/// What sorting takes for a row: its link, in a list that grows, and that link again with the row's number.
+const BYTES_A_ROW: usize = 32;
+/// How often its values are held meanwhile: in a list that grows, and in order.
+const COPIES_OF_VALUES: usize = 3;
+/// Rows are numbered in 32 bits while they are sorted.
+const MOST_SORTED_BYTES: usize = 1 << 32;
+
+/// A list is divided at up to so many links, which are chosen among so many samples.
+const MOST_SPLITTERS: usize = 64;
+const SAMPLES: usize = 16 * MOST_SPLITTERS;
+
+pub struct BlockRows {
+    blocks: SpillBuffer,
+    /// By local shard and other shard.
+    sizes: Vec<Mutex<Vec<Size>>>,
+    /// What large blocks have been divided into.
+    parts: SpillBuffer,
+    part_count: AtomicU64,
+    /// The most memory in which one thread sorts.
+    affordable: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: usize,
+    /// The memory that sorting them takes.
+    bytes: usize,
+}
+
+/// A list of rows of one block, in no order. Each frame has their links' rows, their links' columns with the
+/// direction in the lowest bit, and then their values.
+#[derive(Clone, Copy)]
+pub struct List {
+    name: u64,
+    size: Size,
+    is_part: bool,
+    has_one_link: bool,
+}
+
+/// Some rows of one block. Each has the link of its own edge, so none goes both ways.
+pub struct Rows {
+    pub links: Vec<Link>,
+    pub columns: Vec<Column>,
+}
+
+impl Size {
+    fn add(&mut self, rows: usize, columns: &[Column]) {
+        self.rows += rows;
+        self.bytes += BYTES_A_ROW * rows + COPIES_OF_VALUES * columns.iter().map(Column::memory).sum::<usize>();
+    }
+}
+
+impl BlockRows {
+    pub fn new(loader: &Loader) -> Self {
+        let of_shard = |_| Mutex::new(vec![Size::default(); loader.shards.count()]);
+        // The other half is for the block's distinct links.
+        let affordable = loader.budget.of(Portion::Topology) / loader.workers.threads() / 2;
+        Self {
+            blocks: loader.budget.spill_buffer(Portion::Edges),
+            sizes: (0..loader.local_shards()).map(of_shard).collect(),
+            parts: loader.budget.spill_buffer(Portion::Small),
+            part_count: AtomicU64::new(0),
+            affordable: affordable.min(MOST_SORTED_BYTES),
+        }
+    }
+
+    /// Adds rows to any of one holder's blocks.
+    pub(super) fn add(&self, loader: &Loader, local: usize, mut rows: Unsorted) -> Result<()> {
+        let shard = loader.shards.local()[local];
+        let values = rows.values.finish();
+        let blocks = Buckets::new(loader.shards.count(), &rows.far_shards, 0u32..);
+        let mut links = Vec::new();
+        for other in (0..loader.shards.count()).filter(|&other| !blocks.get(other).is_empty()) {
+            let chosen = blocks.get(other);
+            let link = |&row: &u32| link(shard.cmp(&other), rows.near[row as usize], rows.far[row as usize]);
+            links.clear();
+            links.extend(chosen.iter().map(link));
+            let chosen = chosen.to_vec().into();
+            let columns = Vec::from_iter(values.iter().map(|column| column.take_rows(&chosen)));
+            self.sizes[local].lock()[other].add(links.len(), &columns);
+            self.blocks.put(self.name(local, other), &frame_of(&links, &columns))?;
+        }
+        Ok(())
+    }
+
+    /// The rows of one block, if it has any and this shard holds it.
+    pub fn block(&self, local: usize, other: usize) -> Option<List> {
+        let size = self.sizes[local].lock()[other];
+        (size.rows > 0).then(|| List { name: self.name(local, other), size, is_part: false, has_one_link: false })
+    }
+
+    /// Takes the first rows of what is left of a block, in order. The `lists` hold ranges of its links, the lowest last.
+    pub fn take_first(&self, loader: &Loader, lists: &mut Vec<List>) -> Result<Option<Rows>> {
+        while let Some(list) = lists.pop() {
+            if list.size.bytes > self.affordable && !list.has_one_link {
+                lists.extend(self.divide(loader, list)?.into_iter().rev());
+                continue;
+            }
+            let mut links = Vec::with_capacity(list.size.rows);
+            let mut values = Batch::new(loader.source.edge_fields());
+            self.buffer_of(list).take(list.name, |frame| read_frame(frame, &mut links, &mut values))?;
+            return Ok(Some(sorted(links, values.finish())));
+        }
+        Ok(None)
+    }
+
+    /// Moves a list's rows to smaller ones, and returns those in the order of their links.
+    fn divide(&self, loader: &Loader, list: List) -> Result<Vec<List>> {
+        let splitters = self.choose_splitters(loader, list)?;
+        // The links below each splitter, the splitter itself, and at the end those above the last.
+        let mut ranges = vec![Vec::new(); 2 * splitters.len() + 1];
+        let mut distribute = |Rows { links, columns }| {
+            let bounds = splitters.iter().flat_map(|&splitter| {
+                [links.partition_point(|&link| link < splitter), links.partition_point(|&link| link <= splitter)]
+            });
+            let mut start = 0;
+            for (range, end) in bounds.chain([links.len()]).enumerate() {
+                if start < end {
+                    let columns = Vec::from_iter(columns.iter().map(|column| column.slice(start, end - start)));
+                    self.add_to_range(&mut ranges[range], range % 2 == 1, &links[start..end], &columns)?;
+                }
+                start = end;
+            }
+            Ok(())
+        };
+        let mut links = Vec::new();
+        let mut values = Batch::new(loader.source.edge_fields());
+        self.buffer_of(list).take(list.name, |frame| {
+            read_frame(frame, &mut links, &mut values)?;
+            // A quarter, since the frames that come of them are read again, and must not be large.
+            if BYTES_A_ROW * links.len() + COPIES_OF_VALUES * values.memory() < self.affordable / 4 {
+                return Ok(());
+            }
+            distribute(sorted(std::mem::take(&mut links), values.finish()))
+        })?;
+        distribute(sorted(links, values.finish()))?;
+        Ok(ranges.concat())
+    }
+
+    /// Adds rows to the last of a range's `lists`, or to a new one if they can be cut there.
+    fn add_to_range(
+        &self,
+        lists: &mut Vec<List>,
+        has_one_link: bool,
+        links: &[Link],
+        columns: &[Column],
+    ) -> Result<()> {
+        if lists.last().is_none_or(|last| has_one_link && last.size.bytes > self.affordable / 2) {
+            let name = self.part_count.fetch_add(1, Relaxed);
+            lists.push(List { name, size: Size::default(), is_part: true, has_one_link });
+        }
+        let last = lists.last_mut().expect("there is one now");
+        last.size.add(links.len(), columns);
+        self.parts.put(last.name, &frame_of(links, columns))
+    }
+
+    /// Some of a list's own links, ascending. There is at least one, so dividing always makes progress.
+    fn choose_splitters(&self, loader: &Loader, list: List) -> Result<Vec<Link>> {
+        let step = list.size.rows.div_ceil(SAMPLES);
+        let mut sample = Vec::new();
+        let mut seen = 0usize;
+        self.buffer_of(list).read(list.name, |frame| {
+            let mut links = Vec::new();
+            read_frame(frame, &mut links, &mut Batch::new(loader.source.edge_fields()))?;
+            sample.extend(links.iter().skip(seen.next_multiple_of(step) - seen).step_by(step));
+            seen += links.len();
+            Ok(())
+        })?;
+        sample.sort_unstable();
+        let count = (2 * list.size.bytes / self.affordable.max(1)).min(MOST_SPLITTERS);
+        let mut splitters = Vec::from_iter((1..=count).map(|rank| sample[rank * sample.len() / (count + 1)]));
+        splitters.dedup();
+        Ok(splitters)
+    }
+
+    fn buffer_of(&self, list: List) -> &SpillBuffer {
+        if list.is_part { &self.parts } else { &self.blocks }
+    }
+
+    fn name(&self, local: usize, other: usize) -> u64 {
+        (other * self.sizes.len() + local) as u64
+    }
+}
+
+fn frame_of(links: &[Link], columns: &[Column]) -> Frame {
+    Frame::default()
+        .numbers(links.iter().map(|link| link.row()))
+        .numbers(links.iter().map(|link| 2 * link.column() + u32::from(link.way().has_in())))
+        .columns(columns)
+}
+
+fn read_frame(frame: &mut FrameReader, links: &mut Vec<Link>, values: &mut Batch) -> Result<()> {
+    let rows = frame.numbers()?;
+    let link = |(&row, column): (&i64, i64)| {
+        Link::new(row as u32, column as u32 / 2, if column % 2 == 0 { Way::Out } else { Way::In })
+    };
+    links.extend(rows.iter().zip(frame.numbers()?).map(link));
+    values.read(frame, rows.len())
+}
+
+fn sorted(links: Vec<Link>, columns: Vec<Column>) -> Rows {
+    let mut numbered: Vec<(Link, u32)> = links.into_iter().zip(0..).collect();
+    numbered.sort_unstable_by_key(|&(link, _)| link);
+    let (links, order): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
+    let order = order.into();
+    Rows { links, columns: columns.into_iter().map(|column| column.take_rows(&order)).collect() }
+}
