@@ -8,7 +8,7 @@ use phantom_client::Client;
 use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
-use phantom_io::tables::output::{self, Shape};
+use phantom_publish::output::{self, Shape};
 use serde_json::json;
 
 use super::batch_file::has_no_result;
@@ -94,7 +94,7 @@ async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Resul
     Ok(top(&manifest, &request.with, &blobs_of(client, id, &request.with), count).await?)
 }
 
-fn print(rows: &Table, console: &Console) {
+pub fn print(rows: &Table, console: &Console) {
     let names = || rows.fields.iter().map(|field| field.name.clone());
     let cells = |row| rows.columns.iter().map(move |column| (column.get(row), column.kind()));
     let numbers = || 0..rows.columns[0].len();

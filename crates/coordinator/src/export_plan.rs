@@ -12,8 +12,8 @@ use phantom_algorithms::Registry;
 use phantom_api::{
     ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES, Result,
 };
-use phantom_io::tables::staging::Folder;
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
+use phantom_publish::staging::Folder;
 use phantom_storage::Object;
 use serde_json::json;
 
@@ -47,7 +47,7 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
     let no_snapshot = || Snapshot {
         id: RunId(0),
         fields: Vec::new(),
-        text_ids: false,
+        text_ids: false, edge_fields: Vec::new(), row_pieces: Vec::new(),
         mirroring: Default::default(),
         shards: Vec::new(),
     };
@@ -183,7 +183,7 @@ mod tests {
         let snapshot = Snapshot {
             id: RunId(1),
             fields: Vec::new(),
-            text_ids: false,
+            text_ids: false, edge_fields: Vec::new(), row_pieces: Vec::new(),
             mirroring: Default::default(),
             shards: vec![ShardSize(1, 4); shards],
         };

@@ -9,8 +9,8 @@ use futures::stream::FuturesUnordered;
 use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
 use phantom_format::columns::Column;
 use phantom_format::jobs::Id;
-use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, StoredResult};
-use phantom_transport::Client;
+use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, Route, StoredResult};
+use phantom_transport::{Client, Request};
 use serde_json::Value;
 use tokio::time::timeout;
 
@@ -43,7 +43,7 @@ pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
 }
 
 /// A command line cannot tell a number from a string, so either is taken for what the snapshot has.
-fn id_of(value: &Value, is_text: bool) -> Result<Id> {
+pub fn id_of(value: &Value, is_text: bool) -> Result<Id> {
     let id = match value {
         Value::String(text) if is_text => Some(Id::Text(text.clone())),
         Value::Number(number) if is_text => Some(Id::Text(number.to_string())),
@@ -60,15 +60,25 @@ fn id_of(value: &Value, is_text: bool) -> Result<Id> {
 /// work is spread.
 pub async fn ask(nodes: &Client, request: &PickRows) -> Result<Vec<Bytes>> {
     let output = request.result.output;
-    let route =
-        &request.routes[(output.run.wrapping_add(output.number) % request.routes.len() as u64) as usize];
+    let ((), columns) = ask_at(nodes, &request.routes, output.run.wrapping_add(output.number), request).await?;
+    Ok(columns)
+}
+
+/// Asks the holders of the shard that `turn` picks, and returns the answer with its bulk.
+pub async fn ask_at<T>(
+    nodes: &Client,
+    routes: &[Route],
+    turn: u64,
+    request: &impl Request<Response = Result<T, Fault>>,
+) -> Result<(T, Vec<Bytes>)> {
+    let route = &routes[(turn % routes.len() as u64) as usize];
     let mut untried = route.sources.iter().take(2);
     let mut asked = FuturesUnordered::new();
     let mut failure = "no node has them".to_owned();
     loop {
         asked.extend(untried.next().map(|node| nodes.call_bulk(node, request, &[])));
         match timeout(HEAD_START, asked.next()).await {
-            Ok(Some(Ok((Ok(()), columns)))) => return Ok(columns),
+            Ok(Some(Ok((Ok(answer), bulk)))) => return Ok((answer, bulk)),
             Ok(Some(Ok((Err(fault @ (Fault::Input(_) | Fault::OutOfMemory(_))), _)))) => {
                 return Err(ErrorKind::Refused.because(fault));
             }
@@ -87,11 +97,7 @@ pub fn describe(request: &PickRows, encoded: &[Bytes]) -> Result<Rows> {
     let StoredResult { snapshot, columns, properties, .. } = &request.result;
     let properties = properties.iter().map(|&field| snapshot.fields[field].name.as_str());
     let names = ["id"].into_iter().chain(columns.iter().map(String::as_str)).chain(properties);
-    let describe = |(name, bytes): (&str, &Bytes)| {
-        let column = Column::decode(bytes)
-            .map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))?;
-        Ok(RowsColumn { name: name.into(), kind: column.kind().to_string(), values: column.to_json() })
-    };
+    let describe = |(name, bytes)| describe_column(name, bytes);
     let columns = names.zip(encoded).map(describe).collect::<Result<Vec<_>>>()?;
 
     let Pick::PathTo(end) = &request.pick else { return Ok(Rows { columns, rest_of_path: None }) };
@@ -102,4 +108,11 @@ pub fn describe(request: &PickRows, encoded: &[Bytes]) -> Result<Rows> {
         );
     };
     Ok(Rows { columns, rest_of_path: Some(first_parent).filter(|parent| !parent.is_null()) })
+}
+
+/// One encoded column of a node's answer, as a client is given it.
+pub fn describe_column(name: &str, bytes: &Bytes) -> Result<RowsColumn> {
+    let column =
+        Column::decode(bytes).map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))?;
+    Ok(RowsColumn { name: name.into(), kind: column.kind().to_string(), values: column.to_json() })
 }

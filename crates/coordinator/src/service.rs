@@ -11,16 +11,16 @@ use phantom_api::{
     Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
     QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
 };
-use phantom_io::tables::Outage;
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
+use phantom_store::Outage;
 use serde::Serialize;
 
 use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
-use crate::{Coordinator, admission, exporter, rows, sizing, source};
+use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
@@ -329,6 +329,14 @@ impl Service for Coordinator {
         let request = PickRows { pick: rows::pick_of(&request, &result)?, result, routes };
         let encoded = rows::ask(&self.nodes, &request).await?;
         self.workers.blocking(move || rows::describe(&request, &encoded)).await
+    }
+
+    async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
+        let (snapshot, routes) = self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
+        let request = self.workers.blocking(move || edges::pick_of(request, snapshot, routes)).await?;
+        let turn = request.query.snapshot.id.0;
+        let (count, encoded) = rows::ask_at(&self.nodes, &request.query.routes, turn, &request).await?;
+        self.workers.blocking(move || edges::describe(&request, count, &encoded)).await
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {

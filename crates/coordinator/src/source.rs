@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use phantom_api::{self as api, Files, Generated};
+use phantom_generate::Spec;
 use phantom_ingest::Source;
-use phantom_io::generate::Spec;
-use phantom_io::tables::{Input, READERS_VERSION};
+use phantom_tables::{Input, READERS_VERSION};
 
 use crate::fingerprint::Fingerprint;
 use crate::tables::Ticket;
@@ -63,11 +63,11 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
         }
     };
-    let visible = source.fields().iter().filter(|field| field.is_visible());
+    let visible = source.fields().iter().chain(source.edge_fields()).filter(|field| field.is_visible());
     let name_bytes: usize = visible.map(|field| field.name.len()).sum();
     if name_bytes > MOST_NAME_BYTES {
         return Err(format!(
-            "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
+            "the names of the columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
     Ok(Planned::new(source, missing_header.as_deref()))
@@ -89,6 +89,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         dst_column: dst,
         id_column: id,
         edge_where,
+        edge_columns,
+        undirected,
         string_ids,
         types,
         missing_header,
@@ -105,6 +107,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         dst,
         id,
         edge_filter: edge_where,
+        edge_columns,
+        undirected,
         string_ids,
         types: types.collect::<Result<_, _>>()?,
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,

@@ -84,7 +84,7 @@ impl<'a> View<'a> {
 
     /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.
     pub fn is_lost(self, snapshot: RunId) -> bool {
-        [snapshot.ids(), snapshot.body()]
+        snapshot.all_series()
             .into_iter()
             .any(|object| self.replication.is_lost(object, self.members))
     }

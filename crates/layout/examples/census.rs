@@ -13,10 +13,10 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow};
 use phantom_format::graph::{Link, ShardId, Topology, Way, pack_block, shard_of};
-use phantom_io::generate::Spec;
-use phantom_io::tables::{Chunk, Ids};
+use phantom_generate::Spec;
 use phantom_layout::{Assignment, Census, Layout, Mirroring, Rule, Side};
 use phantom_runtime::Workers;
+use phantom_tables::{Chunk, Ids};
 use rayon::prelude::*;
 
 /// A graph whose vertices are numbered in the generator's order.
@@ -86,7 +86,7 @@ fn generate(spec: Spec) -> Result<Graph> {
     let numbers: HashMap<i64, u32> = ids.iter().copied().zip(0..).collect();
     let edges =
         plan.edges.par_iter().flat_map_iter(|split| split.read()).flat_map_iter(|chunk| match chunk {
-            Ok(Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) }) => src.into_iter().zip(dst),
+            Ok(Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), .. }) => src.into_iter().zip(dst),
             _ => unreachable!("a generator gives integer edges and cannot fail"),
         });
     let edges: Vec<_> =

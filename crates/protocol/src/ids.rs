@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use phantom_format::graph::Series;
 use phantom_format::jobs::UsedResult;
 use phantom_storage::{Kind, Object};
 use phantom_transport::Epoch;
@@ -47,14 +48,29 @@ impl RunId {
         Term(self.0 >> 32)
     }
 
+    /// One series of the pieces of the snapshot that this run loaded.
+    pub fn series(self, series: Series) -> Object {
+        Object { kind: Kind::Snapshot, run: self.0, number: series as u64 }
+    }
+
+    /// Every series that a snapshot may have. Those that this one lacks are never stored or listed.
+    pub fn all_series(self) -> [Object; Series::ALL.len()] {
+        Series::ALL.map(|series| self.series(series))
+    }
+
     /// The ids of the snapshot that this run loaded. They outlive its body, for the sake of results.
     pub fn ids(self) -> Object {
-        Object { kind: Kind::Snapshot, run: self.0, number: 0 }
+        self.series(Series::Ids)
     }
 
     /// The topology and properties of the snapshot that this run loaded.
     pub fn body(self) -> Object {
-        Object { kind: Kind::Snapshot, run: self.0, number: 1 }
+        self.series(Series::Body)
+    }
+
+    /// The edge columns of the snapshot that this run loaded, if it keeps any.
+    pub fn rows(self) -> Object {
+        self.series(Series::Rows)
     }
 
     /// The output of one lane of this pass: one piece for each shard.

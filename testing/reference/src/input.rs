@@ -11,7 +11,7 @@ use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use phantom_format::columns::{self as columns, Kind};
 use phantom_format::jobs::Id;
-use phantom_io::tables::{Chunk, Chunks, Error, Ids};
+use phantom_tables::{Chunk, Chunks, Error, Ids};
 use rayon::prelude::*;
 
 use crate::graph::{Edge, Vertex};
@@ -69,7 +69,7 @@ fn read_edges(
         vertices.into_iter().collect()
     };
     chunks.try_for_each(|chunk| {
-        let Chunk::Edges { src, dst } = chunk? else { bail!("the edge table holds vertices") };
+        let Chunk::Edges { src, dst, .. } = chunk? else { bail!("the edge table holds vertices") };
         if let (Some(src), Some(dst)) = (find(&src), find(&dst)) {
             edges.lock().extend(src.into_iter().zip(dst).map(|(src, dst)| Edge::new(src as u32, dst as u32)));
         }

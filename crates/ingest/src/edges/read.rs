@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result, Round, Sums};
 use phantom_format::columns::Column;
-use phantom_io::tables::{Chunk, Ids};
+use phantom_tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
 use super::{BATCH_BYTES, Edges, Ends, Section, batch_size};

@@ -87,7 +87,7 @@ pub async fn probe(
     };
     let observations = loader.workers.map(loader.shards.local(), blank);
     let send =
-        |ends: Ends, values: &SectionValues, outbox: &Outbox| observers.send(loader, &ends, values, outbox);
+        |_, ends: Ends, values: &SectionValues, outbox: &Outbox| observers.send(loader, &ends, values, outbox);
     let receive = |_, message: &mut FrameReader| {
         let observations =
             observations[loader.shards.recipient(message)?].as_ref().ok_or_else(Error::malformed)?;

@@ -119,7 +119,7 @@ async fn keep_best(
 }
 
 /// Those of the ids that are in this shard, as their positions in the list and their indices.
-async fn locate(shard: &ShardColumns<'_>, ids: &[Id]) -> Result<Vec<(usize, u32)>, Fault> {
+pub async fn locate(shard: &ShardColumns<'_>, ids: &[Id]) -> Result<Vec<(usize, u32)>, Fault> {
     let mut texts = Vec::new();
     let mut positions = BTreeMap::new();
     for (position, id) in ids.iter().enumerate() {

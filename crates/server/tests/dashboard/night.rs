@@ -205,6 +205,10 @@ impl Service for Night {
         unused()
     }
 
+    async fn edges(&self, _: &str, _: phantom_api::EdgesRequest, _: Option<&str>) -> Result<phantom_api::Edges> {
+        unused()
+    }
+
     async fn batch_report(&self, id: BatchId) -> Result<BatchReport> {
         let cost = Cost { seconds: 1200.0, ..Cost::default() };
         let timeline = timeline();

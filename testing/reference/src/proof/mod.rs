@@ -15,7 +15,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job};
-use phantom_io::tables::{Chunk, Chunks, Ids, Plan};
+use phantom_tables::{Chunk, Chunks, Ids, Plan};
 use rayon::prelude::*;
 
 use self::conditions::{Conditions, NO_ROW, OUTSIDE};
@@ -78,7 +78,7 @@ fn sweep<S: Sync>(
     let claims: Vec<Result<Claim>> = jobs.par_iter().zip(subgraphs).map(claim).collect();
 
     plan.edges.par_iter().flat_map_iter(&read).try_for_each(|chunk| {
-        let Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) } = chunk? else {
+        let Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), .. } = chunk? else {
             bail!("ids are not integers")
         };
         let src = slots.find_all(&src)?;

@@ -1,0 +1,33 @@
+//! The stored rows at or among some vertices, which the nodes pick.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::RowsColumn;
+
+/// Which rows are wanted: exactly one of `among` and `at` says. An id is a number or a string, and one that the snapshot
+/// does not have is passed over.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct EdgesRequest {
+    /// The rows with both ends among these vertices.
+    pub among: Option<Vec<Value>>,
+    /// The rows with either end among them.
+    pub at: Option<Vec<Value>>,
+    /// A SQL boolean over the edge columns, `src` and `dst`. Only rows for which it is true count.
+    pub edge_where: Option<String>,
+    /// With more rows than this the request is refused, and says how many there are. It is 10,000 by default.
+    pub limit: Option<u64>,
+    /// The `next` of the last answer to this request.
+    pub after: Option<String>,
+}
+
+/// Some of the rows, column by column.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Edges {
+    /// `src`, `dst`, and the edge columns.
+    pub columns: Vec<RowsColumn>,
+    /// If there are more rows, the `after` that gives them.
+    pub next: Option<String>,
+}

@@ -1,0 +1,82 @@
+//! Has one node pick the rows at or among some vertices, and hands a page of them on as JSON.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_api::{Edges, EdgesRequest, ErrorKind, MAX_ROWS, Result};
+use phantom_filter::Filter;
+use phantom_protocol::{EdgeQuery, PickEdges, Route, Snapshot};
+
+use crate::admission::shorten;
+use crate::queries::results;
+use crate::rows::{describe_column, id_of};
+use crate::view::View;
+
+/// The snapshot of this name, if the user may read it and all of it can be, and where its shards are.
+pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapshot>, Vec<Route>)> {
+    let snapshot = view.tables.snapshots.named(name)?;
+    if !snapshot.may_be_removed_by(user) {
+        return Err(ErrorKind::NotFound.because(format!("you have no snapshot {name}")));
+    }
+    let id = snapshot.id();
+    if view.replication.lacks_shards(id) {
+        return Err(results::absence(view.is_lost(id)).because(view.describe_loss(id)));
+    }
+    Ok((snapshot.shape.clone(), results::routes(view, &[id.body(), id.rows(), id.ids()])))
+}
+
+/// What the nodes are to be asked, or why they cannot be. It takes time in proportion to the request.
+pub fn pick_of(request: EdgesRequest, snapshot: Arc<Snapshot>, routes: Vec<Route>) -> Result<PickEdges> {
+    let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
+    let EdgesRequest { among, at, edge_where: filter, limit, after } = request;
+    let (ids, needs_both_ends) = match (among, at) {
+        (Some(ids), None) => (ids, true),
+        (None, Some(ids)) => (ids, false),
+        _ => return Err(invalid("give exactly one of `among` and `at`".into())),
+    };
+    if ids.len() > MAX_ROWS {
+        return Err(invalid(format!("at most {MAX_ROWS} vertices can be named at once")));
+    }
+    let ids = ids.iter().map(|id| id_of(id, snapshot.text_ids)).collect::<Result<BTreeSet<_>>>()?;
+
+    let fields = snapshot.row_fields();
+    if let Some(filter) = &filter {
+        let advice = if snapshot.edge_fields.is_empty() { "; load it with --edge-columns to keep any" } else { "" };
+        let filter = Filter::parse(filter).map_err(|error| invalid(format!("--edge-where: {error}")))?;
+        filter.check(&fields).map_err(|error| invalid(format!("--edge-where: {error}{advice}")))?;
+    }
+    let columns = (0..fields.len()).filter(|&column| fields[column].is_visible()).collect();
+    let skip = match after {
+        None => 0,
+        Some(after) => after.strip_prefix(&cursor_prefix(&snapshot)).and_then(|skip| skip.parse().ok()).ok_or_else(|| {
+            ErrorKind::Conflict.because("`after` is not of this snapshot, which may have been replaced; ask again")
+        })?,
+    };
+    Ok(PickEdges {
+        query: EdgeQuery { snapshot, routes, needs_both_ends, filter, columns },
+        ids: ids.into_iter().collect(),
+        limit: limit.unwrap_or(MAX_ROWS as u64),
+        skip,
+    })
+}
+
+/// A node's answer, as a client is given it. All pages together have so many `rows`.
+pub fn describe(request: &PickEdges, rows: u64, encoded: &[Bytes]) -> Result<Edges> {
+    let PickEdges { query: EdgeQuery { snapshot, columns, .. }, limit, skip, .. } = request;
+    if rows > *limit {
+        return Err(ErrorKind::Refused.because(format!(
+            "there are {rows} rows, and the limit is {limit}; raise --limit, or narrow them with --edge-where"
+        )));
+    }
+    let fields = snapshot.row_fields();
+    let describe = |(&column, bytes): (&usize, &Bytes)| describe_column(&fields[column].name, bytes);
+    let columns = columns.iter().zip(encoded).map(describe).collect::<Result<Vec<_>>>()?;
+    let end = skip.saturating_add(columns.first().map_or(0, |column| column.values.len() as u64));
+    Ok(Edges { columns, next: (end < rows).then(|| format!("{}{end}", cursor_prefix(snapshot))) })
+}
+
+/// A cursor names its snapshot, so that no answer joins the pages of two that had the same name.
+fn cursor_prefix(snapshot: &Snapshot) -> String {
+    format!("{}-", snapshot.id)
+}
