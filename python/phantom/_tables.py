@@ -3,7 +3,7 @@
 import numbers
 import sys
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import date, datetime, time
 from typing import Any
 
@@ -38,6 +38,25 @@ def to_arrow(data: Any) -> pa.Table:
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidInput(f"cannot read a {type(data).__name__} as a table: {error}") from error
     return table
+
+
+def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa.Table:
+    """The rows that a command has printed, whose columns are of these kinds."""
+    readers: dict[str, tuple[pa.DataType, Callable[[Any], Any]]] = {
+        "boolean": (pa.bool_(), bool),
+        "integer": (pa.int64(), int),
+        "float": (pa.float64(), float),
+        "text": (pa.string(), str),
+        "bytes": (pa.binary(), bytes.fromhex),
+        "date": (pa.date32(), date.fromisoformat),
+        "timestamp": (pa.timestamp("us", "UTC"), lambda text: datetime.fromisoformat(text.removesuffix("Z"))),
+    }
+
+    def column(name: str) -> pa.Array:
+        arrow_type, read = readers[kinds[name]]
+        return pa.array([None if row[name] is None else read(row[name]) for row in rows], arrow_type)
+
+    return pa.table({name: column(name) for name in kinds})
 
 
 def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table]:

@@ -8,7 +8,7 @@ import os
 import shutil
 import tempfile
 import warnings
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -41,6 +41,8 @@ class Cluster:
         dst: str | None = None,
         id: str | None = None,
         edge_where: str | None = None,
+        edge_columns: str | Sequence[str] = (),
+        undirected: bool = False,
         string_ids: bool = False,
         types: Mapping[str, str] | None = None,
         missing_header: str | None = None,
@@ -73,6 +75,8 @@ class Cluster:
                 dst=dst,
                 id=id,
                 edge_where=edge_where,
+                edge_columns=[edge_columns] if isinstance(edge_columns, str) else list(edge_columns),
+                undirected=undirected,
                 string_ids=string_ids,
                 type=[f"{column}={kind}" for column, kind in (types or {}).items()],
                 missing_header=missing_header,

@@ -9,10 +9,12 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+import pyarrow as pa
+
 from . import _tables
 from ._command import Command, StrPath
 from .errors import InvalidInput, NotFound
-from .jobs import Batch, Id, Job
+from .jobs import Batch, Id, Job, _ids
 
 Sources = Id | Iterable[Id]
 Uses = Mapping[str, Job | int]
@@ -30,10 +32,14 @@ class Graph:
     name: str
     vertices: int
     edges: int
+    rows: int
+    """One for each edge, unless edge columns are kept."""
     repeated_edges: int
     self_loops: int
     columns: Mapping[str, str]
     """Each vertex property's kind, by name."""
+    edge_columns: Mapping[str, str]
+    """The same for the edge columns that are kept."""
     _command: Command = field(repr=False, compare=False)
     _load_seconds: float = field(repr=False, compare=False)
     """It tells this snapshot from a later one of the same name."""
@@ -41,11 +47,39 @@ class Graph:
 
     @classmethod
     def _from_json(cls, command: Command, graph: Mapping[str, Any]) -> Graph:
-        columns = {column["name"]: column["kind"] for column in graph["columns"]}
-        counts = {name: graph[name] for name in ("vertices", "edges", "repeated_edges", "self_loops")}
+        counts = ("vertices", "edges", "rows", "repeated_edges", "self_loops")
         return cls(
-            graph["name"], columns=columns, _command=command, _load_seconds=graph["load_seconds"], **counts
+            graph["name"],
+            columns={column["name"]: column["kind"] for column in graph["columns"]},
+            edge_columns={column["name"]: column["kind"] for column in graph["edge_columns"]},
+            _command=command,
+            _load_seconds=graph["load_seconds"],
+            **{name: graph[name] for name in counts},
         )
+
+    def edges_among(
+        self, ids: Sources, *, edge_where: str | None = None, limit: int | None = None
+    ) -> pa.Table:
+        """`src`, `dst` and the edge columns of the rows with both ends among `ids`, in any order.
+
+        More rows than `limit`, which is 10,000 by default, raise an error that gives their number.
+        """
+        return self._edges("among_id", ids, edge_where, limit)
+
+    def edges_at(self, ids: Sources, *, edge_where: str | None = None, limit: int | None = None) -> pa.Table:
+        """As `edges_among`, for the rows with either end among `ids`."""
+        return self._edges("at_id", ids, edge_where, limit)
+
+    def _edges(self, flag: str, ids: Sources, edge_where: str | None, limit: int | None) -> pa.Table:
+        if not isinstance(edge_where, str | None):
+            raise InvalidInput(f"`edge_where` is SQL in a string, not a {type(edge_where).__name__}")
+        listed = _ids([ids] if isinstance(ids, str) or not isinstance(ids, Iterable) else ids)
+        if not listed:
+            raise InvalidInput("give at least one id")
+        self._raise_if_replaced()
+        rows = self._command("edges", self.name, edge_where=edge_where, limit=limit, **{flag: listed})
+        id_kind = "text" if isinstance(rows[0]["src"] if rows else listed[0], str) else "integer"
+        return _tables.from_json(rows, {"src": id_kind, "dst": id_kind, **self.edge_columns})
 
     def bfs(
         self,

@@ -24,7 +24,13 @@ def generate(
     model: Model = "payments",
     pad_bytes: int = 0,
     seed: int = 0,
+    amounts: bool = False,
+    string_ids: bool = False,
+    night: int | None = None,
 ) -> Generated:
     """Writes a graph into the folder `out`, as `phantom generate` does. It needs no cluster."""
-    paths = Command()("generate", out=out, edges=edges, model=model, pad_bytes=pad_bytes, seed=seed)
+    variant = {"amounts": amounts, "string_ids": string_ids, "night": night}
+    paths = Command()(
+        "generate", out=out, edges=edges, model=model, pad_bytes=pad_bytes, seed=seed, **variant
+    )
     return Generated(*(Path(paths[name]) for name in Generated._fields))

@@ -66,7 +66,7 @@ impl Args {
 
         let input = dir.join("input");
         let results = dir.join("results");
-        generate::write(&Spec::new(Model::Payments, self.edges), &input, console)?;
+        generate::write(&Spec::new(Model::Payments, self.edges), Default::default(), &input, console)?;
         console.note(format!("Generated {} payments, and a night of jobs.", count(self.edges)));
 
         let [edges, vertices] =

@@ -4,6 +4,7 @@ use anyhow::Result;
 use phantom_api::EdgesRequest;
 use phantom_client::Client;
 use phantom_client::results::pick_edges;
+use phantom_format::columns::time::format_timestamp;
 
 use super::result::print;
 use crate::console::Console;
@@ -43,9 +44,15 @@ impl Args {
             let ids = Vec::from_iter(lists.into_iter().flatten().map(Into::into));
             (!ids.is_empty()).then_some(ids)
         };
-        let request =
-            EdgesRequest { among: ids([among, among_id]), at: ids([at, at_id]), edge_where, limit, after: None };
-        print(&pick_edges(client, &graph, &request).await?, console);
+        let request = EdgesRequest {
+            among: ids([among, among_id]),
+            at: ids([at, at_id]),
+            edge_where,
+            limit,
+            after: None,
+        };
+        let iso_8601 = |micros| format!("{}Z", format_timestamp(micros).replace(' ', "T"));
+        print(&pick_edges(client, &graph, &request).await?, iso_8601, console);
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use phantom_generate::{Model, Spec};
+use phantom_generate::{Model, Spec, Variant};
 use serde_json::json;
 
 use crate::console::Console;
@@ -23,6 +23,15 @@ pub struct Args {
     /// Write only the jobs, for a graph that `load --model` generates inside the cluster
     #[arg(long)]
     jobs_only: bool,
+    /// Give each edge an `amount`, and a time `ts` within thirty days
+    #[arg(long)]
+    amounts: bool,
+    /// Use UUIDs as ids
+    #[arg(long)]
+    string_ids: bool,
+    /// Write night N of consecutive nights of payments, from 0. Each has another day of thirty, and some new accounts
+    #[arg(long, value_name = "N")]
+    night: Option<u64>,
     #[command(flatten)]
     details: Details,
 }
@@ -48,12 +57,13 @@ impl Args {
         let Details { pad_bytes, seed, vertex_count: vertices, exponent } = self.details;
         let spec = Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent };
         let [edges, vertices, jobs] = ["edges", "vertices", "jobs.jsonl"].map(|name| self.out.join(name));
+        let variant = Variant { has_amounts: self.amounts, has_uuids: self.string_ids, night: self.night };
         if self.jobs_only {
-            spec.write_nights(&self.out)?;
+            spec.write_nights(variant, &self.out)?;
             console.answer(&json!({ "jobs": jobs }), format!("Wrote {}.", jobs.display()));
             return Ok(());
         }
-        write(&spec, &self.out, console)?;
+        write(&spec, variant, &self.out, console)?;
         let text = format!(
             "Wrote {}. Next:\n\n  phantom load night --edges {} --vertices {}\n  phantom submit night {} --wait",
             self.out.display(),
@@ -67,9 +77,9 @@ impl Args {
 }
 
 /// Writes a graph and its jobs behind a progress bar.
-pub fn write(spec: &Spec, dir: &Path, console: &Console) -> Result<()> {
+pub fn write(spec: &Spec, variant: Variant, dir: &Path, console: &Console) -> Result<()> {
     let bar = console.progress("Generating", 1);
-    spec.write(dir, |done, total| {
+    spec.write_as(variant, dir, |done, total| {
         bar.set_length(total);
         bar.set_position(done);
     })?;

@@ -52,7 +52,7 @@ impl Args {
             with,
         };
         let Some(out) = &out else {
-            print(&chosen_rows(client, id, &request).await?, console);
+            print(&chosen_rows(client, id, &request).await?, format_timestamp, console);
             return Ok(());
         };
         let job = client.job(id).await?;
@@ -94,7 +94,12 @@ async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Resul
     Ok(top(&manifest, &request.with, &blobs_of(client, id, &request.with), count).await?)
 }
 
-pub fn print(rows: &Table, console: &Console) {
+/// Prints rows as a table, or as a list of objects.
+pub fn print(rows: &Table, format_time: fn(i64) -> String, console: &Console) {
+    let as_json = |cell| match cell {
+        (Value::Int(micros), Kind::Timestamp) => json!(format_time(micros)),
+        cell => as_json(cell),
+    };
     let names = || rows.fields.iter().map(|field| field.name.clone());
     let cells = |row| rows.columns.iter().map(move |column| (column.get(row), column.kind()));
     let numbers = || 0..rows.columns[0].len();
@@ -112,7 +117,6 @@ fn as_json((value, kind): (Value, Kind)) -> serde_json::Value {
         (Value::Null, _) => json!(null),
         (Value::Int(bit), Kind::Bool) => json!(bit != 0),
         (Value::Int(days), Kind::Date) => json!(format_date(days)),
-        (Value::Int(micros), Kind::Timestamp) => json!(format_timestamp(micros)),
         (Value::Int(number), _) => json!(number),
         // JSON has no such numbers, and null would say that the value is missing.
         (Value::Float(number), _) if number.is_nan() => json!("NaN"),

@@ -148,6 +148,8 @@ fn drive_the_longest_jobs(driver: &mut Driver, columns: &[String]) -> Result<Val
     let ids = Vec::from_iter(0..MAX_ROWS);
     driver.drive("POST /v1/jobs/{id}/rows", &done, json!({"ids": ids, "with": columns[..40]}))?;
     driver.drive("POST /v1/jobs/{id}/rows", &done, json!({"top": 1, "with": columns}))?;
+    let filter = format!("dst NOT IN ({})", vec!["-1"; MAX_ROWS_REQUEST_BYTES / 4].join(","));
+    driver.drive("POST /v1/graphs/{name}/edges", "wide", json!({"at": ids, "edge_where": filter}))?;
 
     // Small numbers swell the most when they are parsed.
     let wrong = json!({"algorithm": "cc", "colours": vec![1; (MAX_JOB_BYTES - 1000) / 2]});

@@ -11,6 +11,7 @@ mod dates;
 mod disks;
 mod downloads;
 mod early_batches;
+mod edges;
 mod estimate;
 mod exports;
 mod fixture;

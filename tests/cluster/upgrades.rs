@@ -83,6 +83,15 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
                 .succeed()?;
         }
     }
+    if let Ok(payments) = fs::read_to_string(root.join("payments.csv")) {
+        let line = |row: &Json| {
+            let text = |column: &str| row[column].as_str().unwrap_or_default().to_owned();
+            format!("{},{},{},{},{}", row["src"], row["dst"], row["amount"], text("ts"), text("kind"))
+        };
+        let stored: Vec<Json> = cluster.command("edges payments --at 0").json()?;
+        let expected = BTreeSet::from_iter(payments.lines().skip(1).map(str::to_owned));
+        ensure!(stored.len() == expected.len() && BTreeSet::from_iter(stored.iter().map(line)) == expected);
+    }
     Ok(())
 }
 

@@ -42,16 +42,21 @@ pub fn pick_of(request: EdgesRequest, snapshot: Arc<Snapshot>, routes: Vec<Route
 
     let fields = snapshot.row_fields();
     if let Some(filter) = &filter {
-        let advice = if snapshot.edge_fields.is_empty() { "; load it with --edge-columns to keep any" } else { "" };
+        let advice =
+            if snapshot.edge_fields.is_empty() { "; load it with --edge-columns to keep any" } else { "" };
         let filter = Filter::parse(filter).map_err(|error| invalid(format!("--edge-where: {error}")))?;
         filter.check(&fields).map_err(|error| invalid(format!("--edge-where: {error}{advice}")))?;
     }
     let columns = (0..fields.len()).filter(|&column| fields[column].is_visible()).collect();
     let skip = match after {
         None => 0,
-        Some(after) => after.strip_prefix(&cursor_prefix(&snapshot)).and_then(|skip| skip.parse().ok()).ok_or_else(|| {
-            ErrorKind::Conflict.because("`after` is not of this snapshot, which may have been replaced; ask again")
-        })?,
+        Some(after) => after
+            .strip_prefix(&cursor_prefix(&snapshot))
+            .and_then(|skip| skip.parse().ok())
+            .ok_or_else(|| {
+                ErrorKind::Conflict
+                    .because("`after` is not of this snapshot, which may have been replaced; ask again")
+            })?,
     };
     Ok(PickEdges {
         query: EdgeQuery { snapshot, routes, needs_both_ends, filter, columns },

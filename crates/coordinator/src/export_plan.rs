@@ -47,7 +47,9 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
     let no_snapshot = || Snapshot {
         id: RunId(0),
         fields: Vec::new(),
-        text_ids: false, edge_fields: Vec::new(), row_pieces: Vec::new(),
+        text_ids: false,
+        edge_fields: Vec::new(),
+        row_pieces: Vec::new(),
         mirroring: Default::default(),
         shards: Vec::new(),
     };
@@ -183,7 +185,9 @@ mod tests {
         let snapshot = Snapshot {
             id: RunId(1),
             fields: Vec::new(),
-            text_ids: false, edge_fields: Vec::new(), row_pieces: Vec::new(),
+            text_ids: false,
+            edge_fields: Vec::new(),
+            row_pieces: Vec::new(),
             mirroring: Default::default(),
             shards: vec![ShardSize(1, 4); shards],
         };

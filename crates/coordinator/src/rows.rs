@@ -60,7 +60,8 @@ pub fn id_of(value: &Value, is_text: bool) -> Result<Id> {
 /// work is spread.
 pub async fn ask(nodes: &Client, request: &PickRows) -> Result<Vec<Bytes>> {
     let output = request.result.output;
-    let ((), columns) = ask_at(nodes, &request.routes, output.run.wrapping_add(output.number), request).await?;
+    let ((), columns) =
+        ask_at(nodes, &request.routes, output.run.wrapping_add(output.number), request).await?;
     Ok(columns)
 }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, Command, Error, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest,
-    Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
-    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
+    Batch, BatchId, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate, EstimateRequest,
+    Export, ExportRequest, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus,
+    Manifest, Moment, Quota, QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission,
+    Target, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;

@@ -217,7 +217,8 @@ pub(crate) fn estimate_on(
     let row_bytes = SAVED_EDGE + 8 * graph.edge_columns.len() as u64;
     let rows = if graph.edge_columns.is_empty() { 0 } else { row_bytes * graph.rows / nodes as u64 };
     let saved = saved.max(if nodes > 1 { rows } else { 0 });
-    let load_bytes = PROCESS + ((build_peak as f64 * BUILT) as u64 + saved).max(2 * rows) + moving + buffer_bytes;
+    let load_bytes =
+        PROCESS + ((build_peak as f64 * BUILT) as u64 + saved).max(2 * rows) + moving + buffer_bytes;
     Ok(Estimate {
         nodes: nodes as u32,
         graph_bytes: census.bytes,

@@ -84,9 +84,7 @@ impl<'a> View<'a> {
 
     /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.
     pub fn is_lost(self, snapshot: RunId) -> bool {
-        snapshot.all_series()
-            .into_iter()
-            .any(|object| self.replication.is_lost(object, self.members))
+        snapshot.all_series().into_iter().any(|object| self.replication.is_lost(object, self.members))
     }
 
     /// Whether all that is missing of these objects may be on nodes that are down but still run.

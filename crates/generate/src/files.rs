@@ -6,12 +6,12 @@ use std::sync::Mutex;
 use std::{fs, io};
 
 use parquet::file::metadata::ParquetMetaDataReader;
-use phantom_format::columns::{Field, Kind};
 use rayon::prelude::*;
 
+use crate::graph::Graph;
 use crate::night_files::NightFiles;
-use crate::{Spec, Split};
-use phantom_tables::{Chunk, Error, ParquetWriter};
+use crate::{Spec, Split, Variant};
+use phantom_tables::{Error, ParquetWriter};
 
 /// A file holds at least this many splits, so that its row groups are of a usual size.
 const SPLITS_A_FILE: usize = 4;
@@ -21,21 +21,29 @@ impl Spec {
     /// Writes `edges/`, `vertices/` and both nights into `folder`, replacing those of an earlier run.
     /// `progress` hears how many of how many pieces are done.
     pub fn write(&self, folder: &Path, progress: impl Fn(u64, u64) + Sync) -> Result<(), Error> {
+        self.write_as(Variant::default(), folder, progress)
+    }
+
+    /// The same for a `variant` of the graph.
+    pub fn write_as(
+        &self,
+        variant: Variant,
+        folder: &Path,
+        progress: impl Fn(u64, u64) + Sync,
+    ) -> Result<(), Error> {
         let plan = self.plan()?;
         // This is checked again at the end, since the tables may take hours.
-        NightFiles::prepare(self, folder)?;
-        let edge_fields = ["src", "dst"].map(|name| Field::new(name, Kind::Int));
-        let vertex_fields = [&[Field::new("id", Kind::Int)], &plan.fields[..]].concat();
-        let tables = [("vertices", &vertex_fields[..], &plan.vertices), ("edges", &edge_fields, &plan.edges)];
+        NightFiles::prepare(self, variant, folder)?;
+        let tables = [("vertices", &plan.vertices), ("edges", &plan.edges)];
 
         // A table appears under its name only when it is whole, so an interrupted run cannot be loaded.
         let draft = |table: &str| folder.join(format!(".{table}.partial"));
         remove_old(tables.iter().flat_map(|(table, ..)| [folder.join(table), draft(table)]).collect())?;
         let mut files = Vec::new();
-        for (table, fields, splits) in tables {
+        for (table, splits) in tables {
             fs::create_dir_all(draft(table)).map_err(|error| Error::at(folder.display(), error))?;
             let parts = splits.chunks(splits.len().div_ceil(MOST_FILES).max(SPLITS_A_FILE)).enumerate();
-            files.extend(parts.map(|(i, splits)| (draft(table).join(part_name(i)), fields, splits)));
+            files.extend(parts.map(|(i, splits)| (draft(table).join(part_name(i)), splits)));
         }
         let done = Mutex::new(0);
         let total = (plan.edges.len() + plan.vertices.len()) as u64;
@@ -44,19 +52,19 @@ impl Spec {
             *done += 1;
             progress(*done, total);
         };
-        files.par_iter().with_max_len(1).try_for_each(|(path, fields, splits)| {
-            write_part(path, fields, splits, &count_one).map_err(|error| Error::at(path.display(), error))
+        files.par_iter().with_max_len(1).try_for_each(|(path, splits)| {
+            write_part(path, variant, splits, &count_one).map_err(|error| Error::at(path.display(), error))
         })?;
         for (table, ..) in tables {
             fs::rename(draft(table), folder.join(table))
                 .map_err(|error| Error::at(folder.display(), error))?;
         }
-        self.write_nights(folder)
+        self.write_nights(variant, folder)
     }
 
     /// Writes only the two nights into `folder`, for a graph that is generated inside a cluster.
-    pub fn write_nights(&self, folder: &Path) -> Result<(), Error> {
-        NightFiles::prepare(self, folder)?.write()
+    pub fn write_nights(&self, variant: Variant, folder: &Path) -> Result<(), Error> {
+        NightFiles::prepare(self, variant, folder)?.write()
     }
 }
 
@@ -64,14 +72,15 @@ fn part_name(number: usize) -> String {
     format!("generated-{number:03}.parquet")
 }
 
-fn write_part(path: &Path, fields: &[Field], splits: &[Split], count_one: &impl Fn()) -> io::Result<()> {
-    let mut writer = ParquetWriter::new(fs::File::create(path)?, fields)?;
-    for split in splits {
-        for chunk in split.read() {
-            writer.write(match chunk.map_err(io::Error::other)? {
-                Chunk::Edges { src, dst, columns } => [vec![src.into(), dst.into()], columns].concat(),
-                Chunk::Vertices { ids, columns } => std::iter::once(ids.into()).chain(columns).collect(),
-            })?;
+/// The `splits` are of one table, and there is at least one.
+fn write_part(path: &Path, variant: Variant, splits: &[Split], count_one: &impl Fn()) -> io::Result<()> {
+    let Split { spec, table, .. } = &splits[0];
+    let graph = Graph::new(spec);
+    let step = spec.chunk_rows(*table);
+    let mut writer = ParquetWriter::new(fs::File::create(path)?, &variant.fields(spec, *table))?;
+    for Split { rows, .. } in splits {
+        for start in rows.clone().step_by(step as usize) {
+            writer.write(variant.columns(&graph, *table, start..rows.end.min(start + step)))?;
         }
         count_one();
     }

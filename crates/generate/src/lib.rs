@@ -8,7 +8,7 @@
 //!
 //! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial`, `chains`, `rough`
 //! and `lift`, and `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a
-//! folder. All draw from `random`. `quotient` has the small graph that a lifted one's answers follow from.
+//! folder, plain or as a `variant`. All draw from `random`. `quotient` has the small graph that a lifted one's answers follow from.
 
 mod chains;
 mod files;
@@ -22,6 +22,7 @@ mod quotient;
 mod random;
 mod rough;
 mod spatial;
+mod variant;
 
 use std::fmt;
 use std::ops::Range;
@@ -35,6 +36,7 @@ use phantom_tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids,
 use graph::Graph;
 pub use night::Night;
 pub use quotient::{Lift, Place};
+pub use variant::Variant;
 
 /// How edges are drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

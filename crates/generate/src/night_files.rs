@@ -8,7 +8,8 @@ use std::{fs, io};
 
 use phantom_runtime::checksum;
 
-use crate::{Night, Spec};
+use crate::graph::Graph;
+use crate::{Night, Spec, Variant};
 use phantom_tables::Error;
 
 const RECORD: &str = ".generated";
@@ -25,13 +26,16 @@ pub(super) struct NightFiles {
 
 impl NightFiles {
     /// Changes nothing, and fails if writing the nights would destroy a file that is not known to be generated.
-    pub fn prepare(spec: &Spec, folder: &Path) -> Result<Self, Error> {
+    pub fn prepare(spec: &Spec, variant: Variant, folder: &Path) -> Result<Self, Error> {
+        variant.check(spec)?;
         let earlier = fs::read_to_string(folder.join(RECORD)).unwrap_or_default();
         let mut texts = Vec::new();
         let mut record = String::new();
         for night in [Night::Standard, Night::Distinct] {
             let name = night.file_name();
-            let text = phantom_format::jobs::format_batch(&spec.night(night)?);
+            let mut jobs = spec.night(night)?;
+            variant.rename_sources(&Graph::new(spec), &mut jobs);
+            let text = phantom_format::jobs::format_batch(&jobs);
             let path = folder.join(name);
             match fs::read(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}

@@ -22,6 +22,8 @@ pub enum Stream {
     Sheet,
     Level,
     Voltage,
+    Account,
+    Payment,
 }
 
 /// SplitMix64 (Steele, Lea and Flood, 2014).

@@ -223,7 +223,9 @@ mod tests {
             id: RunId(1),
             shards: Vec::new(),
             fields: Vec::new(),
-            text_ids: false, edge_fields: Vec::new(), row_pieces: Vec::new(),
+            text_ids: false,
+            edge_fields: Vec::new(),
+            row_pieces: Vec::new(),
             mirroring: Default::default(),
         };
         Filters::prepare(conditions.into(), &snapshot, Directory::default()).prepared

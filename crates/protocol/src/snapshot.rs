@@ -45,7 +45,15 @@ impl Snapshot {
         let edge_fields = source.edge_fields().to_vec();
         let row_pieces = summary.shards.iter().map(|shard| shard.row_pieces as u32);
         let row_pieces = row_pieces.filter(|_| !edge_fields.is_empty()).collect();
-        Self { id, fields: source.fields().to_vec(), text_ids: source.has_text_ids(), mirroring, shards, edge_fields, row_pieces }
+        Self {
+            id,
+            fields: source.fields().to_vec(),
+            text_ids: source.has_text_ids(),
+            mirroring,
+            shards,
+            edge_fields,
+            row_pieces,
+        }
     }
 
     /// The objects that it is stored as, each with the number of pieces in every shard.

@@ -48,7 +48,10 @@ impl EdgeRows {
 
 /// The fields with these `names`, and then their decimals' digits. The edge table has `fields`, its ends first, and has
 /// the `skipped` columns in types that cannot be held.
-pub(crate) fn choose(names: &[String], (fields, skipped): (Vec<Field>, Vec<String>)) -> Result<Vec<Field>, Error> {
+pub(crate) fn choose(
+    names: &[String],
+    (fields, skipped): (Vec<Field>, Vec<String>),
+) -> Result<Vec<Field>, Error> {
     let refuse = |reason: String| Err(Error::Options(format!("--edge-columns: {reason}")));
     if names.len() > MOST_COLUMNS {
         return refuse(format!("at most {MOST_COLUMNS} can be kept"));
@@ -62,7 +65,9 @@ pub(crate) fn choose(names: &[String], (fields, skipped): (Vec<Field>, Vec<Strin
             return refuse(format!("`{name:.200}` holds ids, which are always kept; leave it out"));
         }
         if name == "src" || name == "dst" {
-            return refuse(format!("`{name}` stands for an edge's end in filters and answers; rename it to keep it"));
+            return refuse(format!(
+                "`{name}` stands for an edge's end in filters and answers; rename it to keep it"
+            ));
         }
         if !seen.insert(name) {
             return refuse(format!("`{name:.200}` is named twice"));

@@ -12,6 +12,7 @@
 //!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
 
 mod csv;
+mod edge_columns;
 mod lake;
 mod listing;
 mod memory;

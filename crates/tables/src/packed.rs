@@ -113,10 +113,29 @@ impl Serialize for Plan {
 
 impl<'de> Deserialize<'de> for Plan {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let PackedPlan { ids, fields, edge_fields, edges, vertices, edge_rows, vertex_rows, property_bytes, warnings } =
-            PackedPlan::deserialize(deserializer)?;
+        let PackedPlan {
+            ids,
+            fields,
+            edge_fields,
+            edges,
+            vertices,
+            edge_rows,
+            vertex_rows,
+            property_bytes,
+            warnings,
+        } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
-        Ok(Self { ids, fields, edge_fields, edges, vertices, edge_rows, vertex_rows, property_bytes, warnings })
+        Ok(Self {
+            ids,
+            fields,
+            edge_fields,
+            edges,
+            vertices,
+            edge_rows,
+            vertex_rows,
+            property_bytes,
+            warnings,
+        })
     }
 }

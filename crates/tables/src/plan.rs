@@ -64,7 +64,9 @@ impl Input {
             let (all, _) = self.fields(&edges, &ends, ids)?;
             filter.check(&all).map_err(bad_filter)?;
             let read = filter.columns_in(&all);
-            edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name) && !kept.contains(field)));
+            edge_fields.extend(
+                all.into_iter().skip(2).filter(|field| read.contains(&field.name) && !kept.contains(field)),
+            );
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
         let mut warnings = warnings::about_left_out(&skipped);

@@ -135,7 +135,14 @@ impl fmt::Display for Split {
 impl Table {
     fn with_fields(&self, fields: Vec<Field>) -> Self {
         let Self { ids, filter, chosen, warned, .. } = self;
-        Self { fields, ids: *ids, filter: filter.clone(), chosen: chosen.clone(), warned: warned.clone(), edge_rows: self.edge_rows }
+        Self {
+            fields,
+            ids: *ids,
+            filter: filter.clone(),
+            chosen: chosen.clone(),
+            warned: warned.clone(),
+            edge_rows: self.edge_rows,
+        }
     }
 
     /// The advice that ends the error for a row with no id in the column `name`.

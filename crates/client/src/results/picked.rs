@@ -34,8 +34,7 @@ fn join(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
     let mut table = Table { fields: Vec::new(), columns: Vec::new() };
     for (position, first) in stretches[0].iter().enumerate() {
         let kind = first.kind.parse().map_err(damaged)?;
-        let pieces =
-            stretches.iter().map(|columns| Column::from_json(kind, &columns.get(position)?.values));
+        let pieces = stretches.iter().map(|columns| Column::from_json(kind, &columns.get(position)?.values));
         let pieces = pieces
             .collect::<Option<Vec<_>>>()
             .ok_or_else(|| damaged("its values do not suit their column"))?;

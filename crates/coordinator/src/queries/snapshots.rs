@@ -28,7 +28,12 @@ pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Stored
         graph: snapshot.graph.clone(),
         vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices.into()).collect(),
         links: snapshot.links.clone(),
-        most_pieces: snapshot.shape.objects().filter_map(|(_, pieces)| pieces.into_iter().max()).map(u64::from).sum(),
+        most_pieces: snapshot
+            .shape
+            .objects()
+            .filter_map(|(_, pieces)| pieces.into_iter().max())
+            .map(u64::from)
+            .sum(),
         id_bytes: snapshot.id_bytes,
         counted: census_on_ring(view, snapshot),
     };

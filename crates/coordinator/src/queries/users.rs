@@ -51,7 +51,9 @@ pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
     };
     let own = view.tables.snapshots.iter().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
     let loaded = own.map(|snapshot| {
-        bytes(&snapshot.shape.fields) + bytes(&snapshot.shape.edge_fields) + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
+        bytes(&snapshot.shape.fields)
+            + bytes(&snapshot.shape.edge_fields)
+            + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
     });
     let of_source = |source: &Source| bytes(source.fields()) + bytes(source.edge_fields());
     let loading = view.loads.of_user(user).map(|load| of_source(&load.source));

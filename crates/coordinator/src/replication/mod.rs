@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_protocol::{Fault, Order, RunId, };
+use phantom_protocol::{Fault, Order, RunId};
 use phantom_storage::{Kind, Object, Stock};
 
 use self::inventory::{CommitCount, Inventory};
@@ -144,8 +144,7 @@ impl Replication {
 
     /// Whether a snapshot lacks shards, all of which repair may yet join from damaged copies.
     pub fn is_mending(&self, snapshot: RunId) -> bool {
-        let mut missing =
-            snapshot.all_series().into_iter().filter(|&object| self.is_missing(object));
+        let mut missing = snapshot.all_series().into_iter().filter(|&object| self.is_missing(object));
         self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
     }
 

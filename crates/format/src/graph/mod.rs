@@ -36,7 +36,9 @@ pub use keys::{decode_keys, encode_keys};
 pub use part::{Part, PartColumn, ResultColumn, Values};
 pub use piece::{Order, Piece, Series, decode_column, read_column};
 pub use rows::{
- ROWS_A_CHUNK, RowIndex, Span, decode_edge_column, decode_starts, encode_edge_column, encode_starts, holder};
+    ROWS_A_CHUNK, RowIndex, Span, decode_edge_column, decode_starts, encode_edge_column, encode_starts,
+    holder,
+};
 pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use standing::Standing;

@@ -45,7 +45,10 @@ impl Span {
         let own = starts.as_arrow().slice(self.rows.start, self.rows.len());
         let mut bounds = Vec::from_iter(own.set_indices().map(|row| self.rows.start + row));
         let is_whole = bounds.first() == Some(&self.rows.start);
-        ensure(is_whole && bounds.len() as u64 == self.edges.end - self.edges.start, "rows lack their edges")?;
+        ensure(
+            is_whole && bounds.len() as u64 == self.edges.end - self.edges.start,
+            "rows lack their edges",
+        )?;
         bounds.push(self.rows.end);
         Ok(self.edges.clone().zip(bounds.windows(2).map(|ends| ends[0]..ends[1])).collect())
     }

@@ -2,4 +2,5 @@
 
 mod columns;
 mod graph;
+mod rows;
 mod versions;

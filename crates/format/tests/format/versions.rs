@@ -1,7 +1,10 @@
 //! The encoders write the same bytes for as long as their format keeps its version.
 
 use phantom_format::columns::{Bitmap, Column};
-use phantom_format::graph::{Order, Part, PartColumn, Values, build_shards, encode_keys};
+use phantom_format::graph::{
+    Order, Part, PartColumn, RowIndex, ShardId, Values, build_shards, encode_edge_column, encode_keys,
+    encode_starts,
+};
 use phantom_runtime::checksum;
 use phantom_runtime::version::{NODE_FOLDER, OUTPUT, SHARD};
 
@@ -19,7 +22,13 @@ fn shards_are_encoded_as_their_version_says() {
     bytes.extend(Column::ints(vec![1, -70_000, 3]).encode());
     bytes.extend(Column::floats(vec![0.5, -1e300]).encode());
     bytes.extend(Column::texts(["", "é", "three"]).encode());
-    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (2, 1, 2_594_503_322), "{ADVICE}");
+    let mut index = RowIndex::default();
+    index.push([(ShardId(2), 5..7, 3), (ShardId(0), 0..1, 1)]);
+    bytes.extend(index.encode());
+    bytes.extend(encode_starts(&Bitmap::from_iter([true, false, true, true])));
+    bytes.extend(encode_edge_column(&Column::floats(vec![0.25, 19.99, 3.0, 7.5])));
+    bytes.extend(encode_edge_column(&Column::texts(["card", "wire", "card", "card"])));
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (3, 2, 2_594_503_322), "{ADVICE}");
 }
 
 #[test]
@@ -40,5 +49,5 @@ fn outputs_are_encoded_as_their_version_says() {
             bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (2, 2, 1_642_743_594), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (3, 2, 1_642_743_594), "{ADVICE}");
 }

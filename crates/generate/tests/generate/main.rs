@@ -239,7 +239,7 @@ fn a_batch_file_that_the_user_wrote_or_changed_is_never_replaced() {
             let edges = || std::fs::read(folder.path().join("edges/generated-000.parquet")).ok();
             let edges_before = edges();
             assert!(newer.write(folder.path(), |_, _| {}).is_err());
-            assert!(newer.write_nights(folder.path()).is_err());
+            assert!(newer.write_nights(Default::default(), folder.path()).is_err());
             assert_eq!(std::fs::read_to_string(&path).unwrap(), own);
             assert!(edges() == edges_before);
         }

@@ -111,9 +111,8 @@ impl<'a> RowChunks<'a> {
                 turns.map(|turn| shards.spread_over_nodes(turn)).filter(|&other| other != shard).collect()
             }
         };
-        let open = |other| {
-            Some(OpenBlock { other, lists: vec![self.rows.block(local, other)?], links: Vec::new() })
-        };
+        let open =
+            |other| Some(OpenBlock { other, lists: vec![self.rows.block(local, other)?], links: Vec::new() });
         let values = Batch::new(self.loader.source.edge_fields());
         Some(Series {
             local,
@@ -174,6 +173,10 @@ impl OpenChunk {
             }
         }
         self.starts[first_row] = true;
-        self.spans.push((ShardId(block.other as u32), first_edge as u64..block.links.len() as u64, links.len()));
+        self.spans.push((
+            ShardId(block.other as u32),
+            first_edge as u64..block.links.len() as u64,
+            links.len(),
+        ));
     }
 }

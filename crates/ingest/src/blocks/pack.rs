@@ -49,7 +49,9 @@ pub async fn store(
     let round = PackBlocks {
         loader,
         work: match held {
-            Held::Edges(edges) => Work::Edges(edges, Tasks::new(loader.shards.count() * loader.local_shards())),
+            Held::Edges(edges) => {
+                Work::Edges(edges, Tasks::new(loader.shards.count() * loader.local_shards()))
+            }
             Held::Rows(rows) => Work::Rows(RowChunks::new(loader, rows).into()),
         },
         received: &received,
@@ -167,8 +169,9 @@ impl Round for PackBlocks<'_> {
             Work::Edges(edges, tasks) => (edges, tasks),
             Work::Rows(chunks) => {
                 self.loader.output.report_progress(PROGRESS, chunks.progress());
-                return chunks
-                    .advance(|local, other, links| self.send_block(outbox, shards.local()[local], other, links));
+                return chunks.advance(|local, other, links| {
+                    self.send_block(outbox, shards.local()[local], other, links)
+                });
             }
         };
         let Some(task) = tasks.next() else { return Ok(false) };

@@ -64,7 +64,8 @@ pub struct Rows {
 impl Size {
     fn add(&mut self, rows: usize, columns: &[Column]) {
         self.rows += rows;
-        self.bytes += BYTES_A_ROW * rows + COPIES_OF_VALUES * columns.iter().map(Column::memory).sum::<usize>();
+        self.bytes +=
+            BYTES_A_ROW * rows + COPIES_OF_VALUES * columns.iter().map(Column::memory).sum::<usize>();
     }
 }
 
@@ -104,7 +105,12 @@ impl BlockRows {
     /// The rows of one block, if it has any and this shard holds it.
     pub fn block(&self, local: usize, other: usize) -> Option<List> {
         let size = self.sizes[local].lock()[other];
-        (size.rows > 0).then(|| List { name: self.name(local, other), size, is_part: false, has_one_link: false })
+        (size.rows > 0).then(|| List {
+            name: self.name(local, other),
+            size,
+            is_part: false,
+            has_one_link: false,
+        })
     }
 
     /// Takes the first rows of what is left of a block, in order. The `lists` hold ranges of its links, the lowest last.
@@ -129,12 +135,16 @@ impl BlockRows {
         let mut ranges = vec![Vec::new(); 2 * splitters.len() + 1];
         let mut distribute = |Rows { links, columns }| {
             let bounds = splitters.iter().flat_map(|&splitter| {
-                [links.partition_point(|&link| link < splitter), links.partition_point(|&link| link <= splitter)]
+                [
+                    links.partition_point(|&link| link < splitter),
+                    links.partition_point(|&link| link <= splitter),
+                ]
             });
             let mut start = 0;
             for (range, end) in bounds.chain([links.len()]).enumerate() {
                 if start < end {
-                    let columns = Vec::from_iter(columns.iter().map(|column| column.slice(start, end - start)));
+                    let columns =
+                        Vec::from_iter(columns.iter().map(|column| column.slice(start, end - start)));
                     self.add_to_range(&mut ranges[range], range % 2 == 1, &links[start..end], &columns)?;
                 }
                 start = end;

@@ -45,7 +45,12 @@ pub(super) struct Unsorted {
 impl Unsorted {
     fn with_capacity(loader: &Loader, edges: usize) -> Self {
         let room = || Vec::with_capacity(edges);
-        Self { near: room(), far_shards: room(), far: room(), values: Batch::new(loader.source.edge_fields()) }
+        Self {
+            near: room(),
+            far_shards: room(),
+            far: room(),
+            values: Batch::new(loader.source.edge_fields()),
+        }
     }
 }
 
@@ -100,10 +105,13 @@ pub async fn shuffle(
         }
         inbox.values.read(message, count)?;
         // A shard holds blocks with only half of all shards, so half a batch gives each as many edges.
-        if inbox.near.len() < batch_size(loader) / 2 && inbox.values.memory() <= most_value_bytes.min(BATCH_BYTES) {
+        if inbox.near.len() < batch_size(loader) / 2
+            && inbox.values.memory() <= most_value_bytes.min(BATCH_BYTES)
+        {
             return Ok(());
         }
-        let full = std::mem::replace(&mut *inbox, Unsorted::with_capacity(loader, batch_size(loader) * 5 / 8));
+        let full =
+            std::mem::replace(&mut *inbox, Unsorted::with_capacity(loader, batch_size(loader) * 5 / 8));
         drop(inbox);
         add(local, full)
     };

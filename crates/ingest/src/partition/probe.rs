@@ -86,8 +86,9 @@ pub async fn probe(
         observers.are_in(shard).then(|| Observations { notes: notes.collect(), pairs: Mutex::default() })
     };
     let observations = loader.workers.map(loader.shards.local(), blank);
-    let send =
-        |_, ends: Ends, values: &SectionValues, outbox: &Outbox| observers.send(loader, &ends, values, outbox);
+    let send = |_, ends: Ends, values: &SectionValues, outbox: &Outbox| {
+        observers.send(loader, &ends, values, outbox)
+    };
     let receive = |_, message: &mut FrameReader| {
         let observations =
             observations[loader.shards.recipient(message)?].as_ref().ok_or_else(Error::malformed)?;

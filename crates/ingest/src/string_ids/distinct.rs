@@ -136,7 +136,10 @@ impl Round for FindDistinct<'_> {
             code_of[ordinal as usize] = code;
         }
         let codes = ordinals.iter().map(|&ordinal| code_of[ordinal as usize]);
-        self.codes.put(chunk_id.list(), &Frame::default().numbers(codes).value(edge_columns.len()).columns(&edge_columns))?;
+        self.codes.put(
+            chunk_id.list(),
+            &Frame::default().numbers(codes).value(edge_columns.len()).columns(&edge_columns),
+        )?;
 
         loader.shards.scatter(outbox, &dictionary, |frame, ordinals| {
             let stretch =

@@ -4,6 +4,7 @@ mod columns;
 mod common;
 mod placement;
 mod resuming;
+mod rows;
 
 use std::collections::BTreeSet;
 

@@ -115,7 +115,9 @@ async fn gather(node: Arc<Context>, request: PickEdges, _: Vec<Bytes>) -> Result
     let pages = divide(wanted, counts.iter().map(|(&shard, &(count, _))| (shard, count)));
     let asked = pages.iter().map(|(&shard, page)| (shard, Some(page.clone())));
     let mut parts = Vec::new();
-    for ((_, columns), page) in scan(node, query, &places, asked.collect()).await?.into_values().zip(pages.values()) {
+    for ((_, columns), page) in
+        scan(node, query, &places, asked.collect()).await?.into_values().zip(pages.values())
+    {
         let is_cut_short = columns[0].len() as u64 != page.rows.end - page.rows.start;
         parts.push(columns);
         if is_cut_short {

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use phantom_filter::{Filter, Predicate};
 use phantom_format::columns::{Column, Field};
 use phantom_format::graph::{Piece, ROWS_A_CHUNK, ShardId, Topology};
-use phantom_filter::{Filter, Predicate};
 use phantom_protocol::{EdgeQuery, Fault};
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,17 @@ impl<'a> Scan<'a> {
         let filter = query.filter.as_deref().map(bind).transpose().map_err(refusal)?;
         let route = &query.routes[shard as usize];
         let shard = ShardColumns { node, snapshot: &query.snapshot, route, sharing: true };
-        Ok(Self { shard, query, places, fields, filter, page, count: 0, parts: Vec::new(), ids: [None, None] })
+        Ok(Self {
+            shard,
+            query,
+            places,
+            fields,
+            filter,
+            page,
+            count: 0,
+            parts: Vec::new(),
+            ids: [None, None],
+        })
     }
 
     /// Returns how many rows there are, or with a page, its columns.
@@ -132,7 +142,8 @@ impl<'a> Scan<'a> {
     async fn visit_block(&mut self, other: ShardId, edges: &[Edge]) -> Result<(), Fault> {
         if edges.is_empty() || self.query.snapshot.edge_fields.is_empty() {
             for edges in edges.chunks(ROWS_A_CHUNK) {
-                self.visit(Origin { other, chunk: None }, edges.iter().map(|&edge| (edge, 0)).collect()).await?;
+                self.visit(Origin { other, chunk: None }, edges.iter().map(|&edge| (edge, 0)).collect())
+                    .await?;
             }
             return Ok(());
         }
@@ -159,10 +170,13 @@ impl<'a> Scan<'a> {
         let rows = self.passing(origin, rows).await?;
         let first = self.count;
         self.count += rows.len() as u64;
-        let Some(page) = self.page.clone().filter(|page| !page.rows.is_empty() && page.rows.start < self.count) else {
+        let Some(page) =
+            self.page.clone().filter(|page| !page.rows.is_empty() && page.rows.start < self.count)
+        else {
             return Ok(());
         };
-        let rows = &rows[(page.rows.start - first) as usize..(page.rows.end.min(self.count) - first) as usize];
+        let rows =
+            &rows[(page.rows.start - first) as usize..(page.rows.end.min(self.count) - first) as usize];
         let mut columns = Vec::new();
         for &field in &self.query.columns {
             columns.push(self.column(origin, rows, field).await?);
@@ -170,7 +184,8 @@ impl<'a> Scan<'a> {
         let kept = rows_within(&columns, page.bytes);
         let columns = Vec::from_iter(columns.iter().map(|column| column.slice(0, kept)));
         let bytes = page.bytes.saturating_sub(columns.iter().map(Column::memory).sum());
-        let start = if kept < rows.len() || bytes == 0 { page.rows.end } else { page.rows.start + kept as u64 };
+        let start =
+            if kept < rows.len() || bytes == 0 { page.rows.end } else { page.rows.start + kept as u64 };
         self.page = Some(Page { rows: start..page.rows.end, bytes });
         self.parts.push(columns);
         Ok(())

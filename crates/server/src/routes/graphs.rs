@@ -3,7 +3,8 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use phantom_api::{
-    Edges, EdgesRequest, ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source, Target,
+    Edges, EdgesRequest, ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result,
+    Source, Target,
 };
 
 use super::{Reply, Shared, Wait, check_name};
@@ -110,7 +111,9 @@ pub async fn edges(
 ) -> Reply<Edges> {
     let _turn = server.limits.pick(&caller).await;
     let service = server.service.clone();
-    Ok(Json(body.memory.spend_on(async move { service.edges(&name, body.value, caller.user()).await }).await?))
+    Ok(Json(
+        body.memory.spend_on(async move { service.edges(&name, body.value, caller.user()).await }).await?,
+    ))
 }
 
 /// Predicts a node's peak memory.

@@ -205,7 +205,12 @@ impl Service for Night {
         unused()
     }
 
-    async fn edges(&self, _: &str, _: phantom_api::EdgesRequest, _: Option<&str>) -> Result<phantom_api::Edges> {
+    async fn edges(
+        &self,
+        _: &str,
+        _: phantom_api::EdgesRequest,
+        _: Option<&str>,
+    ) -> Result<phantom_api::Edges> {
         unused()
     }
 

@@ -1,0 +1,137 @@
+//! Variants of a graph's files that are closer to a real lake's: with amounts and times, with UUIDs, or of a later night.
+//!
+//! The edge table is a window of [`DAYS`] days, each of which has an equal run of rows. A later night has lost the first
+//! days and gained as many. Meanwhile personal accounts are closed and opened: one takes another's place in the model, under
+//! a new id, every [`ACCOUNT_DAYS`] days. The vertex table has those that are open on the last day.
+
+use std::ops::Range;
+
+use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::jobs::{Id, Job};
+use phantom_tables::Error;
+
+use crate::graph::{Graph, Shape};
+use crate::payments::MERCHANT_ONE_IN;
+use crate::random::{Random, Stream};
+use crate::{Model, Spec, Table, properties};
+
+const DAYS: u64 = 30;
+const ACCOUNT_DAYS: u64 = 300;
+const LAST_NIGHT: u64 = 100_000;
+
+/// 2026-03-01, in days since 1970.
+const FIRST_DAY: u64 = 20_513;
+const SECONDS_A_DAY: u64 = 86_400;
+
+/// How the files differ from the plain graph.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Variant {
+    /// Edges have an `amount`, in whole cents around 40, and a time `ts`, in whole seconds.
+    pub has_amounts: bool,
+    /// Ids are UUIDs.
+    pub has_uuids: bool,
+    /// Which of consecutive nights it is, from 0. Without one, no account is ever closed.
+    pub night: Option<u64>,
+}
+
+impl Variant {
+    pub(crate) fn check(self, spec: &Spec) -> Result<(), Error> {
+        match self.night {
+            Some(_) if spec.model != Model::Payments => {
+                Err(Error::Options("--night is only for --model payments".into()))
+            }
+            Some(night) if night > LAST_NIGHT => {
+                Err(Error::Options(format!("--night must be at most {LAST_NIGHT}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn fields(self, spec: &Spec, table: Table) -> Vec<Field> {
+        let id = |name| Field::new(name, if self.has_uuids { Kind::Text } else { Kind::Int });
+        match table {
+            Table::Vertices => [vec![id("id")], properties::fields(spec)].concat(),
+            Table::Edges if self.has_amounts => {
+                vec![
+                    id("src"),
+                    id("dst"),
+                    Field::new("amount", Kind::Float),
+                    Field::new("ts", Kind::Timestamp),
+                ]
+            }
+            Table::Edges => vec![id("src"), id("dst")],
+        }
+    }
+
+    /// Some rows of a table, as a column for each of its [`fields`](Self::fields).
+    pub(crate) fn columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
+        if table == Table::Vertices {
+            let ids = self.id_column(rows.clone().map(|vertex| self.id(graph, vertex, self.last_day())));
+            return [vec![ids], properties::columns(graph, rows)].concat();
+        }
+        let edges = u128::from(graph.spec.edges);
+        // Rows are numbered from the first night's first.
+        let first_row = (u128::from(self.night.unwrap_or(0)) * edges).div_ceil(DAYS.into()) as u64;
+        let rows = first_row + rows.start..first_row + rows.end;
+        let day_of = |row: u64| (u128::from(row) * u128::from(DAYS) / edges) as u64;
+        let ends = |row: u64| {
+            // The rings are planted anew whenever they leave the window.
+            let place = row % graph.spec.edges;
+            let is_planted = matches!(&graph.shape, Shape::Payments(payments) if payments.is_ring_row(place));
+            let (src, dst) = graph.edge(if is_planted { place } else { row });
+            (self.id(graph, src, day_of(row)), self.id(graph, dst, day_of(row)))
+        };
+        let (src, dst): (Vec<_>, Vec<_>) = rows.clone().map(ends).unzip();
+        let mut columns = vec![self.id_column(src.into_iter()), self.id_column(dst.into_iter())];
+        if self.has_amounts {
+            let (amounts, times): (Vec<_>, Vec<_>) = rows.map(|row| payment(graph, row, day_of(row))).unzip();
+            columns.extend([Column::floats(amounts), Column::from_values(Kind::Timestamp, times)]);
+        }
+        columns
+    }
+
+    /// Gives the sources of `jobs` the ids that they have in these files.
+    pub(crate) fn rename_sources(self, graph: &Graph, jobs: &mut [Job]) {
+        let rename = |source: &Id| {
+            let vertex = if let &Id::Int(id) = source { graph.vertex_with(id) } else { None };
+            let id = self.id(graph, vertex.expect("a night's sources are vertices"), self.last_day());
+            if self.has_uuids { Id::Text(uuid(id)) } else { Id::Int(id) }
+        };
+        for sources in jobs.iter_mut().filter_map(|job| job.sources.as_mut()) {
+            *sources = sources.iter().map(rename).collect();
+        }
+    }
+
+    fn last_day(self) -> u64 {
+        self.night.unwrap_or(0) + DAYS - 1
+    }
+
+    /// The id of the account that is in a vertex's place on a day. Merchants and businesses stay.
+    fn id(self, graph: &Graph, vertex: u64, day: u64) -> i64 {
+        if self.night.is_none() || vertex < 2 * graph.vertices / MERCHANT_ONE_IN {
+            return graph.id(vertex);
+        }
+        let age = Random::new(graph.spec.seed, Stream::Account, vertex).below(ACCOUNT_DAYS);
+        graph.id(vertex + (age + day) / ACCOUNT_DAYS * graph.vertices)
+    }
+
+    fn id_column(self, ids: impl Iterator<Item = i64>) -> Column {
+        if self.has_uuids { Column::texts(ids.map(uuid)) } else { Column::ints(ids.collect()) }
+    }
+}
+
+/// The amount and the time of a row. Amounts are about log-normal.
+fn payment(graph: &Graph, row: u64, day: u64) -> (f64, Value<'static>) {
+    let mut random = Random::new(graph.spec.seed, Stream::Payment, row);
+    let bell = random.unit() + random.unit() + random.unit() + random.unit() - 2.0;
+    let cents = libm::ceil(4000.0 * libm::exp(2.6 * bell));
+    let seconds = (FIRST_DAY + day) * SECONDS_A_DAY + random.below(SECONDS_A_DAY);
+    (cents / 100.0, Value::Int(seconds as i64 * 1_000_000))
+}
+
+/// Each half is a shuffle of all 64-bit numbers, so no two ids share one.
+fn uuid(id: i64) -> String {
+    let mut random = Random::new(0, Stream::Ids, id as u64);
+    let digits = format!("{:016x}{:016x}", random.bits(), random.bits());
+    [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
+}
