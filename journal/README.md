@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Data**
 - [Reading input, and filters](input.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
+- [Edge columns, and one change of the stored format](stored-rows.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
