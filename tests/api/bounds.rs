@@ -10,6 +10,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use phantom_api::{
     MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_EXPORT_COLUMNS, MAX_JOB_BYTES, MAX_LOAD_REQUEST_BYTES, MAX_ROWS,
+    MAX_ROWS_REQUEST_BYTES,
 };
 use phantom_format::jobs::MAX_USES;
 use serde_json::{Value, json};
