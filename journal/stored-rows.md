@@ -67,3 +67,14 @@ and sorting the ends twice.
 - **Properties as the input's own chunks.** The same series, with the vertex table's column chunks as they are, and the rows'
   locations in the body. A column that a job names is reshaped into today's chunks, as an object that may be lost.
 - **`--spec`** needs nothing here: a constant `type` is a dictionary of one string, and a missing column is a bit a row.
+
+## Figures
+
+3e7 rows of `generate --model payments --amounts`, on four nodes of one thread, twice each in turn, on a busy host.
+
+| | core-seconds | sent | stored, one copy |
+|---|---|---|---|
+| 4da87425 | 16.0, 13.9 | 638 MB | 158 MB |
+| this, without edge columns | 16.0, 13.8 | 638 MB | 158 MB |
+| with `amount` and `ts` | 25.1, 23.7 | 1,140 MB | 300 MB, which is 4.75 bytes more a row |
+| the same with `--memory 256MiB` | 23.9 | 1,140 MB | the same, at a peak of 120 MiB |

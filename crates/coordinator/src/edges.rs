@@ -17,7 +17,7 @@ use crate::view::View;
 pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapshot>, Vec<Route>)> {
     let snapshot = view.tables.snapshots.named(name)?;
     if !snapshot.may_be_removed_by(user) {
-        return Err(ErrorKind::NotFound.because(format!("you have no snapshot {name}")));
+        return Err(ErrorKind::Forbidden.because(format!("snapshot {name} is not yours")));
     }
     let id = snapshot.id();
     if view.replication.lacks_shards(id) {

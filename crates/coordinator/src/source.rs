@@ -67,7 +67,7 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
     let name_bytes: usize = visible.map(|field| field.name.len()).sum();
     if name_bytes > MOST_NAME_BYTES {
         return Err(format!(
-            "the names of the columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
+            "the names of the vertices' columns and the edges' take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
     Ok(Planned::new(source, missing_header.as_deref()))

@@ -17,7 +17,7 @@ use crate::loader::{Loader, Rounds};
 use crate::reader;
 use crate::saved::EDGES_READ;
 use crate::source::{Columns, Table};
-use crate::string_ids::StringIds;
+use crate::string_ids::{KeyedEdges, StringIds};
 
 const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
@@ -83,8 +83,7 @@ struct ReadSection<'a> {
 }
 
 impl ReadSection<'_> {
-    /// The keys of some edges' sources, those of their targets, and their columns.
-    fn next_chunk(&self) -> Result<Option<(Vec<i64>, Vec<i64>, Vec<Column>)>> {
+    fn next_chunk(&self) -> Result<Option<KeyedEdges>> {
         if let Some(string_ids) = self.string_ids {
             return string_ids.next_edges();
         }

@@ -22,6 +22,9 @@ use crate::loader::{Loader, Rounds};
 use crate::reader::ChunkId;
 use crate::vertices::Vertices;
 
+/// The keys of some edges' sources, those of their targets, and their columns.
+pub type KeyedEdges = (Vec<i64>, Vec<i64>, Vec<Column>);
+
 /// The keys of the ids that this node read, and the ids of the vertices in its shards.
 pub struct StringIds {
     /// By chunk, each id's code in the chunk's dictionary of distinct ids, and then its edge columns.
@@ -80,7 +83,7 @@ impl StringIds {
     }
 
     /// The keys of the sources and of the targets of another chunk of edges, and its columns.
-    pub fn next_edges(&self) -> Result<Option<(Vec<i64>, Vec<i64>, Vec<Column>)>> {
+    pub fn next_edges(&self) -> Result<Option<KeyedEdges>> {
         let Some(next) = self.edge_chunks_taken.next() else { return Ok(None) };
         let (mut sources, columns) = self.take_keys(self.edge_chunks[next])?;
         let targets = sources.split_off(sources.len() / 2);
