@@ -44,17 +44,20 @@ pub fn allow_load(view: View, user: &str, bytes: u64) -> Result<()> {
 
 /// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other
 /// snapshots. One that has been removed keeps its record for as long as it has results.
-pub fn allow_columns(view: View, user: &str, fields: &[Field]) -> Result<()> {
+pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
     // A record lists each column twice.
     let bytes = |fields: &[Field]| {
         fields.iter().map(|field| 2 * (field.name.len() as u64 + COLUMN_BYTES)).sum::<u64>()
     };
     let own = view.tables.snapshots.iter().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
     let loaded = own.map(|snapshot| {
-        bytes(&snapshot.shape.fields) + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
+        bytes(&snapshot.shape.fields)
+            + bytes(&snapshot.shape.edge_fields)
+            + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
     });
-    let loading = view.loads.of_user(user).map(|load| bytes(load.source.fields()));
-    let (other, added) = (loaded.chain(loading).sum(), bytes(fields));
+    let of_source = |source: &Source| bytes(source.fields()) + bytes(source.edge_fields());
+    let loading = view.loads.of_user(user).map(|load| of_source(&load.source));
+    let (other, added) = (loaded.chain(loading).sum(), of_source(source));
     if other + added <= FREE_COLUMN_BYTES {
         return Ok(());
     }

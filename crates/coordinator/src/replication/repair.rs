@@ -29,9 +29,10 @@ const STEPS_PER_ROUND: usize = 30_000;
 /// So many steps for each shard are charged for finding where a snapshot belongs.
 const STEPS_TO_PLACE: usize = 4;
 
-/// Whether an object is a snapshot's topology and properties, which are far larger than anything else.
+/// Whether an object is a snapshot's topology and properties or its edge columns, which are far larger than anything else.
 fn is_body(object: Object) -> bool {
-    object == RunId(object.run).body()
+    let snapshot = RunId(object.run);
+    object == snapshot.body() || object == snapshot.rows()
 }
 
 /// A shard's replicas, with a shunned node that has a `whole` copy in place of one that would have to fetch it. That

@@ -18,6 +18,7 @@ use phantom_runtime::memory::Precedence;
 use phantom_transport::Server;
 use tokio::time::Instant;
 
+pub use self::find::locate;
 use self::find::{Found, Search, find};
 use crate::context::Context;
 use crate::holders;

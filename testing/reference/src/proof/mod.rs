@@ -78,7 +78,7 @@ fn sweep<S: Sync>(
     let claims: Vec<Result<Claim>> = jobs.par_iter().zip(subgraphs).map(claim).collect();
 
     plan.edges.par_iter().flat_map_iter(&read).try_for_each(|chunk| {
-        let Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) } = chunk? else {
+        let Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), .. } = chunk? else {
             bail!("ids are not integers")
         };
         let src = slots.find_all(&src)?;
