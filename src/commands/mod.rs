@@ -10,6 +10,7 @@ pub mod catalogue;
 pub mod cluster;
 pub mod demo;
 pub mod download;
+pub mod edges;
 pub mod estimate;
 pub mod export;
 pub mod generate;

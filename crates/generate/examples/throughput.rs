@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut columns: Vec<_> = plan.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
     for chunk in plan.edges.iter().chain(&plan.vertices).flat_map(|split| split.read()) {
         match chunk? {
-            Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) } => {
+            Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), .. } => {
                 src.iter().zip(dst).try_for_each(|(src, dst)| writeln!(csv, "{src},{dst}"))?;
             }
             Chunk::Vertices { columns: more, .. } => {

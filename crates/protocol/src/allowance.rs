@@ -33,7 +33,7 @@ pub struct Allowance {
 pub struct Usage {
     /// One copy of what it has stored.
     pub bytes: u64,
-    /// The part of that which is properties.
+    /// The part of that which is properties or edge columns.
     pub property_bytes: u64,
     /// The rows of edges that it has read, with repeats and self-loops.
     pub edges: u64,

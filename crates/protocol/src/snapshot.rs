@@ -1,7 +1,7 @@
 //! What everyone must know of a snapshot, and the names of its blobs.
 
 use phantom_format::columns::{Field, Kind};
-use phantom_format::graph::Piece;
+use phantom_format::graph::{Piece, Series};
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
 use phantom_storage::{self as storage, BlobId, Object};
@@ -22,21 +22,49 @@ pub struct Snapshot {
     pub mirroring: Mirroring,
     /// By shard.
     pub shards: Vec<ShardSize>,
+    /// The edge columns that it keeps. With any it keeps every row, and otherwise one for each edge.
+    #[serde(default)]
+    pub edge_fields: Vec<Field>,
+    /// By shard, how many pieces those are stored as. It is empty if there are none.
+    #[serde(default)]
+    pub row_pieces: Vec<u32>,
 }
 
-/// How many vertices a shard has, and how many pieces it is stored as.
+/// How many vertices a shard has, and how many pieces its ids and its body are stored as.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ShardSize(pub u32, pub u32);
 
 impl Snapshot {
-    /// A shard's first pieces belong to the snapshot's [ids](RunId::ids), the rest to its [body](RunId::body).
-    pub const ID_PIECES: u32 = Piece::TOPOLOGY.0 as u32;
+    /// How many pieces a shard has in the snapshot's [ids](RunId::ids).
+    const ID_PIECES: u32 = Piece::TOPOLOGY.0 as u32;
 
     /// The snapshot that a load has made.
     pub fn loaded(id: RunId, source: &Source, mirroring: Mirroring, summary: &Summary) -> Self {
         let shards =
             summary.shards.iter().map(|shard| ShardSize(shard.vertices, shard.pieces as u32)).collect();
-        Self { id, fields: source.fields().to_vec(), text_ids: source.has_text_ids(), mirroring, shards }
+        let edge_fields = source.edge_fields().to_vec();
+        let row_pieces = summary.shards.iter().map(|shard| shard.row_pieces as u32);
+        let row_pieces = row_pieces.filter(|_| !edge_fields.is_empty()).collect();
+        Self {
+            id,
+            fields: source.fields().to_vec(),
+            text_ids: source.has_text_ids(),
+            mirroring,
+            shards,
+            edge_fields,
+            row_pieces,
+        }
+    }
+
+    /// The objects that it is stored as, each with the number of pieces in every shard.
+    pub fn objects(&self) -> impl Iterator<Item = (Object, Vec<u32>)> {
+        let pieces = |series| match series {
+            Series::Ids => vec![Self::ID_PIECES; self.shards.len()],
+            Series::Body => self.shards.iter().map(|ShardSize(_, pieces)| pieces - Self::ID_PIECES).collect(),
+            Series::Rows => self.row_pieces.clone(),
+        };
+        let all = Series::ALL.map(|series| (self.id.series(series), pieces(series)));
+        all.into_iter().filter(|(_, pieces)| !pieces.is_empty())
     }
 
     /// How many vertices it has.
@@ -46,10 +74,8 @@ impl Snapshot {
 
     /// Where the snapshot that `run` loads keeps one piece of one shard.
     pub fn blob(run: RunId, shard: u32, piece: Piece) -> BlobId {
-        match piece.0.checked_sub(Self::ID_PIECES.into()) {
-            Some(piece) => run.body().blob(shard, piece),
-            None => run.ids().blob(shard, piece.0),
-        }
+        let (series, number) = piece.place();
+        run.series(series).blob(shard, number)
     }
 
     /// The blobs from which [`phantom_format::graph::read_column`] reads one shard of one property.
@@ -62,8 +88,18 @@ impl Snapshot {
     /// The columns that a filter may name: the properties, then `id`. An early snapshot may have a property that is
     /// called `id` too, which no filter sees.
     pub fn filterable(&self) -> Vec<Field> {
-        let id = Field::new("id", if self.text_ids { Kind::Text } else { Kind::Int });
+        let id = Field::new("id", self.id_kind());
         self.fields.iter().filter(|field| field.name != "id").cloned().chain([id]).collect()
+    }
+
+    /// The columns of a row of edges: `src`, `dst`, and then the edge columns.
+    pub fn row_fields(&self) -> Vec<Field> {
+        let ends = ["src", "dst"].map(|end| Field::new(end, self.id_kind()));
+        [&ends[..], &self.edge_fields].concat()
+    }
+
+    fn id_kind(&self) -> Kind {
+        if self.text_ids { Kind::Text } else { Kind::Int }
     }
 }
 

@@ -13,6 +13,7 @@
 
 mod ambiguities;
 mod csv;
+mod edge_columns;
 mod lake;
 mod listing;
 mod memory;
@@ -33,6 +34,7 @@ use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
+pub use lake::logged_table_at;
 pub use notes::Notes;
 pub use original::Original;
 pub use phantom_store::{Digest, Error};
@@ -55,6 +57,10 @@ pub struct Input {
     pub id: Option<String>,
     /// A SQL boolean over edge columns. Other rows are passed over as if they were not in the files.
     pub edge_filter: Option<String>,
+    /// The edge columns to keep.
+    pub edge_columns: Vec<String>,
+    /// Gives every row of the edge table a second time, with its ends swapped.
+    pub undirected: bool,
     /// Reads ids as strings even if they look like integers.
     pub string_ids: bool,
     /// The kinds of columns that should not be inferred.
@@ -121,6 +127,8 @@ pub struct Plan<S = Split> {
     pub ids: IdKind,
     /// The vertices' properties, without their id.
     pub fields: Vec<Field>,
+    /// The edge columns that are kept.
+    pub edge_fields: Vec<Field>,
     /// Splits that give [`Chunk::Edges`].
     pub edges: Vec<S>,
     /// Splits that give [`Chunk::Vertices`].
@@ -217,6 +225,8 @@ pub enum Chunk {
         src: Ids,
         /// Where each edge ends.
         dst: Ids,
+        /// One for each of [`Plan::edge_fields`].
+        columns: Vec<Column>,
     },
     /// Rows of the vertex table.
     Vertices {

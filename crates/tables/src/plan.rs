@@ -6,6 +6,7 @@ use std::sync::Arc;
 use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::csv::sample::{Sample, wider};
+use crate::edge_columns::{self, EdgeRows};
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::surveys::{MOST_COLUMN_BYTES, survey_table};
@@ -34,17 +35,19 @@ impl Input {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
         let marks = self.text.marks()?;
-        let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        let mut filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
         // A filter that asks whether a column is NULL says what becomes of the rows of a file that lacks it.
         let mut needed = filtered.clone();
         needed.retain(|name| !filter.as_ref().is_some_and(|filter| filter.asks_for_null(name)));
+        filtered.extend(self.edge_columns.iter().map(String::as_str));
         let mut warnings = Vec::new();
         let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
         let edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
         let survey_both = |has_no_headers| {
-            let Self { missing_header, ref text, .. } = *self;
-            let reading = |ids| Reading { ids, missing_header, text, marks, has_no_headers };
+            let Self { missing_header, ref text, undirected, .. } = *self;
+            let reading =
+                |ids| Reading { ids, missing_header, text, marks, has_no_headers, is_undirected: undirected };
             let mut room = MOST_COLUMN_BYTES;
             let is_filtered = |name: &str| filtered.contains(&name);
             let edges = survey_table(&edge_files, &reading(&ends), is_filtered, &needed, &mut room)?;
@@ -74,11 +77,18 @@ impl Input {
         let is_typed = id_columns.iter().any(|(_, found)| self.types.contains_key(&found.name));
         let doubts_points = ids == IdKind::Text && !is_typed && ambiguities::may_be_integers(&id_columns);
         let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
+        let kept = match self.edge_columns.is_empty() {
+            true => Vec::new(),
+            false => edge_columns::choose(&self.edge_columns, self.fields(&edges, &ends, ids)?)?,
+        };
+        edge_fields.extend(kept.iter().cloned());
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
             let (all, _) = self.fields(&edges, &ends, ids)?;
             filter.check(&all).map_err(bad_filter)?;
             let read = filter.columns_in(&all);
-            edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
+            edge_fields.extend(
+                all.into_iter().skip(2).filter(|field| read.contains(&field.name) && !kept.contains(field)),
+            );
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
         warnings.extend(left_out(&skipped));
@@ -103,21 +113,31 @@ impl Input {
                 .filter(|&(number, name)| is_chosen(number, name))
                 .map(|(_, name)| name.clone())
                 .collect();
-            Table { fields, ids, filter, chosen, nulls: self.text.nulls.clone(), doubts_points }
+            Table {
+                fields,
+                ids,
+                filter,
+                chosen,
+                nulls: self.text.nulls.clone(),
+                doubts_points,
+                edge_rows: EdgeRows::default(),
+            }
         };
-        let edge_rows = total(&edges, |survey| survey.rows);
+        let rows = total(&edges, |survey| survey.rows);
         let checks = Checks {
-            keeps_an_edge: self.edge_filter.is_some() && edge_rows > 0 && !self.allow_empty,
+            keeps_an_edge: self.edge_filter.is_some() && rows > 0 && !self.allow_empty,
             shares_an_id: !vertices.is_empty() && !self.allow_unmatched,
         };
+        let edge_rows = EdgeRows { columns: kept.len(), is_undirected: self.undirected };
         Ok(Plan {
             ids,
             fields: vertex_fields[1..].to_vec(),
-            edge_rows,
+            edge_rows: rows.saturating_mul(1 + u64::from(self.undirected)),
             checks,
             vertex_rows: total(&vertices, |survey| survey.rows),
             property_bytes: total(&vertices, |survey| survey.bytes),
-            edges: splits(edges, table(edge_fields, 2, self.edge_filter.clone())),
+            edges: splits(edges, Table { edge_rows, ..table(edge_fields, 2, self.edge_filter.clone()) }),
+            edge_fields: kept,
             vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
         })

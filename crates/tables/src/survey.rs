@@ -58,6 +58,8 @@ pub struct Reading<'a> {
     pub marks: Marks,
     /// Whether even a first line that names the ids is a row.
     pub has_no_headers: bool,
+    /// Whether every edge is taken both ways, whatever its file says.
+    pub is_undirected: bool,
 }
 
 /// One column of one file, and of the later files that have it in the same form.

@@ -68,7 +68,7 @@ fn read_edges(
         vertices.into_iter().collect()
     };
     chunks.try_for_each(|chunk| {
-        let Chunk::Edges { src, dst } = chunk? else { bail!("the edge table holds vertices") };
+        let Chunk::Edges { src, dst, .. } = chunk? else { bail!("the edge table holds vertices") };
         if let (Some(src), Some(dst)) = (find(&src), find(&dst)) {
             edges.lock().extend(src.into_iter().zip(dst).map(|(src, dst)| Edge::new(src as u32, dst as u32)));
         }

@@ -80,6 +80,10 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
             routes!(jobs::rows),
             Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
         )
+        .with(
+            routes!(graphs::edges),
+            Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
+        )
         .with(routes!(jobs::job_report), job)
         .with(
             routes!(exports::export),

@@ -118,7 +118,7 @@ impl Preface {
             ["%", "bip", _] => return Err(two_sets("a bipartite graph")),
             _ => {}
         }
-        self.is_symmetric &= reading.ids.len() == 2;
+        self.is_symmetric &= reading.ids.len() == 2 && !reading.is_undirected;
         Ok(())
     }
 }

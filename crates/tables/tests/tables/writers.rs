@@ -48,6 +48,8 @@ fn a_file_that_says_that_it_is_symmetric_gives_each_edge_both_ways() {
     ] {
         assert_eq!(rows(&edges(text).input()).unwrap(), ["2 1", "1 2", "3 3"]);
     }
+    let files = edges("% sym unweighted\n2 1");
+    assert_eq!(rows(&Input { undirected: true, ..files.input() }).unwrap().len(), 2);
     assert_eq!(rows(&told(edges("% sym unweighted\n2 1").input(), "--comment=%")).unwrap(), ["2 1"]);
 }
 
