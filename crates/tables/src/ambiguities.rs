@@ -65,7 +65,7 @@ fn refuse_other_capitals(input: &Input, surveys: &[Survey], properties: &[Field]
         let is_typed = |name| input.types.contains_key(name);
         let mut others = alike.iter().take(MOST_SPELLINGS);
         let (other, other_file) =
-            others.find(|(other, _)| !is_in_file(other) && !(is_typed(*name) && is_typed(*other)))?;
+            others.find(|(other, _)| !(is_in_file(other) || (is_typed(*name) && is_typed(*other))))?;
         let reason = format!(
             "it has `{other:.200}`, and {file} has `{name:.200}`; spell them alike, or if they are two columns, give each a --type"
         );
