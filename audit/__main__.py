@@ -121,7 +121,7 @@ def habits(text: str) -> list[str]:
     return names
 
 
-FLAGS = {
+FLAGS: dict[str, dict] = {
     "binary": {"type": path, "default": "target/release/phantom"},
     "out": {"type": path, "required": True, "help": "the record's folder"},
     "seed": {"type": int, "default": 1},

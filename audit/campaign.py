@@ -15,7 +15,7 @@ def run(folder: Path, seeds: range, at_once: int, flags: list[str]) -> bool:
     folder.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(at_once) as pool:
         verdicts = list(pool.map(lambda seed: _audit(folder / f"seed-{seed}", seed, flags), seeds))
-    totals = Counter()
+    totals: Counter = Counter()
     for verdict in verdicts:
         totals.update({name: verdict["coverage"].get(name, 0) for name in TOTALS})
     kept = sum(not _broken(verdict) for verdict in verdicts)
@@ -24,7 +24,7 @@ def run(folder: Path, seeds: range, at_once: int, flags: list[str]) -> bool:
 
 
 def _audit(out: Path, seed: int, flags: list[str]) -> dict:
-    argv = [sys.executable, "-m", "audit", "run", "--out", out, "--seed", str(seed), *flags]
+    argv: list = [sys.executable, "-m", "audit", "run", "--out", out, "--seed", str(seed), *flags]
     with open(out.with_suffix(".txt"), "x") as output:
         subprocess.run(argv, stdout=output, stderr=output)
     try:

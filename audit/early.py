@@ -23,8 +23,8 @@ class EarlyBatch:
         self.batch = workload.draft(self.graph, jobs, workload.draw_flags(random))
         self.batch.flags += ["--await-load", f"{STUCK_SECONDS // 2}s"]
         self.has_started = False
-        self.first_done = None
-        self.columns = []
+        self.first_done: dict | None = None
+        self.columns: list = []
         self.has_news = threading.Event()
         """Set once a job is done, or none will be."""
 

@@ -145,7 +145,7 @@ def accounts(folder: Path, random: Random, edges: int) -> Dataset:
     for name, lines in tables.items():
         (folder / f"{name}.csv").write_text("\n".join(lines) + "\n", encoding="utf-8")
         flags += [f"--{name}", str(folder / f"{name}.csv")]
-    night = []
+    night: list[dict] = []
     for _ in range(8):
         where = f"risk >= {random.random() / 2:.2f} AND id <> '{popular()}'"
         night += [
@@ -170,7 +170,7 @@ def ribbon(path: Path, random: Random, length=60, width=16) -> Dataset:
         for _ in range(random.randint(1, 5))
     ]
     path.write_text("src,dst\n" + "".join(edges))
-    night = [{"algorithm": "cc"}, {"algorithm": "kcore"}, {"algorithm": "kcore", "k": 3}] * 4
+    night: list[dict] = [{"algorithm": "cc"}, {"algorithm": "kcore"}, {"algorithm": "kcore", "k": 3}] * 4
     for source in rows[0]:
         night.append({"algorithm": "bfs", "sources": [source], "direction": random.choice(["out", "both"])})
         night.append({"algorithm": "betweenness", "sources": [source, random.choice(rows[5])]})

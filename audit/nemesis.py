@@ -25,7 +25,7 @@ class Nemesis:
         self.record = workload.record
         self.kinds = kinds
         self.random = Random(f"{seed} nemesis")
-        self._deck = []
+        self._deck: list = []
         self._lingerings = itertools.count()
 
     def run(self, count: int):
@@ -106,7 +106,7 @@ class Nemesis:
 
     def _deal(self, size: int) -> list[Fault]:
         """Deals from a shuffled deck of all the faults, so that even a short run meets each."""
-        kinds = []
+        kinds: list = []
         while len(kinds) < size:
             self._deck = self._deck or self.random.sample(self.kinds, len(self.kinds))
             if kinds and self._deck[-1].has(Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE):
@@ -158,7 +158,7 @@ class Nemesis:
             Scope.SPARE_MACHINE: [self.cluster.spare],
             Scope.NO_MACHINE: [],
         }[kind.scope]
-        fault = {
+        fault: dict = {
             "start": time.time(),
             "kind": kind.name,
             "machines": [machine.name for machine in struck],

@@ -25,7 +25,7 @@ class Record:
         (folder / "results").mkdir(parents=True, exist_ok=True)
         self._file = open(folder / "record.jsonl", "a", buffering=1)
         self._written = threading.Condition()
-        self._counts = Counter()
+        self._counts: Counter = Counter()
 
     def write(self, event: str, **fields):
         """Appends an event. One that took time gives its `start`; its `end` is now."""

@@ -20,7 +20,7 @@ class Watchers:
 
     def _watch_jobs(self):
         """Records each change in the list of jobs, which is how checkpoints and resumptions are seen."""
-        before = {}
+        before: dict = {}
         while not self._stopped.wait(0.15):
             start = time.time()
             if (jobs := self.client.ask("/v1/jobs")) is not None:

@@ -61,7 +61,7 @@ class Workload:
             if dataset.weight:
                 self.load(dataset.name, dataset, "partial")
         self._watchers = [self._spawn(watch) for watch in Watchers(self.copies, self._stopped).tasks]
-        habits = [self._analyse, self._analyse, self._change_mind, self._ask_everyone]
+        habits: list = [self._analyse, self._analyse, self._change_mind, self._ask_everyone]
         habits += [self._use_own_snapshot, self._run_night]
         if "chains" in self.more_habits:
             habits += [self._chain, self._use_earlier_result]
@@ -172,7 +172,7 @@ class Workload:
     def _repeat(self, habit, number: int):
         """Each batch is kept through later faults, and read again before it is removed."""
         random = Random(f"{self.seed} user {number}")
-        kept = deque()
+        kept: deque = deque()
         self._kept.append(kept)
         while not self._stopping.is_set():
             if (batch := habit(random)) and batch.id is not None:
@@ -237,8 +237,8 @@ class Workload:
 
         def post(url: str):
             start = time.time()
-            status, reply = self.client.request(url, "/v1/batches", body, seconds=20)
-            reply = json.loads(reply) if status and status < 300 else None
+            status, text = self.client.request(url, "/v1/batches", body, seconds=20)
+            reply = json.loads(text) if status and status < 300 else None
             self.record.write("post", start=start, url=url, status=status, reply=reply, key=batch.key)
 
         with ThreadPoolExecutor(6) as pool:

@@ -220,7 +220,7 @@ def judge(night):
     tested = Side("tested", options.binary)
     rivals = [Side("no-sharing", options.binary, ("--no-sharing",))]
     rivals += [Side(Path(other).name, other) for other in options.others]
-    problems = []
+    problems: list = []
     seconds, compared = first_runs(night, tested, rivals, problems)
     notes = [f"{compared} results compared"]
     if seconds[tested] < options.seconds:

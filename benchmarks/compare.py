@@ -95,7 +95,7 @@ def spread(values):
 
 
 def table(options):
-    comparisons = defaultdict(lambda: defaultdict(list))
+    comparisons: dict = defaultdict(lambda: defaultdict(list))
     for record in map(json.loads, options.results.read_text().splitlines()):
         comparisons[record["comparison"]][record["side"]].append(record)
     for name, sides in comparisons.items():

@@ -107,7 +107,7 @@ def write_jobs(file, jobs):
 
 def with_new_sources(graph, jobs):
     """The jobs with sources from `graph`. A job that repeated another still does."""
-    drawn = {}
+    drawn: dict = {}
     for job in jobs:
         if "sources" in job:
             work = json.dumps({**job, "name": None, "user": None})

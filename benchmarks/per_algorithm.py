@@ -61,7 +61,7 @@ def peak_mebibytes(process):
 def batches(data):
     """The night's jobs by algorithm, then all of them, then one job that the night lacks."""
     jobs = [json.loads(line) for line in (data / "jobs.jsonl").read_text().splitlines()]
-    by_name = {}
+    by_name: dict = {}
     for job in jobs:
         is_decomposition = job["algorithm"] == "kcore" and "k" not in job
         by_name.setdefault("core-numbers" if is_decomposition else job["algorithm"], []).append(job)

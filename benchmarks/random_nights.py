@@ -104,7 +104,7 @@ def draw_graph(binary, seed, edges):
     """One shape, or a mixture of up to four that a few edges join. Returns its description and the graph."""
     style = np.random.default_rng([seed, 0])
     random = np.random.default_rng([seed, 1])
-    shapes = style.choice(SHAPES, style.choice([1, 1, 2, 3, 4]), replace=False)
+    shapes = style.choice(np.array(SHAPES), style.choice([1, 1, 2, 3, 4]), replace=False)
     shares = style.dirichlet(np.ones(len(shapes)))
     vertices = 0
     parts = []

@@ -122,18 +122,24 @@ def stopped(cluster, pid):
     over.set()
 
 
-AILMENTS = {"link": link, "disk": disk, "core": core, "stopped": stopped, "none": lambda *_: nullcontext()}
+AILMENTS: dict = {
+    "link": link,
+    "disk": disk,
+    "core": core,
+    "stopped": stopped,
+    "none": lambda *_: nullcontext(),
+}
 
 
 def trial(cluster, ailment, after):
     """Runs the night with an ailment, and waits afterwards until no node is slow."""
     submit = [cluster.binary, "submit", "g", cluster.folder / "data/jobs.jsonl", "--wait"]
-    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    quiet: dict = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
     pid = cluster.nodes()[VICTIM]["pid"]
     started = time.monotonic()
     batch = subprocess.Popen(submit, **quiet) if after else None
     time.sleep(after)
-    found = {}
+    found: dict = {}
     with AILMENTS[ailment](cluster, pid):
         began = time.monotonic()
         batch = batch or subprocess.Popen(submit, **quiet)

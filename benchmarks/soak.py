@@ -191,7 +191,7 @@ def main():
         cluster = Cluster(options, folder / "cluster")
         control = Cluster(options, folder / "control")
         cluster.run("generate", "--model", "payments", "--edges", options.edges, "--out", graph)
-        rows = []
+        rows: list = []
         try:
             cluster.start(graph)
             for row in soak(cluster, control, graph, options):

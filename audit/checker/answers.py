@@ -52,13 +52,13 @@ class Table:
 
 
 def _compare(history: History, tables: list[Table]):
-    distinct = defaultdict(dict)
+    distinct: dict = defaultdict(dict)
     for table in tables:
         question = json.dumps(history.asked[table.job] | {"name": None, "user": None}, sort_keys=True)
         distinct[history.dataset_asked(table.job)].setdefault((question, table.files), table)
     cores = len(os.sched_getaffinity(0))
-    for dataset, tables in distinct.items():
-        shares = filter(None, (list(tables.values())[core::cores] for core in range(cores)))
+    for dataset, by_digest in distinct.items():
+        shares = filter(None, (list(by_digest.values())[core::cores] for core in range(cores)))
         with ThreadPoolExecutor(cores) as pool:
             for errors in pool.map(partial(_verify, history, dataset), shares):
                 yield from errors
@@ -117,7 +117,7 @@ def nothing_stale_is_passed_off_as_new(history: History):
 
 
 def a_load_is_whole(history: History):
-    counts = {}
+    counts: dict = {}
     for call in history.all("load"):
         if call["exit"] == 0:
             count = [call["reply"][field] for field in ("vertices", "edges", "repeated_edges", "self_loops")]

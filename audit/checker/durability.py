@@ -83,7 +83,7 @@ def what_is_acknowledged_survives_a_power_loss(history: History):
 
 
 def acknowledged_output_is_never_lost_or_changed(history: History):
-    digests = {}
+    digests: dict = {}
     for download in history.downloads:
         if download.call["end"] < history.overwhelmed_at:
             if digests.setdefault(download.job, download.digest) != download.digest:

@@ -52,7 +52,7 @@ class Copy:
 class Evidence:
     def __init__(self, history):
         self.history = history
-        self.excused = Counter()
+        self.excused: Counter = Counter()
         """How often each rule has been waived."""
         self._statuses = sorted(history.all("status"), key=lambda status: status["start"])
         self._status_starts = [status["start"] for status in self._statuses]

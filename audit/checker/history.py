@@ -54,7 +54,7 @@ class History:
         ]
         self.first_download = {download.job: download.digest for download in reversed(self.downloads)}
         self._name_of = {seen[0].job["id"]: name for name, seen in self.sightings.items()}
-        self._first = {}
+        self._first: dict = {}
         for call in self.all("rm", "cancel", "rerun"):
             subject = call.get("job") or call.get("key") or call["graph"]
             self._first.setdefault((call["event"], subject), call["start"])

@@ -64,7 +64,7 @@ def the_operator_can_stop_a_load(history: History):
 
 
 def memory_stays_within_its_limit(history: History):
-    highest = {}
+    highest: dict = {}
     for peak in history.all("peak"):
         limit = {"node": peak["limit"], "coordinator": COORDINATOR_BYTES}.get(peak["role"])
         if limit and peak["bytes"] > max(limit, highest.get(peak["process"], {"bytes": 0})["bytes"]):

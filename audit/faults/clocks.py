@@ -3,6 +3,7 @@
 import time
 from contextlib import contextmanager
 
+from ..present import present
 from .fault import Target, together
 from .processes import killed
 
@@ -20,7 +21,7 @@ def step_clocks_and_leader(target: Target):
     with target.machine.clock.stepped(step):
         target.workload.witness()
         with together(*(machine.clock.stepped(-step) for machine in target.rest)):
-            with killed([target.machine.coordinator]):
+            with killed([present(target.machine.coordinator)]):
                 target.workload.witness()
                 time.sleep(5)
                 yield

@@ -4,6 +4,7 @@ import time
 from contextlib import contextmanager
 
 from ..client import until
+from ..present import present
 from ..testbed import network
 from .fault import Target, together
 from .processes import killed, paused
@@ -19,7 +20,7 @@ def hide_disk(target: Target):
 
 @contextmanager
 def make_disk_read_only(target: Target):
-    target.machine.disk.go_read_only()
+    target.machine.block_disk.go_read_only()
     yield
     with killed(target.machine.nodes):
         target.machine.remount_disk()
@@ -60,7 +61,7 @@ def hang_disk(target: Target):
         nodes = status and [node for node in status["nodes"] if node["machine"] == target.machine.name]
         return nodes and all(node["state"] == "down" and "disk" in (node["slow"] or "") for node in nodes)
 
-    with target.machine.disk.frozen():
+    with target.machine.block_disk.frozen():
         yield
         until(f"the disk of {target.machine.name} to be found hung", is_blamed)
 
@@ -76,7 +77,7 @@ def _new_disk(target: Target, change):
         if process is not machine.etcd:
             process.start()
     if machine.etcd:
-        target.cluster.etcd.replace_member(machine)
+        present(target.cluster.etcd).replace_member(machine)
 
 
 def wipe(target: Target):
@@ -111,7 +112,7 @@ def rot(target: Target):
 def old_catalogue(target: Target):
     """All of etcd goes back to before a job was done. Later its newer disks are found, and put back."""
     heads = target.cluster.heads
-    members = [head.etcd for head in heads]
+    members = [present(head.etcd) for head in heads]
     coordinators = target.cluster.coordinators
 
     def on_heads(script: str):

@@ -4,6 +4,7 @@ import time
 from contextlib import contextmanager
 
 from ..client import STUCK_SECONDS, error_kind
+from ..present import present
 from .fault import Target
 from .processes import killed
 
@@ -36,7 +37,7 @@ def _kill_under(target: Target, jobs: list[dict], superstep: int):
     batch = workload.draft("large", jobs, ["--checkpoint-every", 1])
     workload.submit(batch)
     deadline = time.monotonic() + STUCK_SECONDS
-    while time.monotonic() < deadline and not _has_reached(target, batch.id, superstep):
+    while time.monotonic() < deadline and not _has_reached(target, present(batch.id), superstep):
         time.sleep(0.002)
     with killed(target.machine.nodes):
         yield

@@ -151,7 +151,11 @@ def _endless(count: int, first=0) -> list[str]:
 def _take_turn(target: Target, graph: str, flags=()):
     """An honest user who has nothing running submits a job that no earlier result answers."""
     workload = target.workload
-    job = {"algorithm": "pagerank", "iterations": 5, "where": f"id <> -{target.random.randrange(10**9)}"}
+    job: dict = {
+        "algorithm": "pagerank",
+        "iterations": 5,
+        "where": f"id <> -{target.random.randrange(10**9)}",
+    }
     batch = workload.draft(graph, [job | {"user": workload.new_name("guest")}], flags)
     for job in workload.submit(batch, download=True):
         waited = (job["started_at"] or job["ended_at"]) - job["submitted_at"]

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from ..client import until
 from ..copies import SEARCHES_AT_ONCE, unsigned
+from ..present import present
 from ..testbed import network
 from ..testbed.cluster import FAILURE_TIMEOUT
 from ..testbed.machine import Machine
@@ -44,8 +45,8 @@ def boot_nodes_late(target: Target):
     workload.await_newer_checkpoints(batch)
     with powered_off(target.cluster.machines):
         for head in target.cluster.heads:
-            head.etcd.start()
-            head.coordinator.start()
+            present(head.etcd).start()
+            present(head.coordinator).start()
         time.sleep(12 * FAILURE_TIMEOUT)
     workload.await_newer_checkpoints(batch)
     for job in jobs:
@@ -60,7 +61,7 @@ def look_for_survivors(target: Target, parts: list[tuple[dict, dict]], machines:
         node.start()
 
     def search(job: dict, part: dict):
-        holders = set()
+        holders: set = set()
         for node in sorted(nodes, key=lambda node: node.url not in part["holders"]):
             if len(holders) < 2 and _ask_for(target, node, part) == 200:
                 holders.add(node.machine)
@@ -80,7 +81,7 @@ def powered_off(machines: list[Machine], nodes_only=False):
     for process in processes:
         process.signal(signal.SIGSTOP)  # So that none of them sees its disk fail.
     for machine in machines:
-        machine.disk.cut_power()
+        machine.block_disk.cut_power()
     for process in processes:
         process.kill()
     for machine in machines:

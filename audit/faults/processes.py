@@ -5,6 +5,7 @@ import signal
 import time
 from contextlib import contextmanager
 
+from ..present import present
 from ..testbed.cluster import DESCRIPTORS
 from ..testbed.process import Process
 from .fault import Target, again_and_again, together
@@ -63,7 +64,7 @@ def crash_loop(target: Target):
 def exhaust_descriptors(target: Target):
     """One node keeps the files and connections that it has, and can open no more."""
     node = target.any_node()
-    pid = node.pid
+    pid = present(node.pid)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, DESCRIPTORS))
     yield
     if node.pid == pid:
@@ -82,7 +83,7 @@ def kill_everything(target: Target):
 
 
 def kill_coordinator(target: Target):
-    return killed([target.machine.coordinator])
+    return killed([present(target.machine.coordinator)])
 
 
 def pause_node(target: Target):
@@ -94,12 +95,12 @@ def pause_machine(target: Target):
 
 
 def pause_coordinator(target: Target):
-    return paused([target.machine.coordinator])
+    return paused([present(target.machine.coordinator)])
 
 
 def pause_lone_leader(target: Target):
     """With no standby to take over, it wakes still leading, and finds every other node's session ended."""
-    standbys = [head.coordinator for head in target.cluster.heads if head is not target.machine]
+    standbys = [present(head.coordinator) for head in target.cluster.heads if head is not target.machine]
 
     @contextmanager
     def pause():

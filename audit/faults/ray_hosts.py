@@ -4,6 +4,7 @@ import signal
 from contextlib import contextmanager
 
 from ..client import until
+from ..testbed.on_ray import HostedProcess
 from .fault import Target
 
 
@@ -24,6 +25,7 @@ def kill_ray_under_coordinator(target: Target):
 def _restarted(target: Target, number: signal.Signals):
     """The node must then return unasked."""
     (node,) = target.machine.nodes
+    assert isinstance(node, HostedProcess)
     node.host.stop(number)
     yield
     node.host.start()

@@ -64,7 +64,7 @@ def pause_then_kill(target: Target):
             calm_at = time.monotonic() + CALM_SECONDS + 1
         latest = max(_attempts(target, batch), key=lambda each: each.start)
         is_new = all(each.start < latest.start for each in earlier)
-        is_aimed = bool(first) and is_new and latest.nodes < first.nodes
+        is_aimed = first is not None and is_new and latest.nodes < first.nodes
         if is_aimed or not drafts_left:
             break
         for job in workload.look(batch)[:LONG]:

@@ -38,7 +38,7 @@ def fits(bug: Bug) -> bool:
 
 def build(bug: Bug, profile: str) -> Path:
     plant(bug)
-    argv = ["cargo", "build", "--quiet", "--profile", profile, "--target-dir", TARGET]
+    argv: list = ["cargo", "build", "--quiet", "--profile", profile, "--target-dir", TARGET]
     programs = ["phantom", "phantom-simulation"] if bug.simulation_flags else ["phantom"]
     subprocess.run([*argv, *(f"--package={program}" for program in programs)], cwd=SOURCE, check=True)
     for program in programs:
@@ -48,7 +48,7 @@ def build(bug: Bug, profile: str) -> Path:
 
 
 def fails_in_simulation(bug: Bug) -> bool:
-    argv = [WORK / f"phantom-simulation-{bug.name}", *bug.simulation_flags.split()]
+    argv: list = [WORK / f"phantom-simulation-{bug.name}", *(bug.simulation_flags or "").split()]
     lines = subprocess.run(argv, capture_output=True, text=True).stdout.splitlines()
     failures = [line for line in lines if line.startswith("seed ")]
     print(
@@ -61,7 +61,7 @@ def is_judged_rightly(bug: Bug, binary: Path, flags: list[str]) -> bool:
     out = WORK / "records" / bug.name
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
-    argv = [
+    argv: list = [
         sys.executable,
         "-m",
         "audit",

@@ -11,6 +11,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from ..present import present
 from ..record import Record
 from .disk import MemoryDisk
 from .etcd import Etcd, client_urls
@@ -61,7 +62,7 @@ class Cluster:
         """The machines that also have a coordinator, and a member of etcd if there is one."""
         self.urls = [f"https://{head.address}:7400" for head in self.heads]
         hosts = [flag for head in self.heads for flag in ("--host", head.address)]
-        argv = [settings.binary, "credentials", "--out", self.credentials, *hosts]
+        argv: list = [settings.binary, "credentials", "--out", self.credentials, *hosts]
         subprocess.run(argv, capture_output=True, check=True)
         if settings.has_etcd:
             self.etcd = Etcd(self.heads, self.credentials, settings.etcd_mib)
@@ -86,7 +87,7 @@ class Cluster:
 
     @property
     def coordinators(self) -> list[Process]:
-        return [head.coordinator for head in self.heads]
+        return [present(head.coordinator) for head in self.heads]
 
     def start(self):
         self.record.write(
@@ -120,7 +121,9 @@ class Cluster:
 
     def is_whole(self, status: dict | None) -> bool:
         """Whether the leader says that the very processes that now run are up, and no copy is missing."""
-        up = status and {node["pid"] for node in status["nodes"] if node["state"] == "up"}
+        if not status:
+            return False
+        up = {node["pid"] for node in status["nodes"] if node["state"] == "up"}
         return up == {node.pid for node in self.nodes} and status["under_replicated"] == 0
 
     def _supervise(self):
@@ -140,7 +143,7 @@ class Cluster:
             start = time.time()
             time.sleep(1)
             late = time.time() - start - 1
-            runnable = re.search(r"(\d+)/", Path("/proc/loadavg").read_text())[1]
+            runnable = re.findall(r"(\d+)/", Path("/proc/loadavg").read_text())[0]
             self.record.write("host", start=start, late=round(late, 3), runnable=int(runnable))
 
     def _install_clocks(self):

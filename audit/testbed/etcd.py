@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from ..client import until
+from ..present import present
 from .machine import Machine
 from .process import Process
 
@@ -21,11 +22,11 @@ class Etcd:
 
     def start(self):
         for head in self.heads:
-            head.etcd.argv = self._argv(head, "new")
-            head.etcd.start()
+            present(head.etcd).argv = self._argv(head, "new")
+            present(head.etcd).start()
         until("etcd's start", lambda: self._etcdctl(self.heads, "endpoint", "health"))
         for head in self.heads:
-            head.etcd.argv = self._argv(head, "existing")
+            present(head.etcd).argv = self._argv(head, "existing")
 
     def replace_member(self, head: Machine):
         """Follows docs/etcd.md. Each step looks first, since one that timed out may have worked."""
@@ -43,14 +44,14 @@ class Etcd:
 
         change("remove", f"{member()['ID']:x}", done=lambda: not member())
         change("add", head.name, "--learner", "--peer-urls", peer_url(head), done=member)
-        head.etcd.start()
+        present(head.etcd).start()
         learner = until("the learner", lambda: (entry := member()).get("isLearner") and entry)
         change("promote", f"{learner['ID']:x}", done=lambda: not member().get("isLearner"))
 
     def _argv(self, head: Machine, state: str) -> list[str]:
         flags = {
             "name": head.name,
-            "data-dir": head.etcd.folder,
+            "data-dir": present(head.etcd).folder,
             "listen-peer-urls": peer_url(head),
             "initial-advertise-peer-urls": peer_url(head),
             "listen-client-urls": client_urls([head]),

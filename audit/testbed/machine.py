@@ -34,6 +34,12 @@ class Machine:
         self.etcd: Process | None = None
 
     @property
+    def block_disk(self) -> BlockDisk:
+        """The nodes' disk, for the faults that need one on a loop device."""
+        assert isinstance(self.disk, BlockDisk)
+        return self.disk
+
+    @property
     def phantom_processes(self) -> list[Process]:
         return [process for process in (*self.nodes, self.coordinator) if process]
 
@@ -64,14 +70,14 @@ class Machine:
     def remount_disk(self):
         """The nodes must have been killed. This also brings a disk back that has lost power."""
         with self._unwatched():
-            self.disk.unmount()
-            self.disk.mount()
+            self.block_disk.unmount()
+            self.block_disk.mount()
 
     @contextmanager
     def without_disk(self):
         """Leaves the nodes an empty mount point. They must have been killed, but may run by the end."""
         with self._unwatched():
-            self.disk.unmount()
+            self.block_disk.unmount()
             # What an earlier late mount has left under the disk.
             self.disk.empty()
             for stock in self._stocks:
@@ -79,7 +85,7 @@ class Machine:
         yield
         mount_point = os.open(self.disk.path, os.O_RDONLY)
         with self._unwatched():
-            self.disk.mount()
+            self.block_disk.mount()
             for stock in self._stocks:
                 stock.hide(beneath=Path(f"/proc/self/fd/{mount_point}") / stock.node.folder.name)
         os.close(mount_point)

@@ -12,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from ..client import until
+from ..present import present
 from . import network
 from .cluster import Cluster
 from .machine import Machine
@@ -32,7 +33,7 @@ class RayHost:
     def __init__(self, machine: Machine, environment: dict):
         self.machine = machine
         self._environment = environment
-        self._child = None
+        self._child: subprocess.Popen | None = None
 
     def start(self):
         """Returns once it runs. Hosts that start together could choose the same name for a socket."""
@@ -40,7 +41,15 @@ class RayHost:
             return
         machine = self.machine
         mount = f'mount --bind "$0" {DATA} && exec "$@"'
-        argv = [*network.inside(machine.name), "unshare", "--mount", "sh", "-c", mount, machine.disk.path]
+        argv: list = [
+            *network.inside(machine.name),
+            "unshare",
+            "--mount",
+            "sh",
+            "-c",
+            mount,
+            machine.disk.path,
+        ]
         argv += _ray_start(machine.address, f"--address={HEAD}", "--num-cpus=2", "--block")
         file = machine.record.folder / "logs" / f"{machine.name}-ray.log"
         with open(file, "a") as log:
@@ -55,6 +64,7 @@ class RayHost:
         if not self._child:
             return
         for process in self.machine.processes:
+            assert isinstance(process, HostedProcess)
             process.expect_end()
         for pid in self._processes() - {process.pid for process in self.machine.processes}:
             with suppress(ProcessLookupError):
@@ -191,9 +201,9 @@ class RayCluster(Cluster):
             for host in hosts:
                 host.start()
             memory = f"{self.settings.memory_mib[0]}MiB"
-            argv = [sys.executable, "-m", f"{__package__}.ray_driver", HEAD, DATA, memory]
+            argv = [sys.executable, "-m", f"{__package__}.ray_driver", HEAD, str(DATA), memory]
             self._driver = subprocess.Popen(argv, env=environment, stdout=subprocess.PIPE, stderr=log)
-        said = self._driver.stdout.readline()
+        said = present(self._driver.stdout).readline()
         assert said, f"the cluster did not start; see {log.name}"
         return json.loads(said)
 

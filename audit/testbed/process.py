@@ -25,11 +25,11 @@ class Process:
         self.record = record
         self.argv: list = []
         self.ports: list[int] = []
-        self.url: str | None = None
+        self.url = ""
         self.memory_limit: int | None = None
         self.may_exit = False
         """Whether it is being drained, and so is left alone if it exits with 0."""
-        self._child = None
+        self._child: subprocess.Popen | None = None
         self._away_since: float | None = None
         self._peak = 0
         self._lock = threading.RLock()
@@ -40,7 +40,7 @@ class Process:
 
     @property
     def pid(self) -> int | None:
-        return self._child and self._child.pid
+        return self._child.pid if self._child else None
 
     def start(self):
         with self._lock, open(self._log, "a") as log:

@@ -116,7 +116,7 @@ class Stock:
             self._held.update(pack.shards)
             if came:
                 self._write(came=came, start=max(pack.stored_at, self._looked_at))
-        went = set()
+        went: set = set()
         for key in self._packs.keys() - packs.keys():
             self._held.subtract(self._packs[key].shards)
             went.update(shard for shard in self._packs[key].shards if not self._held[shard])

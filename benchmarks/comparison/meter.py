@@ -26,7 +26,7 @@ def enter_private_network():
 
 
 def loopback_bytes():
-    return int(re.search(r"lo:\s*(\d+)", Path("/proc/net/dev").read_text())[1])
+    return int(re.findall(r"lo:\s*(\d+)", Path("/proc/net/dev").read_text())[0])
 
 
 def host_ticks():

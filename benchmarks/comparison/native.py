@@ -24,9 +24,9 @@ def total(each, jobs):
 class Peer:
     """A family of programs that load a graph, then run and time one algorithm several times."""
 
-    works = ()
+    works: tuple[str, ...] = ()
     # The algorithms that it can run from a list of sources.
-    batches = ()
+    batches: tuple[str, ...] = ()
     # Matches what it prints after each job, and scales that to seconds.
     timer, unit = "", 1.0
 

@@ -19,7 +19,7 @@ class Phantom:
         self.graph = graph
         self.options = options
         self.verified = set()
-        self.alone = {
+        self.alone: dict[str, dict] = {
             "bfs": {"algorithm": "bfs", "sources": [graph.hub]},
             "cc": {"algorithm": "cc"},
             "pagerank": {"algorithm": "pagerank", "iterations": PAGERANK_ITERATIONS},

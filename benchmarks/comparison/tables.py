@@ -9,7 +9,7 @@ HEADING = ["work", "engine", "runs", "seconds", "best", "worst", "MB sent", "pea
 
 
 def render(records):
-    rows = defaultdict(lambda: defaultdict(list))
+    rows: dict = defaultdict(lambda: defaultdict(list))
     for record in records:
         if "error" not in record:
             rows[record["shape"], record["work"]][record["engine"]].append(record)
@@ -57,7 +57,9 @@ def verdict(shape, rows):
             ]
     alone = [ratios[work] for work in ALGORITHMS if work in ratios]
     if alone:
-        ratios[f"geometric mean of {len(alone)} algorithms"] = map(geometric_mean, zip(*alone, strict=True))
+        ratios[f"geometric mean of {len(alone)} algorithms"] = list(
+            map(geometric_mean, zip(*alone, strict=True))
+        )
     lines = [[work, *(f"{ratio:.2f}" for ratio in pair)] for work, pair in ratios.items()]
     return lines and markdown(["best peer's time ÷ Phantom's", "medians", "best runs"], lines)
 

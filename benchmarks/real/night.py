@@ -20,13 +20,13 @@ class Night:
     build: str
     model: str
     edges: str
-    machines: str = None
-    memory: str = None
-    groups: str = None
-    searches: str = None
-    jobs: str = None
-    lose: str = None
-    early: str = None
+    machines: str | None = None
+    memory: str | None = None
+    groups: str | None = None
+    searches: str | None = None
+    jobs: str | None = None
+    lose: str | None = None
+    early: str | None = None
 
     @classmethod
     def parse(cls, text):
@@ -108,7 +108,7 @@ class Client:
         """Submits one 2-hop search after another, as an analyst would in the middle of the night."""
         sources = [source for job in jobs for source in job.get("sources", [])]
         file = scratch / "search.jsonl"
-        seconds = []
+        seconds: list = []
         while not night_is_over.wait(0.2):
             source = sources[len(seconds) % len(sources)]
             search = {"name": "now", "user": "awake", "algorithm": "bfs", "sources": [source], "max_depth": 2}

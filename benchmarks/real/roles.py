@@ -93,7 +93,9 @@ class Machine:
             "off",
         ]
         with open(self.args.out / f"{role}-{self.number:03}.log", "w") as log:
-            process = subprocess.Popen(map(str, [self.binary, role, *common, *identity, *flags]), stderr=log)
+            process = subprocess.Popen(
+                list(map(str, [self.binary, role, *common, *identity, *flags])), stderr=log
+            )
         try:
             yield process
         finally:
@@ -123,7 +125,7 @@ class Machine:
         samples = []
         tick = os.sysconf("SC_CLK_TCK")
         while not is_over.wait(SAMPLE_SECONDS) and node.poll() is None:
-            own = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]
+            times = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]
             status = Path(f"/proc/{node.pid}/status").read_text()
             peak = next(
                 (int(line.split()[1]) << 10 for line in status.splitlines() if line.startswith("VmHWM")), 0
@@ -132,7 +134,7 @@ class Machine:
                 int, Path("/proc/stat").read_text().split()[1:9]
             )
             busy = user + nice + system + hard + soft
-            own = sum(map(int, own))
+            own = sum(map(int, times))
             samples.append([time.time(), own / tick, peak, busy / tick, stolen / tick, bytes_sent()])
         usage = {"number": self.number, "cores": len(os.sched_getaffinity(0)), "samples": samples}
         (self.args.out / f"usage-{self.number:03}.json").write_text(json.dumps(usage))

@@ -6,7 +6,7 @@ from statistics import median
 
 def verdicts(tallies, slices):
     """For each job of which every slice has been checked: why it is wrong, or None."""
-    by_job = defaultdict(dict)
+    by_job: dict = defaultdict(dict)
     for tally in list(tallies):
         by_job[tally["name"]][tally["slice"]] = tally
     return {name: verdict(list(parts.values())) for name, parts in by_job.items() if len(parts) == slices}

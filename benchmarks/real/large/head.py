@@ -164,7 +164,7 @@ class Head:
         """Saves the record, prints the figures, and says whether the night was whole and right."""
         log = (self.args.out / "coordinator.log").read_text().splitlines()
         passes = [json.loads(line) for line in log if "a pass has ended" in line]
-        record = self.record | {"heard": self.heard, "passes": passes}
+        record: dict = self.record | {"heard": self.heard, "passes": passes}
         record["errors"] += [
             f"machine {end['rank']}: {end['error']}" for end in self.heard["checker"] if end["error"]
         ]

@@ -26,7 +26,7 @@ class Member:
         self.plan = Plan(args)
         self.cleanup = ExitStack()
         self.nodes = []
-        self.line_to_head = None
+        self.line_to_head: socket.socket | None = None
         self.turn_to_send = threading.Lock()
 
     def take_part(self):
@@ -128,11 +128,16 @@ class Member:
                     raise
                 time.sleep(0.2)
 
+    @property
+    def line(self) -> socket.socket:
+        assert self.line_to_head, "the head has not been called yet"
+        return self.line_to_head
+
     def tell(self, kind, **figures):
         """The head only ever listens. If it has hung up, the next wait for it finds that out."""
         line = json.dumps({"kind": kind, "rank": self.rank, "time": time.time(), **figures})
         with self.turn_to_send, suppress(OSError):
-            self.line_to_head.sendall(line.encode() + b"\n")
+            self.line.sendall(line.encode() + b"\n")
 
     def check(self, jobs, night):
         team, number = divmod(self.plan.checkers.index(self.rank), self.plan.slices)
@@ -178,7 +183,7 @@ class Member:
 
     def watch_until_the_head_hangs_up(self):
         logs = [open(self.args.out / f"node-{number}.log") for number in range(len(self.nodes))]
-        while not select.select([self.line_to_head], [], [], SAMPLE_SECONDS)[0]:
+        while not select.select([self.line], [], [], SAMPLE_SECONDS)[0]:
             self.tell("sample", **self.sample())
             for line in (line for log in logs for line in log.readlines()):
                 if "a checkpoint is stored" in line and line.endswith("\n"):
@@ -187,7 +192,7 @@ class Member:
     def sample(self):
         """No node is waited for, so the figures of one that has crashed can still be read."""
         tick = os.sysconf("SC_CLK_TCK")
-        seconds = 0
+        seconds = 0.0
         peaks = []
         for node in self.nodes:
             times = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]
