@@ -10,7 +10,7 @@ other 14,677 times in half a minute, and a load did not end.
 **Fix.** An address also stands for its host's boot, and for the device and inode of the folder that the node has locked. The second node is turned away as any namesake is, and refuses calls that are meant for the first.
 
 **Test.** `tests/cluster/addresses.rs`, `of_two_nodes_with_one_name_and_one_address_the_second_is_turned_away_and_jobs_go_on`. Without the fix neither was ever refused.
-`tests/known_issues/test_clones_evict_each_other.py` has two containers of one host, and fails while only the folder's path counts.
+`tests/sandboxed/test_clones_evict_each_other.py` has two containers of one host, and fails while only the folder's path counts.
 
 **Cost.** A machine that reboots within the failure timeout is turned away until its old session has ended.
 

@@ -23,7 +23,7 @@ A call that returns late is like one of [a writer that wakes](node-cut-from-s3-f
 - `a_stopped_load_is_waited_for_only_until_its_mount_is_silent_unless_it_holds_rows` in `crates/node/src/running.rs`.
 - `the_files_of_a_machine_on_which_alone_the_destination_hangs_are_written_by_the_others` in `crates/coordinator/src/cluster/tests/cut_off.rs`.
 - `other_work_gets_its_turn_in_time_behind_a_load_that_hangs_after_its_first_rows` in `yielding.rs`. The test after it, of a second hang, is expected to fail.
-- The three cases of `tests/known_issues/test_hung_mount_costs_minutes.py`, on real processes.
+- The three cases of `tests/sandboxed/test_hung_mount_costs_minutes.py`, on real processes.
 
 `a_load_whose_mount_is_only_slow_ends_although_its_memory_is_always_wanted` and the tests after the third check that a slow mount fails neither a load nor an export. In the check's own cases the sound load now takes 2 s behind a load that has hung for 8 s, and 53 s behind six, each on another mount.
 The export takes 90 s, of which it waits 30 s for the memory of a load that hangs there too.

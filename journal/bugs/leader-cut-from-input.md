@@ -15,7 +15,7 @@ successor. One coordinator does so at most once in five minutes, and that pause 
 A call that hangs is known by the kernel's number of its mount, so it does not count against one that has been mounted afresh. A leader that S3 has never answered asks three nodes when a survey or an export gets no answer.
 If one of them has an answer, the endpoint is no wrong one, and the leader waits two and five minutes as if it had reached it before.
 
-**Test.** `tests/known_issues/test_leader_cut_from_input.py`. `test_a_leader_that_alone_cannot_reach_s3_gives_way` and `test_a_leader_on_which_alone_a_shared_folder_hangs_gives_way` fail
+**Test.** `tests/sandboxed/test_leader_cut_from_input.py`. `test_a_leader_that_alone_cannot_reach_s3_gives_way` and `test_a_leader_on_which_alone_a_shared_folder_hangs_gives_way` fail
 without the fix. A third shows that no offer is made for a bucket that is missing or that no coordinator reaches. The one with a lone coordinator that stays cut off is expected to fail.
 `test_a_leader_whose_credentials_alone_are_refused_gives_way` and the two in which the only coordinator reaches S3 `for_the_first_time` failed before their mends. So did
 `a_call_that_hangs_for_good_does_not_count_against_a_fresh_mount` in `stores.rs`. `credentials_that_are_not_valid_get_no_answer_that_counts` in `crates/io/src/tables/s3.rs` has the answers that count.

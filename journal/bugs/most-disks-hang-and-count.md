@@ -14,7 +14,7 @@ the disks that hang last. A node keeps its log in memory while its disk stalls, 
 
 **Test.** `crates/coordinator/src/cluster/tests/outages.rs` has four, for the counts, repair, commits and drains. `testing/simulation/tests/sick_disks.rs` has
 `jobs_wait_and_copies_are_missing_while_all_disks_but_one_hang` and `the_sound_disks_copy_each_others_shards_while_most_disks_hang`. All six failed with the
-leader's part of the fix undone. `tests/known_issues/test_most_disks_hang_and_count.py` is now an ordinary test, with the logs on the frozen disk too,
+leader's part of the fix undone. `tests/sandboxed/test_most_disks_hang_and_count.py` is now an ordinary test, with the logs on the frozen disk too,
 and downloads a result meanwhile. That failed while writes could take every thread. With three real disks of five frozen, the other two had everything twice within 40 s, and a job was done on them.
 
 **Cost.** When most disks stall past their deadline, passes resume from their checkpoints and loads start again, where they used to wait in place. A node has T + 1 writes under way at most, and not T + 2. An export or

@@ -14,7 +14,7 @@ nothing. And every place above a folder was waited for, whoever was to mount it.
 **Fix.** A coordinator does not use a catalogue that is marked as copied: it waits for the disk, and then exits and names the mark. A node with such a folder waits if its
 disk is announced. Only places on the folder's own file system are waited for, and units only where systemd runs (`src/daemon/late_mount.rs`, `mounts.rs`).
 
-**Test.** `test_a_catalogue_that_has_moved_to_its_disk_is_not_used_without_it` and the last two in `tests/known_issues/test_stop_before_mount_hides_data.py`, which all failed before.
+**Test.** `test_a_catalogue_that_has_moved_to_its_disk_is_not_used_without_it` and the last two in `tests/sandboxed/test_stop_before_mount_hides_data.py`, which all failed before.
 
 **Cost.** If the disk is lost for good, the operator must remove one file to go back to the old catalogue.
 

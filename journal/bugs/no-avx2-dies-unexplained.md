@@ -9,7 +9,7 @@
 **Fix.** The program's first call asks the processor, and otherwise exits with a message that says what to do
 (`src/processor.rs`).
 
-**Test.** `tests/known_issues/test_no_avx2_dies_unexplained.py`, which failed before the fix and is no longer expected to. The
+**Test.** `tests/sandboxed/test_no_avx2_dies_unexplained.py`, which failed before the fix and is no longer expected to. The
 reproduction says `held`.
 
 **Cost.** None known.

@@ -14,7 +14,7 @@ If most machines are on the list, the store is at fault, and the work fails or w
 name the machines. `status` does not, since they are left out of nothing else.
 
 **Test.** `coordinator/src/cluster/tests/cut_off.rs`, `a_node_that_cannot_open_a_file_is_named_and_the_others_can_read_its_share` in `ingest/tests/load/resuming.rs`, and on real
-processes `tests/known_issues/test_node_cut_from_s3_for_good.py`, whose three cases failed before.
+processes `tests/sandboxed/test_node_cut_from_s3_for_good.py`, whose three cases failed before.
 
 **Cost.** `WIRE` is 8. While a machine is cut from S3 or its mount hangs, every load from there takes 90 s longer, and every export to a mount that hangs [a minute](hung-mount-costs-minutes.md).
 With all three machines cut off, a load of text files failed after 246 s, in one attempt. A load of so few splits that most machines read none may take

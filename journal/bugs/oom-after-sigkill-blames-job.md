@@ -11,7 +11,7 @@ memory. With no checkpoint between them, the running job failed for crashing the
 since. Otherwise a control group that has outlasted the process must have counted a kill, and the process must have had most of its memory or been near a limit. Without either, the process
 must have been near a limit when last seen: it held as much as was left, on the host or in any group above it. It looks more often as that room shrinks, up to 40 times a second.
 
-**Test.** `tests/known_issues/test_oom_after_sigkill_blames_job.py` is now an ordinary test, and fails on `faf19f1`. A second test there shows that a job whose nodes
+**Test.** `tests/sandboxed/test_oom_after_sigkill_blames_job.py` is now an ordinary test, and fails on `faf19f1`. A second test there shows that a job whose nodes
 have the last of the memory still fails. `crash_record.rs` and `memory_kills.rs` test each kind of evidence. All of these use made-up figures: no process was really killed for its memory.
 
 **Cost.** The record has a second line, which earlier builds pass over, and its thread is now a task. Two cases stay undecidable for a node that cannot read the log and whose group is

@@ -9,7 +9,7 @@
 **Fix.** The `phantom` command is known by a hash of its source, `Cargo.lock`, the compiler's version, the target and its processor features, which `build.rs` makes. A change to
 any of those still refuses the checkpoint. A binary with algorithms from another crate has code that the hash does not cover, and keeps the linker's id.
 
-**Test.** `tests/known_issues/test_own_builds_lose_checkpoints.py`, which was expected to fail and now passes. The reproduction says `held`. Both change the id in copies of one binary, and
+**Test.** `tests/sandboxed/test_own_builds_lose_checkpoints.py`, which was expected to fail and now passes. The reproduction says `held`. Both change the id in copies of one binary, and
 the test fails against 9fc7536. `every_stored_fixture_is_opened_or_refused_untouched` still demands that another source's checkpoint is refused.
 
 **Cost.** Any change under `crates/*/src` compiles the top crate again. Machines with different compilers still lose each other's checkpoints.

@@ -10,7 +10,7 @@ disk.
 **Fix.** An actor asks for the resource that Ray names after the host's address, so Ray starts it again there, and it finds its folder. `close` waits for
 the actor of a host that has just returned, and not for a host that is away (`python/phantom/ray.py`).
 
-**Test.** `tests/known_issues/test_ray_host_never_returns.py`, which was an expected failure until this fix. It now also closes the cluster just after a second
+**Test.** `tests/sandboxed/test_ray_host_never_returns.py`, which was an expected failure until this fix. It now also closes the cluster just after a second
 restart. The reproduction says `held`.
 
 **Cost.** None known. A host that is away when the cluster is closed still keeps its data.

@@ -19,7 +19,7 @@ It sheds code only while more than 8 MiB of it are resident. It has arenas only 
 The case of the check now peaks at 61% of the limit. With 32 threads and 6 or 12 clients the peak is 14.2 MiB. The least limit is still 24 MiB.
 
 **Test.** `crates/runtime/tests/small_limit.rs` has one test for each cause. Before, 56 pages made 3.8 MiB resident, and 32 threads kept 49 MiB. `a_node_maps_its_code_in_short_runs`
-in `tests/cluster/estimate.rs` sees that a node does divide its code. The expected failure, `tests/known_issues/test_smallest_node_passes_limit.py`, is now an ordinary test.
+in `tests/cluster/estimate.rs` sees that a node does divide its code. The expected failure, `tests/sandboxed/test_smallest_node_passes_limit.py`, is now an ordinary test.
 
 **Cost.** A node has about 2,000 more mappings, and takes more page faults as it first runs its code. Under 256 MiB the heap gives pages back sooner. The effect on the speed of passes was not measured.
 

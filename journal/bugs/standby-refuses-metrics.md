@@ -9,7 +9,7 @@ and never 0.
 
 **Fix.** A standby answers any bearer of a token with `phantom_leader 0` and nothing else, which its refusal told them anyway.
 
-**Test.** `tests/known_issues/test_standby_refuses_metrics.py`, which failed before the fix and is no longer expected to. The
+**Test.** `tests/sandboxed/test_standby_refuses_metrics.py`, which failed before the fix and is no longer expected to. The
 reproduction says `held`.
 
 **Cost.** None known.

@@ -18,7 +18,7 @@ whether the mount stays (`catalogue/src/store/embedded/mirror.rs`).
 Nothing is copied to a disk of another cluster, or over a catalogue. The log says that data is hidden, and the process starts on the disk.
 [One case](unannounced-mount-hides-data.md) is beyond any process.
 
-**Test.** `tests/known_issues/test_stop_before_mount_hides_data.py`, whose first test was the expected failure. All four fail
+**Test.** `tests/sandboxed/test_stop_before_mount_hides_data.py`, whose first test was the expected failure. All four fail
 with the build before, and pass now. Waiting for a mount unit, and a copy that fails, have no test.
 
 **Cost.** A new process does not start under a line of `/etc/fstab` whose disk never comes, unless the line says `noauto`. A folder that

@@ -16,6 +16,6 @@ outside the folder could only make it refuse to start, which brings no data back
 The first process could keep hard links to its files in a second folder, such as one in `/var/tmp`. But no folder is known to be writable, on the same file
 system and safe from mounts. Users' data would also outlive the removal of a node's folder, unseen and taking its space, on every host that never sees such a mount.
 
-**Test.** `tests/known_issues/test_unannounced_mount_hides_data.py`, which is expected to fail.
+**Test.** `tests/sandboxed/test_unannounced_mount_hides_data.py`, which is expected to fail.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** It also tries the same ports again, up to three times, when a coordinator could not listen on one.
 
-**Test.** `tests/known_issues/test_up_loses_port_race.py`, which is no longer expected to fail. The reproduction says `held`.
+**Test.** `tests/sandboxed/test_up_loses_port_race.py`, which is no longer expected to fail. The reproduction says `held`.
 
 **Cost.** None known.
 

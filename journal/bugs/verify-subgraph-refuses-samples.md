@@ -9,7 +9,7 @@
 **Fix.** The ranks cannot be had without holding every id, which is what `--subgraph` is there to avoid. It now says that it
 cannot check such a job, and how to: without the flag, or with the sources that the report lists.
 
-**Test.** `tests/known_issues/test_verify_subgraph_refuses_samples.py`, which failed before the fix and is no longer expected to.
+**Test.** `tests/sandboxed/test_verify_subgraph_refuses_samples.py`, which failed before the fix and is no longer expected to.
 The reproduction says `held`.
 
 **Cost.** Such a job still cannot be checked with `--subgraph` as it was submitted.

@@ -25,6 +25,7 @@ ENVIRONMENT = os.environ | {
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "needs(*names): skip without these commands, or without 'root'")
+    config.addinivalue_line("markers", "known_issue(reason): shows an open bug, and is expected to fail")
     config.addinivalue_line("markers", "slow: takes over a minute, and so starts before the others")
 
 
@@ -52,14 +53,9 @@ def pytest_pyfunc_call(pyfuncitem):
     print(output)
     if ending == Ending.HELD:
         return True
-    if ending == Ending.INCONCLUSIVE:
-        pytest.skip(f"{ending.value}: {said}")
-    if mark := pyfuncitem.get_closest_marker("xfail"):
-        # Only the bug itself counts as the expected failure.
-        if ending == Ending.SHOWN:
-            pytest.xfail(f"{mark.kwargs['reason']}: {said}")
-        else:
-            pytest.skip(f"{ending.value}: {said}")
+    # Only the bug itself counts as the expected failure, and a broken set-up does not.
+    if ending == Ending.SHOWN and (mark := pyfuncitem.get_closest_marker("known_issue")):
+        pytest.xfail(f"{mark.args[0]}: {said}")
     pytest.fail(f"{ending.value}: {said}", pytrace=False)
 
 

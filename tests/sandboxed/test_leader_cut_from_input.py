@@ -153,7 +153,7 @@ def test_an_export_waits_for_the_only_coordinator_to_reach_s3_for_the_first_time
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="only a coordinator surveys a load's input")
+@pytest.mark.known_issue("only a coordinator surveys a load's input")
 def test_a_load_goes_on_although_the_only_coordinator_cannot_reach_s3():
     start_s3("127.0.0.1")
     cluster = Cluster(3)

@@ -1,0 +1,5 @@
+// The dashboard is plain modules, which browsers load as they are.
+const js = require("@eslint/js");
+const globals = require("globals");
+
+module.exports = [js.configs.recommended, { languageOptions: { globals: globals.browser } }];
