@@ -65,6 +65,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
+- [The tests in half the time](quicker-tests.md)
 - [The audit](audit.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
@@ -88,6 +89,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Measuring**
 - [The synthetic graphs and the two nights](night.md)
 - [A rough graph, and random nights that look for cliffs](rough-night.md), and [hunting for those cliffs](cliffs.md)
+- [The long night, its slow variant and its roofline](long-night.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)

@@ -1,0 +1,63 @@
+# The long night, and its slow variant
+
+## The problem
+
+On 16 real machines a healthy night of 6e9 edges took 619 s, where each machine ran its sixteenth alone in 104. The batch
+suspended its own passes and ran them in slivers, and the cores were 47% busy. No benchmark on one host had shown any of it,
+since they all end in ten seconds, in ample memory, over a loopback that costs nothing.
+
+## What was built
+
+`benchmarks/long_night` runs `lifted` at 1e9 edges with 128 bytes of padding, on 16 nodes of 2 threads and 4 GiB, with TLS. The batch
+is submitted during the load. `verify-lifted` then checks every row, which the plain reference behind `phantom bench` cannot do at this
+size in useful time. It starts its processes by hand and measures from outside, so it runs any build.
+
+`--slow` gives each node what two cores of the real machines had: 75 MB/s each way, 75 MB/s of disk, and round trips of 2 ms.
+
+| for | option | why or why not |
+|---|---|---|
+| the round trip | `netem` | The kernel of the test hosts lacks it |
+| | a hook in `Network` | It would not exist in the build that is compared against |
+| | a TCP proxy for each node | Nodes tell each other their addresses, and a proxy's buffers hide a full link from the sender |
+| | **TUN devices and a small switch** (`testing/links`) | Any build, and real TCP. With packets of 60 kB, the host used about 750 core-seconds more than Phantom's own 6,200 |
+| the disk | the `blkio` controller | Version 1 does not throttle writeback by process, and it changes the host outside the namespaces |
+| | **a preloaded library** (`benchmarks/slow_disk.py`) | A sync waits until the disk would have written all that came before. It sees only `pwrite` and `fdatasync`, so **a change to other calls must be added there**, or it will look like a gain |
+
+The switch runs at real-time priority. Otherwise its packets would be late by as long as it waits for one of the busy cores.
+
+## 4da87425 on it
+
+Three runs each, in turn, on a quiet machine of 32 AMD EPYC cores. These answers were not checked.
+
+| | `--slow` | `--by-user --searches` |
+|---|---|---|
+| seconds | 282, 266, 253 | 179, 196, 177 |
+| of which the load | 116, 108, 108 | 72, 79, 74 |
+| core-seconds | 6,692, 6,243, 5,912 | 4,777, 5,457, 4,858 |
+| busy | 74%, 73%, 73% | 83%, 87%, 86% |
+| sent, GB | 144, 147, 136 | 124, 134, 135 |
+| written, GB | 88, 98, 79 | 67, 76, 83 |
+| passes that ended | 27, 22, 19 | 13, 29, 30, without the searches |
+| suspensions | 4, 10, 6 | 1, 3, 2 |
+| jobs that were stopped and resumed | 27, 29, 25 | 21, 11, 21 |
+| the largest node's peak, of 4.3 GB | 3.1, 3.0, 3.2 | 2.7, 2.5, 2.6 |
+| the slowest of about 125 searches, s | | 8.1, 28.6, 2.4 |
+
+So the slow variant has the tenth's faults: a batch that suspends itself, twice the passes that it needs, a quarter of the memory
+idle, and a load that is two fifths of the night. **It understates the waiting.** It is 73% busy where the real machines were 47%. A guess at
+why: two threads a node leave one thread's serial stretches half hidden, where eight leave them bare, and a node that waits lends
+its cores to the others. It also costs a quarter more core-seconds than the plain night, part of which is the kernel's work for the devices.
+
+## Its roofline
+
+Worked out from earlier measurements, and not measured here. At 16 nodes a lifted graph has 0.077 message slots an edge, and a night sends
+825 bytes and spends 9.5 µs for each. One node spends 1.15 µs an edge on its night, which is 1.9 times what plain prototypes need.
+
+| resource | the least | on this cluster |
+|---|---|---|
+| cores, with today's kernels and slots | 1,150 + 730 core-seconds | 59 s |
+| cores, with the prototypes' kernels, and a second for each GB that is sent | 600 + 90 | 22 s |
+| links, in the slow variant | 64 GB of work messages, and about 27 for the load: each row once, its block to the other end, and second copies | 76 s at 1.2 GB/s, before the outputs' second copies |
+| disks, in the slow variant | two copies of the snapshot and the outputs, at most the 67 GB of the best run | at most 56 s |
+
+The plain night is three times its first line, and the slow one 3.5 times its links. In the slow variant, fewer bytes are worth more than faster kernels.
