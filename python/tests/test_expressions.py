@@ -15,6 +15,11 @@ import phantom
 from phantom._command import binary
 
 
+def connect() -> duckdb.DuckDBPyConnection:
+    """A DuckDB in which division by zero gives NULL."""
+    return duckdb.connect(config={"ieee_floating_point_ops": False, "error_on_division_by_zero": False})
+
+
 def check_filters(
     cluster: phantom.Cluster, name: str, folder: Path, vertices: pa.Table, filters: list[str]
 ) -> None:
@@ -29,8 +34,7 @@ def check_filters(
     tables = ["--edges", "edges.csv", "--vertices", "vertices.parquet"]
     run("load", name, *tables)
     run("submit", name, "jobs.jsonl", "--out", "out")
-    peer = duckdb.connect()
-    peer.sql("SET ieee_floating_point_ops = false")
+    peer = connect()
     peer.sql(f"CREATE TABLE accounts AS FROM '{folder}/vertices.parquet'")
     for job in jobs:
         expected = peer.sql(f"SELECT id FROM accounts WHERE {job['where']} ORDER BY id").fetchall()
@@ -110,8 +114,7 @@ def test_aggregates_and_summaries_are_those_of_duckdb(cluster: phantom.Cluster, 
     pairs = sorted({(a, b) for _ in range(2000) if (a := draw.randrange(300)) != (b := draw.randrange(99))})
     edges = pa.table({"src": [a for a, _ in pairs], "dst": [b for _, b in pairs]})
     graph = cluster.load(name, edges=edges, vertices=vertices)
-    peer = duckdb.connect()
-    peer.sql("SET ieee_floating_point_ops = false")
+    peer = connect()
     peer.register("vertices", vertices)
     peer.register("edges", edges)
 

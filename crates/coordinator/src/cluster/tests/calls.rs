@@ -43,7 +43,8 @@ impl Cluster {
     }
 
     pub fn manifest(&self, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
-        results::manifest(self.view(), id, columns, with)
+        let columns = Vec::from_iter(columns.iter().map(|&name| name.to_owned()));
+        results::manifest(self.view(), id, &columns, with)
     }
 
     pub fn job_report(&self, id: JobId) -> Result<JobReport> {
