@@ -41,6 +41,12 @@ struct Tables {
     /// Load only the edges for which this SQL boolean is true
     #[arg(long, value_name = "SQL")]
     edge_where: Option<String>,
+    /// Keep these edge columns, separated by commas, and with them every row between two vertices
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    edge_columns: Vec<String>,
+    /// Load every edge both ways
+    #[arg(long)]
+    undirected: bool,
     /// Read CSV ids as strings, even if they look like numbers
     #[arg(long)]
     string_ids: bool,
@@ -88,6 +94,8 @@ impl Tables {
             dst_column: self.dst,
             id_column: self.id,
             edge_where: self.edge_where,
+            edge_columns: self.edge_columns,
+            undirected: self.undirected,
             string_ids: self.string_ids,
             types,
             missing_header: self.missing_header,

@@ -10,6 +10,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use phantom_api::{
     MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_EXPORT_COLUMNS, MAX_JOB_BYTES, MAX_LOAD_REQUEST_BYTES, MAX_ROWS,
+    MAX_ROWS_REQUEST_BYTES,
 };
 use phantom_format::jobs::MAX_USES;
 use serde_json::{Value, json};
@@ -148,6 +149,8 @@ fn drive_the_longest_jobs(driver: &mut Driver, columns: &[String]) -> Result<Val
     let ids = Vec::from_iter(0..MAX_ROWS);
     driver.drive("POST /v1/jobs/{id}/rows", &done, json!({"ids": ids, "with": columns[..40]}))?;
     driver.drive("POST /v1/jobs/{id}/rows", &done, json!({"top": 1, "with": columns}))?;
+    let filter = format!("dst NOT IN ({})", vec!["-1"; MAX_ROWS_REQUEST_BYTES / 4].join(","));
+    driver.drive("POST /v1/graphs/{name}/edges", "wide", json!({"at": ids, "edge_where": filter}))?;
 
     // Small numbers swell the most when they are parsed.
     let wrong = json!({"algorithm": "cc", "colours": vec![1; (MAX_JOB_BYTES - 1000) / 2]});

@@ -12,6 +12,7 @@ mod dates;
 mod disks;
 mod downloads;
 mod early_batches;
+mod edges;
 mod estimate;
 mod exports;
 mod fixture;

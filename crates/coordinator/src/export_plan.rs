@@ -48,6 +48,8 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
         id: RunId(0),
         fields: Vec::new(),
         text_ids: false,
+        edge_fields: Vec::new(),
+        row_pieces: Vec::new(),
         mirroring: Default::default(),
         shards: Vec::new(),
     };
@@ -184,6 +186,8 @@ mod tests {
             id: RunId(1),
             fields: Vec::new(),
             text_ids: false,
+            edge_fields: Vec::new(),
+            row_pieces: Vec::new(),
             mirroring: Default::default(),
             shards: vec![ShardSize(1, 4); shards],
         };

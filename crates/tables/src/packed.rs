@@ -18,6 +18,7 @@ use phantom_store::file::File;
 struct PackedPlan {
     ids: IdKind,
     fields: Vec<Field>,
+    edge_fields: Vec<Field>,
     edges: PackedSplits,
     vertices: PackedSplits,
     edge_rows: u64,
@@ -98,6 +99,7 @@ impl Serialize for Plan {
         let packed = PackedPlan {
             ids: self.ids,
             fields: self.fields.clone(),
+            edge_fields: self.edge_fields.clone(),
             edges: PackedSplits::new(&self.edges),
             vertices: PackedSplits::new(&self.vertices),
             edge_rows: self.edge_rows,
@@ -111,10 +113,29 @@ impl Serialize for Plan {
 
 impl<'de> Deserialize<'de> for Plan {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let PackedPlan { ids, fields, edges, vertices, edge_rows, vertex_rows, property_bytes, warnings } =
-            PackedPlan::deserialize(deserializer)?;
+        let PackedPlan {
+            ids,
+            fields,
+            edge_fields,
+            edges,
+            vertices,
+            edge_rows,
+            vertex_rows,
+            property_bytes,
+            warnings,
+        } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
-        Ok(Self { ids, fields, edges, vertices, edge_rows, vertex_rows, property_bytes, warnings })
+        Ok(Self {
+            ids,
+            fields,
+            edge_fields,
+            edges,
+            vertices,
+            edge_rows,
+            vertex_rows,
+            property_bytes,
+            warnings,
+        })
     }
 }

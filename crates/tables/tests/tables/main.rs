@@ -49,7 +49,7 @@ fn rows_of(plan: &Plan) -> Result<Vec<String>, Error> {
     let mut rows = Vec::new();
     for chunk in plan.edges.iter().chain(&plan.vertices).flat_map(Split::read) {
         let columns: Vec<Column> = match chunk? {
-            Chunk::Edges { src, dst } => vec![src.into(), dst.into()],
+            Chunk::Edges { src, dst, columns } => [vec![src.into(), dst.into()], columns].concat(),
             Chunk::Vertices { ids, columns } => {
                 let visible = columns.into_iter().zip(&plan.fields).filter(|(_, field)| field.is_visible());
                 std::iter::once(ids.into()).chain(visible.map(|(column, _)| column)).collect()
