@@ -28,8 +28,8 @@ class Graph:
 
     Each algorithm queues a job and returns at once. `where` is a SQL boolean over vertex columns: the job
     runs on the subgraph of the vertices for which it is true. `sources_where` picks the sources in the same
-    way. With `uses={"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so
-    on. `missing_sources="skip"` leaves out sources that are unknown or filtered out, and the report lists them.
+    way. With `uses={"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so on.
+    `missing_sources="skip"` leaves out sources that are unknown or filtered out, and the report lists them.
     """
 
     name: str
@@ -229,7 +229,7 @@ class Graph:
         where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
-        """`id` and one column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
+        """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
         return self._run(
             "aggregate", values=dict(values), direction=direction, over=over, where=where, uses=uses
         )

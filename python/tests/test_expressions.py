@@ -99,13 +99,14 @@ def test_random_arithmetic_keeps_the_vertices_that_duckdb_does(
     check_filters(cluster, name, tmp_path, accounts(draw, 500), filters)
 
 
-def assert_same_rows(found: pa.Table, expected: duckdb.DuckDBPyRelation, what: object) -> None:
+def assert_same_rows(found: pa.Table, expected: duckdb.DuckDBPyRelation, what: dict[str, str]) -> None:
     rows = found.sort_by("id").select(expected.columns).to_pylist()
     wanted = expected.order("id").fetchall()
     assert len(rows) == len(wanted), what
     for row, right in zip(rows, wanted, strict=True):
-        floats = [value if value is None else float(value) for value in right]
-        assert list(row.values()) == pytest.approx(floats, rel=1e-9, abs=1e-9), (what, row)
+        for (column, value), other in zip(row.items(), right, strict=True):
+            close = None if other is None else pytest.approx(float(other), rel=1e-9, abs=1e-9)
+            assert value == close, what.get(column)
 
 
 def test_aggregates_and_summaries_are_those_of_duckdb(cluster: phantom.Cluster, name: str) -> None:

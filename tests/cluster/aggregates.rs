@@ -108,3 +108,13 @@ fn the_report_lists_each_skipped_source_once() -> Result<()> {
     ensure!(report["skipped_sources"] == json!([8, 77, "2"]), "{report}");
     Ok(())
 }
+
+#[test]
+fn rows_are_not_miscounted_on_a_snapshot_that_keeps_several_for_a_pair() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let edges = fixture.write("edges.csv", "src,dst,amount\n1,2,5\n1,2,7\n")?;
+    fixture.command("load g --edge-columns amount").path("--edges", edges).succeed()?;
+    let over = |over: &str| json!({"algorithm": "aggregate", "over": over, "values": {"n": "count(*)"}});
+    fixture.submit("g", &[over("rows")])?.fail(&["cannot count the rows"])?;
+    fixture.check("g", &Sample::new([], [(1, 2)]).reference(), &[over("neighbours")], "")
+}

@@ -121,11 +121,52 @@ fn a_mistake_in_uses_fails_that_job_and_its_dependants_alone() -> Result<()> {
 }
 
 #[test]
+fn a_result_of_another_snapshot_is_joined_by_id_even_after_that_is_removed() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let names: [fn(i64) -> Id; 2] = [Id::Int, |id| Id::Text(format!("account-{id}"))];
+    for (turn, name) in names.into_iter().enumerate() {
+        // Each night has vertices that the other has not.
+        let night = |first: i64| Sample::skewed(2000, 8000 + 9 * first as u64).renamed(|id| name(id + first));
+        let (old, new) = (format!("old{turn}"), format!("new{turn}"));
+        fixture.load(&old, &night(0), "")?;
+        fixture.load(&new, &night(300), "")?;
+        let earlier = [
+            json!({"name": "parts", "algorithm": "scc", "where": "risk > 0.2"}),
+            json!({"name": "degrees", "algorithm": "degree"}),
+            json!({"name": "none", "algorithm": "pagerank", "where": "risk > 9"}),
+        ];
+        fixture.submit(&old, &earlier)?.path("--out", fixture.path(&old)).succeed()?;
+        fixture.command(&format!("rm --graph {old}")).succeed()?;
+
+        let [parts, degrees, none] = ["parts", "degrees", "none"].map(|name| fixture.job(name).unwrap().id);
+        let uses = json!({"p": parts, "y": degrees, "n": none, "t": "tonight"});
+        let jobs = [
+            json!({"name": "tonight", "algorithm": "degree"}),
+            json!({"name": "new", "algorithm": "cc", "uses": uses, "where": "y.id IS NULL AND n.rank IS NULL"}),
+            json!({"name": "grown", "algorithm": "cc", "uses": uses, "where": "t.out_degree > 2 * y.out_degree AND risk > 0.1"}),
+            json!({"name": "apart", "algorithm": "cc", "uses": uses, "where": "p.component <> id"}),
+            json!({"name": "groups", "algorithm": "summary", "uses": uses, "by": "p.component", "values": {"n": "sum(y.in_degree)"}}),
+            json!({"name": "moved", "algorithm": "aggregate", "uses": uses, "values": {"n": "sum(other.p.component = self.p.component)"}}),
+        ];
+        for flags in ["--groups 1 --checkpoint-every 1", "--groups 4"] {
+            fixture.submit(&new, &jobs)?.words(flags).path("--out", fixture.path(&new)).succeed()?;
+            let mut verify = fixture.command("verify").arg(fixture.path("jobs.jsonl")).path("--results", fixture.path(&new));
+            for (id, name) in [(parts, "parts"), (degrees, "degrees"), (none, "none")] {
+                verify = verify.arg(format!("--used={id}={}", fixture.path(&old).join(name).display()));
+            }
+            let table = |kind: &str| fixture.path(&format!("{new}-{kind}.csv"));
+            verify.path("--edges", table("edges")).path("--vertices", table("vertices")).succeed()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn an_earlier_result_is_used_by_its_id_and_stays_until_its_user_has_ended() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let sample = Sample::skewed(300, 2000);
     fixture.load("g", &sample, "")?;
-    fixture.load("other", &sample, "")?;
+    fixture.load("other", &sample, "--string-ids")?;
     fixture
         .submit("g", &[json!({"name": "cores", "algorithm": "kcore"})])?
         .path("--out", fixture.path("old"))
@@ -133,7 +174,7 @@ fn an_earlier_result_is_used_by_its_id_and_stays_until_its_user_has_ended() -> R
     let cores = fixture.job("cores")?.id;
 
     let job = json!({"name": "inner", "algorithm": "cc", "uses": {"c": cores}, "where": "c.core >= 4"});
-    fixture.submit("other", std::slice::from_ref(&job))?.arg("--wait").fail(&["another snapshot"])?;
+    fixture.submit("other", std::slice::from_ref(&job))?.arg("--wait").fail(&["ids are of another type"])?;
     fixture.submit("g", std::slice::from_ref(&job))?.path("--out", fixture.path("new")).succeed()?;
     let verify = || {
         let verify =

@@ -37,6 +37,10 @@ impl SharedAlgorithm for Aggregate {
         self.values.measures(true)
     }
 
+    fn counts_rows(&self) -> bool {
+        self.over == Over::Rows
+    }
+
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
         let [job @ Self { values, direction, over }] = jobs else { unreachable!("it has one lane") };
         let vertices = graph.vertices();

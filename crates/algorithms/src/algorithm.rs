@@ -18,6 +18,12 @@ pub trait Algorithm: DeserializeOwned + Send + Sync + 'static {
     /// Computes one job's output. It runs on every node, and must keep the [engine's rules](phantom_engine).
     fn run(&self, graph: &mut Graph) -> impl Future<Output = Result<Output>> + Send;
 
+    /// Whether its answer depends on how many rows join two vertices. It is then refused on a snapshot that keeps
+    /// several, since a program sees each pair once.
+    fn counts_rows(&self) -> bool {
+        false
+    }
+
     /// Refuses parameters that are out of range, with a message for the job's user.
     fn check(&self, _has_sources: bool) -> Result<(), String> {
         Ok(())
@@ -58,6 +64,11 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// What it reads from the vertices' columns. The program finds each by its position, in [`Graph::readings`].
     fn measures(&self) -> Vec<Measure> {
         Vec::new()
+    }
+
+    /// As in [`Algorithm`].
+    fn counts_rows(&self) -> bool {
+        false
     }
 
     /// Answers the graph's open jobs, whose parameters these are.
@@ -158,6 +169,10 @@ impl<A: Algorithm> SharedAlgorithm for Alone<A> {
             rehearse(async |graph| it.job.0.run(graph).await, it.is_filtered, it.sources > 0)
         };
         jobs.iter().map(needs).fold(Needs::default(), Needs::max)
+    }
+
+    fn counts_rows(&self) -> bool {
+        self.0.counts_rows()
     }
 
     fn check(&self, has_sources: bool) -> Result<(), String> {

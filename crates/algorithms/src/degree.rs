@@ -21,10 +21,14 @@ impl Algorithm for Degrees {
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let in_degree = graph.degrees(Direction::In).await?;
         let out_degree = graph.degrees(Direction::Out).await?;
-        // A snapshot keeps one row for each pair of vertices, so there are as many rows as neighbours.
+        // Without edge columns a snapshot keeps one row for each pair of vertices, so there are as many rows as neighbours.
         Ok(graph.output(&graph.vertices(), |v| {
             (in_degree.get(v), out_degree.get(v), in_degree.get(v), out_degree.get(v))
         }))
+    }
+
+    fn counts_rows(&self) -> bool {
+        true
     }
 
     fn sweeps(&self, _: usize) -> f64 {

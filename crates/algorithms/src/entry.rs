@@ -19,6 +19,7 @@ pub struct Entry {
     /// The output's, beside `id`.
     pub columns: fn(&Job) -> Vec<String>,
     pub measures: fn(&Job) -> Vec<Measure>,
+    pub counts_rows: fn(&Job) -> bool,
     pub sweeps: fn(&Job) -> f64,
     /// Of the whole job, whatever its share.
     pub summed_sources: fn(&Job) -> Option<u64>,
@@ -43,6 +44,7 @@ impl Entry {
                 job.columns().iter().map(|&name| name.to_owned()).chain(job.chosen_columns()).collect()
             },
             measures: |job| parameters::<A>(job).measures(),
+            counts_rows: |job| parameters::<A>(job).counts_rows(),
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
             can_share: can_share::<A>,

@@ -1,6 +1,8 @@
 //! What algorithms declare of a pass: which jobs can share it, and how much memory it needs. The coordinator chooses
 //! the jobs and the width.
 
+use std::collections::BTreeMap;
+
 use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::Job;
 use phantom_layout::Census;
@@ -31,6 +33,24 @@ fn input_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
     jobs.iter().map(|job| wording(job)).sum::<u64>() + bits * census.vertices / 8
 }
 
+/// What it takes to join the results of other snapshots that some jobs use.
+fn joining_bytes(jobs: &[&Job], census: &Census) -> u64 {
+    /// An entry of the index, in a list that has doubled.
+    const INDEXED: usize = 48;
+    let foreign = jobs.iter().flat_map(|job| &job.used).filter(|used| used.snapshot.is_some());
+    let widths = BTreeMap::from_iter(foreign.map(|used| ((used.run, used.lane), 1 + used.columns.len())));
+    // A result is held twice while it is lined up.
+    let words = widths.values().sum::<usize>() + widths.values().max().unwrap_or(&0);
+    if widths.is_empty() { 0 } else { census.vertices * (INDEXED + words * size_of::<u64>()) as u64 }
+}
+
+/// Adds the inputs of some jobs to their program's footprint. A join has ended before the program takes any memory.
+fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
+    let joining = joining_bytes(jobs, census).saturating_sub(footprint.total());
+    let fixed = footprint.fixed + input_bytes(entry, jobs, census);
+    Footprint { fixed, scratch: footprint.scratch + joining, ..footprint }
+}
+
 impl Registry {
     /// Whether `job` can join a pass.
     pub fn can_share(self, pass: &[&Job], job: &Job) -> bool {
@@ -58,7 +78,7 @@ impl Registry {
         let Ok(entry) = self.checked_all(pass) else { return Footprint::default() };
         let needs = (entry.needs)(pass, width.clamp(1, entry.lanes));
         let footprint = Footprint::of(needs, pass.len(), census, copies);
-        Footprint { fixed: footprint.fixed + input_bytes(entry, pass, census), ..footprint }
+        with_inputs(footprint, entry, pass, census)
     }
 
     /// As [`footprint`](Self::footprint), for a pass that resumes from a checkpoint which was made at this width, and holds
@@ -76,7 +96,7 @@ impl Registry {
         let needs = (entry.narrowed_needs)(pass, width, narrowing)?;
         let footprint = Footprint::of(needs, pass.len(), census, copies);
         let footprint = footprint.after_reading((entry.needs)(pass, width), census);
-        Some(Footprint { fixed: footprint.fixed + input_bytes(entry, pass, census), ..footprint })
+        Some(with_inputs(footprint, entry, pass, census))
     }
 
     /// Whether any of the jobs of a pass can resume from its checkpoint without the others.

@@ -64,6 +64,11 @@ impl Registry {
         self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()
     }
 
+    /// Whether a job's answer depends on [how many rows](Algorithm::counts_rows) join two vertices.
+    pub fn counts_rows(self, job: &Job) -> bool {
+        self.checked(job).is_ok_and(|entry| (entry.counts_rows)(job))
+    }
+
     /// Whether a job has any expression over the vertices' columns.
     pub fn reads_columns(self, job: &Job) -> bool {
         job.filters().next().is_some() || !self.measures(job).is_empty()

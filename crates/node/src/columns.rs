@@ -49,6 +49,14 @@ enum Read {
 }
 
 impl ShardResult {
+    pub fn new(output: Object, has_row: Bitmap, columns: Vec<ResultColumn>) -> Self {
+        let mut rows_before = vec![0];
+        for word in has_row.words() {
+            rows_before.push(rows_before[rows_before.len() - 1] + word.count_ones());
+        }
+        Self { output, has_row, rows_before, columns }
+    }
+
     /// The row of the vertex at `index`, if it has one.
     #[inline]
     pub fn row_of(&self, index: u32) -> Option<u32> {
@@ -125,12 +133,8 @@ impl ShardColumns<'_> {
         if has_row.len() != self.vertices() {
             return Err(Fault::Unreadable("a part of a result does not match its shard".into()));
         }
-        let mut rows_before = vec![0];
-        for word in has_row.words() {
-            rows_before.push(rows_before[rows_before.len() - 1] + word.count_ones());
-        }
         let bytes = has_row.len() / 4 + columns.iter().map(|it| it.column.memory()).sum::<usize>();
-        Ok(self.keep(key, ShardResult { output, has_row, rows_before, columns }, bytes))
+        Ok(self.keep(key, ShardResult::new(output, has_row, columns), bytes))
     }
 
     /// One property of the vertices in one of the [`chunks`](Self::chunks).

@@ -13,9 +13,10 @@ use phantom_filter::{self as filter, Filter, Predicate};
 use phantom_format::columns::{Bitmap, Field};
 use phantom_format::jobs::{UsedResult, as_written};
 use phantom_protocol::memory::FILTER_WINDOW;
-use phantom_protocol::{Directory, Fault, Snapshot};
+use phantom_protocol::{Fault, Snapshot};
 use serde::{Deserialize, Serialize};
 
+use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::scan::{Rows, Scan, properties_among};
 
@@ -39,7 +40,7 @@ pub struct Condition {
 pub struct Filters {
     conditions: Arc<[Condition]>,
     prepared: Vec<Prepared>,
-    directory: Directory,
+    elsewhere: Elsewhere,
     /// The columns that any of those on the snapshot alone reads.
     columns: BTreeSet<String>,
 }
@@ -53,7 +54,7 @@ enum Prepared {
 }
 
 impl Filters {
-    pub fn prepare(conditions: Arc<[Condition]>, snapshot: &Snapshot, directory: Directory) -> Self {
+    pub fn prepare(conditions: Arc<[Condition]>, snapshot: &Snapshot, elsewhere: Elsewhere) -> Self {
         let fields = snapshot.filterable();
         let mut columns = BTreeSet::new();
         let mut prepare = |Condition { text, used }: &Condition| {
@@ -67,7 +68,7 @@ impl Filters {
         };
         let or_refused = |it| prepare(it).unwrap_or_else(|error| Prepared::Refused(reason_of(&error)));
         let prepared = conditions.iter().map(or_refused).collect();
-        Self { conditions, prepared, directory, columns }
+        Self { conditions, prepared, elsewhere, columns }
     }
 
     /// Each filter's verdicts.
@@ -108,7 +109,7 @@ impl Filters {
         let begin = |fields: &[Field]| Ok((filter.bind(fields)?, Marks::new(shard.vertices())));
         let mark = |(predicate, marks): &mut (Predicate, Marks), rows: &Rows| marks.add(predicate, rows);
         let scanned =
-            Scan { shard, directory: &self.directory, used, names: &names }.run(begin, mark).await?;
+            Scan { shard, elsewhere: &self.elsewhere, used, names: &names }.run(begin, mark).await?;
         Ok(scanned.map(|(_, marks)| marks.into_verdicts()).map_err(|failure| failure.describe(reason_of)))
     }
 }
@@ -208,7 +209,7 @@ mod tests {
             row_pieces: Vec::new(),
             mirroring: Default::default(),
         };
-        Filters::prepare(conditions.into(), &snapshot, Directory::default()).prepared
+        Filters::prepare(conditions.into(), &snapshot, Elsewhere::default()).prepared
     }
 
     #[test]
@@ -226,7 +227,7 @@ mod tests {
         let text = format!("d.id > 0{}", " ".repeat((1 << 20) - 8));
         assert!(Filter::parse(&text).is_ok() && Filter::parse(&format!("{text} ")).is_err());
         let mut job = Job { filter: Some(text), ..Job::default() };
-        job.bind(vec![UsedResult { alias: "d".into(), run: 1, lane: 0, columns: Vec::new() }]);
+        job.bind(vec![UsedResult { alias: "d".into(), run: 1, lane: 0, columns: Vec::new(), snapshot: None }]);
         let prepared = prepare(vec![Condition { text: job.filter.unwrap(), used: job.used }]);
         assert!(matches!(prepared[..], [Prepared::OnResults(_)]));
     }

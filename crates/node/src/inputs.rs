@@ -8,8 +8,9 @@ use std::sync::Arc;
 use phantom_algorithms::{Input, Readings, Registry, Stops};
 use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job, UsedResult};
-use phantom_protocol::{Directory, Fault, LaneSet, check_sampled_ids};
+use phantom_protocol::{Fault, LaneSet, check_sampled_ids};
 
+use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Verdicts};
@@ -153,10 +154,10 @@ impl InputReader<'_> {
         &self,
         jobs: &[Job],
         withdrawn: LaneSet,
-        directory: &Directory,
+        elsewhere: &Elsewhere,
     ) -> Result<Lookups, Fault> {
         let open = jobs.iter().enumerate().filter(|&(lane, _)| !withdrawn.contains(lane));
-        let mut verdicts = self.select(&filters_of(open.map(|(_, job)| job)), directory).await?;
+        let mut verdicts = self.select(&filters_of(open.map(|(_, job)| job)), elsewhere).await?;
         let mut shards = self.locate(&sources_of(jobs)).await?;
         for filter in filters_of(jobs).into_keys() {
             let skipped = || vec![Err(WITHDRAWN.to_owned()); shards.len()];
@@ -169,7 +170,7 @@ impl InputReader<'_> {
                     snapshot: self.graph.snapshot.clone(),
                     measure,
                     used: job.used.clone(),
-                    directory: directory.clone(),
+                    elsewhere: elsewhere.clone(),
                     sharing: self.sharing,
                 };
                 let by_shard = match withdrawn.contains(lane) {
@@ -219,13 +220,13 @@ impl InputReader<'_> {
     async fn select<'f>(
         &self,
         filters: &BTreeMap<&'f str, &[UsedResult]>,
-        directory: &Directory,
+        elsewhere: &Elsewhere,
     ) -> Result<BTreeMap<&'f str, Vec<Verdicts>>, Fault> {
         let mut verdicts = BTreeMap::new();
         for batch in in_batches(filters.keys().copied().collect()) {
             let condition = |&text: &&str| Condition { text: text.into(), used: filters[text].to_vec() };
             let answers =
-                self.ask(batch.iter().map(condition).collect(), directory.clone(), [].into()).await?;
+                self.ask(batch.iter().map(condition).collect(), elsewhere.clone(), [].into()).await?;
             for (number, filter) in batch.into_iter().enumerate() {
                 verdicts
                     .insert(filter, answers.iter().map(|answer| answer.verdicts[number].clone()).collect());
@@ -250,7 +251,7 @@ impl InputReader<'_> {
                 }
             }
         }
-        let mut shards = self.ask([].into(), Directory::default(), texts.into()).await?;
+        let mut shards = self.ask([].into(), Elsewhere::default(), texts.into()).await?;
         for (number, _) in shards.iter_mut().flat_map(|shard| &mut shard.found) {
             *number = numbers_of_texts[*number];
         }
@@ -263,13 +264,13 @@ impl InputReader<'_> {
     async fn ask(
         &self,
         filters: Arc<[Condition]>,
-        directory: Directory,
+        elsewhere: Elsewhere,
         ids: Arc<[String]>,
     ) -> Result<Vec<Answer>, Fault> {
         let question = Question {
             snapshot: self.graph.snapshot.clone(),
             filters,
-            directory,
+            elsewhere,
             ids,
             sharing: self.sharing,
         };

@@ -37,6 +37,7 @@ mod health;
 mod holders;
 mod hung_mounts;
 mod inputs;
+mod join;
 mod keeping;
 mod leader;
 mod load;

@@ -11,11 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Measured;
 use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
-use phantom_protocol::{Directory, Fault, Route, Snapshot};
+use phantom_protocol::{Fault, Route, Snapshot};
 use phantom_runtime::memory;
 use phantom_transport::{Address, Request, Server};
 use serde::{Deserialize, Serialize};
 
+use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Filters, Verdicts};
@@ -30,7 +31,7 @@ const PREPARING_BYTES_A_LETTER: usize = 8;
 pub struct Question {
     pub snapshot: Arc<Snapshot>,
     pub filters: Arc<[Condition]>,
-    pub directory: Directory,
+    pub elsewhere: Elsewhere,
     /// String ids to find.
     pub ids: Arc<[String]>,
     /// Whether the answer may come from a cache, and be kept in one.
@@ -79,12 +80,14 @@ impl Question {
     /// Returns an answer for each route. Call it from a driver, because it computes for this node's own shards.
     pub async fn ask(&self, node: &Arc<Context>, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
         let mut answers = BTreeMap::new();
+        // A result of another snapshot has been joined on this node, so the properties are fetched to it instead.
+        let must_be_here = self.filters.iter().flat_map(|filter| &filter.used).any(|used| used.snapshot.is_some());
         let mut stored_here = Vec::new();
         let mut stored_elsewhere = Vec::new();
         for route in routes {
             if let Some(answer) = self.cached(node, route) {
                 answers.insert(route.shard, answer);
-            } else if route.sources.contains(&node.config.address) {
+            } else if must_be_here || route.sources.contains(&node.config.address) {
                 stored_here.push(route.clone());
             } else {
                 stored_elsewhere.push(route.clone());
@@ -118,7 +121,7 @@ impl Question {
         if routes.is_empty() {
             return Ok(Vec::new());
         }
-        let prepare = || Filters::prepare(self.filters.clone(), &self.snapshot, self.directory.clone());
+        let prepare = || Filters::prepare(self.filters.clone(), &self.snapshot, self.elsewhere.clone());
         let text: usize = self.filters.iter().map(|filter| filter.text.len()).sum();
         let filters = Arc::new(memory::with_room(PREPARING_BYTES_A_LETTER * text, prepare));
         let answer = |route: Route| {

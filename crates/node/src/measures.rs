@@ -10,8 +10,9 @@ use phantom_filter::{Quantity, Recorder};
 use phantom_format::columns::Field;
 use phantom_format::jobs::{Measure, Measured, UsedResult};
 use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
-use phantom_protocol::{Directory, Fault, Route, Snapshot};
+use phantom_protocol::{Fault, Route, Snapshot};
 
+use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::scan::{Rows, Scan};
@@ -24,7 +25,7 @@ pub struct Measuring {
     pub snapshot: Arc<Snapshot>,
     pub measure: Measure,
     pub used: Vec<UsedResult>,
-    pub directory: Directory,
+    pub elsewhere: Elsewhere,
     /// Whether to use the node's cache.
     pub sharing: bool,
 }
@@ -58,7 +59,7 @@ impl Measuring {
             recorder.record(rows.indices, |name| &rows.columns[name], measured)
         };
         let scanned =
-            Scan { shard, directory: &self.directory, used: &self.used, names }.run(begin, record).await?;
+            Scan { shard, elsewhere: &self.elsewhere, used: &self.used, names }.run(begin, record).await?;
         let reason = |error: &phantom_filter::Error| error.in_measure(&self.measure.text);
         Ok(scanned.map(|(measured, _)| measured.into()).map_err(|failure| failure.describe(reason)))
     }

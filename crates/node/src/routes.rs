@@ -61,6 +61,10 @@ impl LatestRoutes {
         }
     }
 
+    pub fn latest(&self) -> Routes {
+        self.0.latest.lock().1.clone()
+    }
+
     pub fn version(&self) -> RouteVersion {
         self.0.latest.lock().0
     }

@@ -39,7 +39,7 @@ pub struct Run {
 pub enum Channel {
     /// The supersteps of a load or a pass.
     Work,
-    /// Sending properties to their shards, and under `full-records` to mirrors.
+    /// Sending properties to their shards, and under `full-records` to mirrors. A pass joins results on it.
     Properties,
 }
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use phantom_filter::Error;
 use phantom_format::columns::{Column, Field};
 use phantom_format::jobs::UsedResult;
-use phantom_protocol::{Directory, Fault, Snapshot};
+use phantom_protocol::{Fault, Snapshot};
 
 use crate::columns::ShardColumns;
-use crate::used::UsedColumns;
+use crate::used::{Elsewhere, UsedColumns};
 
 /// Some vertices of one shard, and some of their columns.
 pub struct Rows<'a> {
@@ -22,7 +22,7 @@ pub struct Rows<'a> {
 /// One reading of the columns with some `names`.
 pub struct Scan<'a> {
     pub shard: &'a ShardColumns<'a>,
-    pub directory: &'a Directory,
+    pub elsewhere: &'a Elsewhere,
     pub used: &'a [UsedResult],
     pub names: &'a BTreeSet<String>,
 }
@@ -49,10 +49,10 @@ impl Scan<'_> {
         begin: impl FnOnce(&[Field]) -> Result<T, Error>,
         visit: impl Fn(&mut T, &Rows) -> Result<(), Error>,
     ) -> Result<Result<T, Failure>, Fault> {
-        let Self { shard, directory, used, names } = self;
+        let Self { shard, elsewhere, used, names } = self;
         let chunks = shard.chunks().await?;
         let order = chunks.concat();
-        let mut used = UsedColumns::open(shard, directory, used, names, &order).await?;
+        let mut used = UsedColumns::open(shard, elsewhere, used, names, &order).await?;
         let mut fields = shard.snapshot.filterable();
         fields.extend(used.fields());
         let mut state = match begin(&fields) {

@@ -18,10 +18,12 @@ use phantom_protocol::memory::FILTER_WINDOW;
 use phantom_protocol::{Directory, Fault, used_output};
 use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
+use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::directory::Names;
+use crate::join::Joined;
 
 /// A stretch holds as many numbers as so many whole columns have, or a window's worth if that is more.
 const WHOLE_COLUMNS: usize = 2;
@@ -32,10 +34,20 @@ const WHOLE_COLUMNS: usize = 2;
 const MOST_SPELLED: u64 = 1 << 30;
 const SPELLED_A_ROW: u64 = 4 << 10;
 
+/// What lies outside a shard, of the results that a pass uses.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Elsewhere {
+    /// Where the string ids of the vertices that they name are.
+    pub directory: Directory,
+    /// Those of other snapshots. Only the node that computes on a shard has these.
+    #[serde(skip)]
+    pub joined: Arc<Joined>,
+}
+
 /// The columns of used results, and the vertices' own `id`, read from front to back.
 pub struct UsedColumns<'a> {
     shard: &'a ShardColumns<'a>,
-    directory: &'a Directory,
+    elsewhere: &'a Elsewhere,
     /// The indices of the shard's vertices, in the order in which they are read. The ranges below are positions in it.
     order: &'a [u32],
     wanted: BTreeMap<Object, Vec<(&'a str, Wanted)>>,
@@ -79,7 +91,7 @@ impl<'a> UsedColumns<'a> {
     /// Reads those of the columns that have these `names`.
     pub async fn open(
         shard: &'a ShardColumns<'a>,
-        directory: &'a Directory,
+        elsewhere: &'a Elsewhere,
         used: &[UsedResult],
         names: &'a BTreeSet<String>,
         order: &'a [u32],
@@ -95,7 +107,7 @@ impl<'a> UsedColumns<'a> {
         }
         let mut columns = Self {
             shard,
-            directory,
+            elsewhere,
             order,
             wanted,
             ids: Column::new(Kind::Int).into(),
@@ -169,8 +181,11 @@ impl<'a> UsedColumns<'a> {
             add("id", Meaning::Indices, &|| as_numbers(&|_| true));
         }
         for (&output, wanted) in &self.wanted {
-            // Its verdicts are kept, so the result itself need not be.
-            let result = ShardColumns { sharing: false, ..*self.shard }.result(output).await?;
+            let result = match self.elsewhere.joined.get(&(output, self.shard.route.shard)) {
+                Some(joined) => joined.clone(),
+                // Its verdicts are kept, so the result itself need not be.
+                None => ShardColumns { sharing: false, ..*self.shard }.result(output).await?,
+            };
             for &(name, what) in wanted {
                 let Wanted::Column(at) = what else {
                     add(name, Meaning::Indices, &|| as_numbers(&|index| result.has_row.get(index as usize)));
@@ -210,7 +225,7 @@ impl<'a> UsedColumns<'a> {
                 1 => Allowance::UNLIMITED,
                 _ => Allowance::of(FILTER_WINDOW + self.ids.memory()),
             };
-            match Names::find(self.shard, self.directory, keys, allowance).await {
+            match Names::find(self.shard, &self.elsewhere.directory, keys, allowance).await {
                 Err(Fault::Input(_)) if rows > 1 => rows /= 2,
                 names => {
                     self.names = names?;

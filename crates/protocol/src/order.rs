@@ -134,7 +134,18 @@ pub struct Build {
     pub routes: Vec<Route>,
 }
 
-/// One node's part in a pass. Only its directory grows with the cluster.
+/// A result that a pass joins to its own snapshot, by the users' ids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForeignResult {
+    /// Its parts.
+    pub output: Object,
+    /// The snapshot that it is of. Only its ids need still be stored.
+    pub snapshot: Snapshot,
+    /// Where each of that snapshot's shards has its part and its ids.
+    pub routes: Directory,
+}
+
+/// One node's part in a pass. Only its directory and its foreign results grow with the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pass {
     /// The run that built the layout.
@@ -162,6 +173,8 @@ pub struct Pass {
     pub resume: Option<Object>,
     /// For filters that read other jobs' results on a snapshot with string ids.
     pub directory: Directory,
+    /// The results of other snapshots that its open lanes use, unless it resumes.
+    pub foreign: Arc<[ForeignResult]>,
     /// For each shard that the node owns, in order.
     pub routes: Vec<Route>,
 }

@@ -5,14 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::mem::discriminant;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float64Type, Int64Type, TimestampMicrosecondType};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use phantom_format::jobs::{Job, Target};
+use phantom_format::jobs::{Id, Job, Target};
 
 use crate::results::{files_in, ids};
 use crate::{Answer, Cell, Graph, Value};
@@ -67,7 +68,10 @@ impl Used {
             let batch = batch?;
             for (row, id) in ids(batch.column(0))?.iter().enumerate() {
                 let id = id.as_ref().context("an id is NULL")?;
-                let vertex = graph.numbering.find(id).with_context(|| format!("{id} is not a vertex"))?;
+                let has_own_type = |own: &Id| discriminant(own) == discriminant(id);
+                ensure!(graph.ids().first().is_none_or(has_own_type), "the ids of `{alias}` are of another type");
+                // A result of another snapshot may have vertices that this one has not.
+                let Some(vertex) = graph.numbering.find(id) else { continue };
                 for (name, column) in names.iter().zip(batch.columns()) {
                     self.0.get_mut(name).expect("it was just added")[vertex] = value(column, row)?;
                 }

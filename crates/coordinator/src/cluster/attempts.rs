@@ -8,7 +8,7 @@ use tracing::info;
 
 use super::Cluster;
 use super::slow::Need;
-use super::uses::used_outputs;
+use super::uses::{foreign_outputs, used_outputs};
 use crate::effort::Demand;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
@@ -163,6 +163,7 @@ impl Cluster {
         self.passes.set_destination(id, None);
         let pass = &self.passes[id];
         let directory = self.directory_for(&pass.record);
+        let foreign = self.foreign_results(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
         let demand =
@@ -199,6 +200,7 @@ impl Cluster {
                 sharing: options.sharing,
                 resume: checkpoint,
                 directory: directory.clone(),
+                foreign: foreign.clone(),
                 routes,
             };
             Order::Pass(run, order)
@@ -220,8 +222,8 @@ impl Cluster {
         for (run, id, checkpoint) in waiting.collect::<Vec<_>>() {
             let record = &self.passes[id].record;
             let snapshot = record.snapshot;
-            // New routes do not replace a directory.
-            let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty();
+            // New routes do not replace a directory, or those of another snapshot's result.
+            let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty() || !foreign_outputs(record).is_empty();
             if self.members.obstacle_to_storing(false).is_some()
                 || self.replication.lacks_shards(snapshot)
                 || cannot_read

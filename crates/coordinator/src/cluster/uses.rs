@@ -5,8 +5,10 @@
 //! without a checkpoint, the pass is split, so that the job goes back to waiting and holds up no other.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use phantom_protocol::{Directory, used_output};
+use phantom_format::jobs::UsedResult;
+use phantom_protocol::{Directory, ForeignResult, RunId, Snapshot, used_output};
 use phantom_storage::Object;
 
 use super::Cluster;
@@ -37,7 +39,18 @@ impl Cluster {
     /// Whether some output that a pass's filters read has been deleted, or has a part that no node can supply.
     pub(super) fn lacks_used_output(&self, pass: &PassRecord) -> bool {
         let is_readable = |&output: &Object| self.replication.is_reachable(output, self.members.roster());
-        !used_outputs(pass).iter().all(is_readable)
+        let foreign = foreign_outputs(pass).into_iter().flat_map(|(output, snapshot)| [output, snapshot.ids()]);
+        !used_outputs(pass).into_iter().chain(foreign).all(|object| is_readable(&object))
+    }
+
+    /// Where a pass finds the results of other snapshots that it joins. None of them may be [lacking](Self::lacks_used_output).
+    pub(super) fn foreign_results(&self, pass: &PassRecord) -> Arc<[ForeignResult]> {
+        let locate = |(output, snapshot): (Object, RunId)| ForeignResult {
+            output,
+            snapshot: Snapshot::clone(&self.tables.snapshots[snapshot].shape),
+            routes: results::routes(self.view(), &[output, snapshot.ids()]).into(),
+        };
+        foreign_outputs(pass).into_iter().map(locate).collect()
     }
 
     /// Where a pass finds the string ids of the vertices that those outputs name.
@@ -51,9 +64,18 @@ impl Cluster {
     }
 }
 
-/// The outputs that a pass has yet to read. A checkpoint holds what its filters came to, and those of a closed lane
+/// The results that a pass has yet to read. A checkpoint holds what its expressions came to, and those of a closed lane
 /// are never evaluated.
+fn unread(pass: &PassRecord) -> impl Iterator<Item = &UsedResult> {
+    pass.open_lanes().filter(|_| pass.checkpoint.is_none()).flat_map(|(_, job)| &job.used)
+}
+
+/// The outputs of those that are of its own snapshot.
 pub(super) fn used_outputs(pass: &PassRecord) -> BTreeSet<Object> {
-    let lanes = pass.open_lanes().filter(|_| pass.checkpoint.is_none());
-    lanes.flat_map(|(_, job)| &job.used).map(used_output).collect()
+    unread(pass).filter(|used| used.snapshot.is_none()).map(used_output).collect()
+}
+
+/// The outputs of the others, each with its snapshot.
+pub(super) fn foreign_outputs(pass: &PassRecord) -> BTreeSet<(Object, RunId)> {
+    unread(pass).filter_map(|used| Some((used_output(used), RunId(used.snapshot?)))).collect()
 }

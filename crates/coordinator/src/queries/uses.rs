@@ -58,17 +58,18 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
     let bind = |used: &Use| {
         let (output, _) = view.tables.jobs[used.job].output().expect("nothing is lacking");
         let Use { alias, columns, .. } = used.clone();
-        UsedResult { alias, run: output.run, lane: output.number, columns }
+        let snapshot = Some(view.tables.jobs[used.job].snapshot).filter(|&it| it != job.snapshot).map(|it| it.0);
+        UsedResult { alias, run: output.run, lane: output.number, columns, snapshot }
     };
     Ok(job.uses.iter().map(bind).collect())
 }
 
 fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use) -> Result<Object, Cause> {
     let job = view.tables.jobs.job(used.job).or(Err(Cause::Permanent("which has been removed")))?;
+    let has_text_ids = |job: &JobRecord| Some(view.tables.snapshots.get(job.snapshot)?.shape.text_ids);
+    let has_other_ids = has_text_ids(job).zip(has_text_ids(dependant)).is_some_and(|(one, other)| one != other);
     match job.end {
-        _ if job.snapshot != dependant.snapshot => Err(Cause::Permanent(
-            "which is on another snapshot; `rerun` does not move a job that has its result, so submit both again",
-        )),
+        _ if has_other_ids => Err(Cause::Permanent("whose ids are of another type; load both with --string-ids")),
         None => Err(Cause::Unfinished),
         Some((_, End::Failed(_))) => Err(Cause::Permanent("which failed")),
         Some((_, End::Cancelled)) => Err(Cause::Permanent("which was cancelled")),
@@ -80,8 +81,9 @@ fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use)
             Err(Cause::Permanent("whose result is lost; rerun that job, and then this one"))
         }
         Some((_, End::Done(output, _))) => {
-            let is_reachable = survey.is_reachable(view.replication, output, view.members.roster());
-            is_reachable.then_some(output).ok_or(Cause::Unreachable)
+            let ids = (job.snapshot != dependant.snapshot).then(|| job.snapshot.ids());
+            let is_reachable = |object| survey.is_reachable(view.replication, object, view.members.roster());
+            [output].into_iter().chain(ids).all(is_reachable).then_some(output).ok_or(Cause::Unreachable)
         }
     }
 }

@@ -36,6 +36,9 @@ pub struct UsedResult {
     pub lane: u64,
     /// The names of its columns beside `id`.
     pub columns: Vec<String>,
+    /// The snapshot that it is of, if that is not the job's own. It is then joined by the users' ids.
+    #[serde(default)]
+    pub snapshot: Option<u64>,
 }
 
 impl Job {

@@ -17,10 +17,12 @@ use tokio::sync::watch;
 use self::keeper::NodeKeeper;
 use crate::gauges;
 use crate::inputs::{InputReader, Lookups};
+use crate::join::join;
 use crate::local_graph::LocalGraph;
 use crate::memory::affordable_workers;
 use crate::routes::LatestRoutes;
 use crate::run::{Channel, Run};
+use crate::used::Elsewhere;
 
 /// What the leader has asked of a pass since it started.
 #[derive(Clone, Copy, Default)]
@@ -89,9 +91,12 @@ async fn look_up(
     order: &Pass,
     routes: &LatestRoutes,
 ) -> Result<Lookups, Fault> {
+    // All members take part in the join, so new routes cannot begin it again.
+    let joined = join(run, graph, order, routes.latest()).await?.into();
+    let elsewhere = Elsewhere { directory: order.directory.clone(), joined };
     let look_up = async |routes| {
         let reader = InputReader { node: &run.node, graph, routes, sharing: order.sharing };
-        reader.look_up(&order.jobs, order.withdrawn, &order.directory).await
+        reader.look_up(&order.jobs, order.withdrawn, &elsewhere).await
     };
     Ok(routes.attempt(run, look_up).await?.0)
 }

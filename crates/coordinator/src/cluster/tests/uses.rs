@@ -104,9 +104,7 @@ fn a_job_follows_the_rerun_of_a_lost_result() {
 }
 
 #[test]
-#[should_panic = "which is on another snapshot"]
 fn a_job_that_is_rerun_on_a_reloaded_snapshot_still_reads_the_result_that_it_uses() {
-    // This is expected to fail. See journal/bugs/rerun-strands-dependant.md.
     let mut rig = with_cores();
     rig.submit(vec![reading("inner", 1)]);
     rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();

@@ -1,0 +1,257 @@
+//! Lines up results of other snapshots with this one's shards, by the users' ids.
+//!
+//! It is a hash join among the members of a pass, so each id and each row travels a fixed number of times, however many
+//! shards there are:
+//!
+//! 1. Each vertex of this snapshot tells the node that its id hashes to where it lives. That makes the [`index`].
+//! 2. The members share out the other snapshot's shards, and send each row to the node that its id hashes to.
+//! 3. That node passes it on to the vertex's shard, or drops it if this snapshot has no such vertex.
+//!
+//! Shards are read a few at a time, and only the columns that an expression names travel.
+
+mod index;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use phantom_algorithms::Registry;
+use phantom_bsp::{Error, Frame, FrameReader, Outbox, Round, Rounds, Tasks};
+use phantom_filter::{Filter, Quantity};
+use phantom_format::columns::{Bitmap, Column};
+use phantom_format::graph::ResultColumn;
+use phantom_format::jobs::{Job, as_written};
+use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
+use phantom_protocol::{Fault, ForeignResult, Pass, Route, used_output};
+use phantom_storage::Object;
+
+use self::index::{Index, Key, Place, Unsorted, keys_of, rows_by_owner};
+use crate::allowance::Allowance;
+use crate::columns::{ShardColumns, ShardResult};
+use crate::directory;
+use crate::local_graph::LocalGraph;
+use crate::run::{Channel, Routes, Run};
+
+/// Results of other snapshots as if they were of this one, by output and by shard of this node.
+pub type Joined = BTreeMap<(Object, u32), Arc<ShardResult>>;
+
+/// Some rows of a result, with the columns that are wanted. Each row has a `T` that says whose it is.
+struct Rows<T> {
+    owners: Vec<T>,
+    columns: Vec<Column>,
+}
+
+/// Joins the results that a pass's order lists. Every member must call it, from a driver.
+pub async fn join(run: &Run, graph: &LocalGraph, order: &Pass, routes: Routes) -> Result<Joined, Fault> {
+    let mut joined = Joined::new();
+    if order.foreign.is_empty() {
+        return Ok(joined);
+    }
+    let rounds = Rounds::new(run.exchange(&graph.peers, Channel::Properties), run.node.workers.clone(), ());
+    let mut join = Join { run, graph, rounds, sharing: order.sharing };
+    let index = join.index(&routes).await?;
+    for result in order.foreign.iter() {
+        let wanted = wanted_columns(order, result.output, run.node.config.algorithms);
+        let (empty, mut arrived) = join.fetch(result, &wanted, &index).await?;
+        let pieces = routes.iter().map(|route| (route.shard, arrived.remove(&route.shard).unwrap_or_default()));
+        joined.extend(run.node.workers.map(Vec::from_iter(pieces), |(shard, pieces)| {
+            let vertices = graph.snapshot.shards[shard as usize].0 as usize;
+            ((result.output, shard), Arc::new(line_up(result.output, vertices, &wanted, &empty, pieces)))
+        }));
+    }
+    Ok(joined)
+}
+
+/// The positions of those of a result's columns that any open lane names.
+fn wanted_columns(order: &Pass, output: Object, algorithms: Registry) -> Vec<usize> {
+    let mut wanted = BTreeSet::new();
+    for (_, job) in order.jobs.iter().enumerate().filter(|&(lane, _)| !order.withdrawn.contains(lane)) {
+        let names = names_in(job, algorithms);
+        for used in job.used.iter().filter(|used| used_output(used) == output) {
+            let is_named = |&at: &usize| names.contains(&format!("{}.{}", used.alias, used.columns[at]));
+            wanted.extend((0..used.columns.len()).filter(is_named));
+        }
+    }
+    wanted.into_iter().collect()
+}
+
+/// An expression that cannot be parsed names nothing, and fails its job when it is evaluated.
+fn names_in(job: &Job, algorithms: Registry) -> BTreeSet<String> {
+    let filters = job.filters().filter_map(|text| Filter::parse(as_written(text, &job.used)).ok());
+    let measures = algorithms.measures(job).into_iter().filter_map(|measure| Quantity::parse(&measure).ok());
+    filters.flat_map(|it| it.columns_in(&[])).chain(measures.flat_map(|it| it.columns_in(&[]))).collect()
+}
+
+struct Join<'a> {
+    run: &'a Run,
+    graph: &'a LocalGraph,
+    rounds: Rounds<()>,
+    sharing: bool,
+}
+
+impl Join<'_> {
+    fn nodes(&self) -> usize {
+        self.graph.peers.members.len()
+    }
+
+    /// This node's share of the index of the snapshot's vertices, given the routes of its own shards.
+    async fn index(&mut self, routes: &[Route]) -> Result<Index, Fault> {
+        let (nodes, peers) = (self.nodes(), &self.graph.peers);
+        let mut counts = vec![0; nodes];
+        peers.ranks.iter().for_each(|&rank| counts[rank as usize] += 1);
+        let index = Unsorted::new();
+        for routes in in_turns(routes, counts.into_iter().max().unwrap_or(0)) {
+            let mut shards = Vec::new();
+            for route in routes {
+                let (node, snapshot) = (&*self.run.node, &*self.graph.snapshot);
+                shards.push((route.shard, ShardColumns { node, snapshot, route, sharing: self.sharing }.ids().await?));
+            }
+            let send = |(shard, ids): &(u32, Arc<Column>), outbox: &Outbox| {
+                let keys = keys_of(ids);
+                rows_by_owner(&keys, nodes).into_iter().enumerate().try_for_each(|(owner, rows)| {
+                    let entries = rows.iter().map(|&index| (keys[index as usize], Place { shard: *shard, index }));
+                    outbox.send(owner, &Frame::default().bytes(&Unsorted::pack(entries)))
+                })
+            };
+            shuffle(&mut self.rounds, &shards, send, |message| message.bytes().map(|entries| index.add(entries))).await?;
+        }
+        Ok(index.sorted(&self.run.node.workers))
+    }
+
+    /// The rows of a result that belong in each of this node's shards, and before them its wanted columns with no rows.
+    async fn fetch(
+        &mut self,
+        result: &ForeignResult,
+        wanted: &[usize],
+        index: &Index,
+    ) -> Result<(Vec<Column>, BTreeMap<u32, Vec<Rows<u32>>>), Fault> {
+        let (nodes, peers) = (self.nodes(), &self.graph.peers);
+        let routes = Vec::from_iter(result.routes.iter().skip(peers.rank).step_by(nodes).cloned());
+        let empty = Mutex::new(Vec::new());
+        let arrived = Mutex::new(BTreeMap::<u32, Vec<Rows<u32>>>::new());
+        for routes in in_turns(&routes, result.routes.len().div_ceil(nodes)) {
+            let mut shards = Vec::new();
+            for route in routes {
+                let shard = ShardColumns { node: &self.run.node, snapshot: &result.snapshot, route, sharing: false };
+                shards.push(read(&shard, result, wanted).await?);
+            }
+            // Every node is sent a message, even with no rows, and so learns the kinds of the columns.
+            let send = |(ids, columns): &(Column, Vec<Column>), outbox: &Outbox| {
+                let keys = keys_of(ids);
+                rows_by_owner(&keys, nodes).into_iter().enumerate().try_for_each(|(owner, rows)| {
+                    let owners = rows.iter().map(|&row| keys[row as usize]).collect();
+                    outbox.send(owner, &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::default()))
+                })
+            };
+            let found = Mutex::new(Vec::new());
+            let look_up = |message: &mut FrameReader| {
+                let Rows { owners, columns } = Rows::<Key>::take(message)?;
+                *empty.lock() = take(&columns, &[]);
+                let mut places = Vec::from_iter(owners.iter().zip(0..).filter_map(|(key, row)| Some((index.find(key)?, row))));
+                places.sort_unstable();
+                for places in places.chunk_by(|(a, _), (b, _)| a.shard == b.shard) {
+                    let (owners, rows): (Vec<u32>, Vec<u32>) = places.iter().map(|&(place, row)| (place.index, row)).unzip();
+                    let rows = Rows { owners, columns: take(&columns, &rows) };
+                    found.lock().push((places[0].0.shard, rows));
+                }
+                Ok(())
+            };
+            shuffle(&mut self.rounds, &shards, send, look_up).await?;
+            drop(shards);
+
+            let pass_on = |(shard, rows): &(u32, Rows<u32>), outbox: &Outbox| {
+                outbox.send(peers.ranks[*shard as usize] as usize, &rows.put(Frame::new(shard)))
+            };
+            let keep = |message: &mut FrameReader| {
+                let (shard, rows) = (message.value()?, Rows::take(message)?);
+                arrived.lock().entry(shard).or_default().push(rows);
+                Ok(())
+            };
+            shuffle(&mut self.rounds, &found.into_inner(), pass_on, keep).await?;
+        }
+        Ok((empty.into_inner(), arrived.into_inner()))
+    }
+}
+
+/// Cuts a node's shards into as many turns as the node with the `most` takes. The last turns may be empty.
+fn in_turns(routes: &[Route], most: usize) -> impl Iterator<Item = &[Route]> {
+    let at_once = most.div_ceil(SHARDS_FOR_ONE_AT_ONCE).max(1);
+    routes.chunks(at_once).chain(std::iter::repeat(&[][..])).take(most.div_ceil(at_once))
+}
+
+/// The ids of one shard's rows of a result, and its wanted columns as its user sees them.
+async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]) -> Result<(Column, Vec<Column>), Fault> {
+    let stored = shard.result(result.output).await?;
+    let mut columns = Vec::new();
+    for &at in wanted {
+        let column = stored.columns.get(at).ok_or_else(|| Fault::Unreadable("a result lacks a column".into()))?;
+        columns.push(directory::show(shard, &result.routes, column.clone(), Allowance::UNLIMITED).await?);
+    }
+    Ok((shard.ids().await?.filter(&stored.has_row), columns))
+}
+
+/// One shard's part of a result, from the pieces that have come. Columns that are not wanted stay empty.
+fn line_up(output: Object, vertices: usize, wanted: &[usize], empty: &[Column], pieces: Vec<Rows<u32>>) -> ShardResult {
+    let mut rows = vec![None; vertices];
+    pieces.iter().flat_map(|piece| &piece.owners).zip(0..).for_each(|(&index, row)| rows[index as usize] = Some(row));
+    let unwanted = ResultColumn { column: Column::ints(Vec::new()), holds_keys: false };
+    let mut columns = vec![unwanted; wanted.last().map_or(0, |last| last + 1)];
+    for (number, (&at, empty)) in wanted.iter().zip(empty).enumerate() {
+        let parts = Vec::from_iter(pieces.iter().map(|piece| piece.columns[number].clone()));
+        columns[at].column = Column::concat(empty.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
+    }
+    ShardResult::new(output, Bitmap::matching(&rows, |row| row.is_some()), columns)
+}
+
+fn take(columns: &[Column], rows: &[u32]) -> Vec<Column> {
+    columns.iter().map(|column| column.take(rows.iter().copied().map(Some))).collect()
+}
+
+impl<T: bytemuck::Pod> Rows<T> {
+    fn put(&self, frame: Frame) -> Frame {
+        let frame = frame.bytes(bytemuck::cast_slice(&self.owners));
+        self.columns.iter().fold(frame, |frame, column| frame.encoded(|out| column.encode_into(out)))
+    }
+
+    fn take(message: &mut FrameReader) -> Result<Self, Error> {
+        let owners = bytemuck::pod_collect_to_vec(message.bytes()?);
+        let columns = std::iter::from_fn(|| (!message.is_empty()).then(|| message.decoded(Column::decode_from)));
+        Ok(Self { owners, columns: columns.collect::<Result<_, _>>()? })
+    }
+}
+
+/// Runs a round in which each of some items sends messages.
+async fn shuffle<T: Sync>(
+    rounds: &mut Rounds<()>,
+    items: &[T],
+    send: impl Fn(&T, &Outbox) -> Result<(), Error> + Sync,
+    receive: impl Fn(&mut FrameReader) -> Result<(), Error> + Sync,
+) -> Result<(), Fault> {
+    let round = Shuffle { tasks: Tasks::new(items.len()), send: |task: usize, outbox: &Outbox| send(&items[task], outbox), receive };
+    rounds.run(&round).await.map_err(|error| match error {
+        Error::Broken(broken) => broken.into(),
+        other => Fault::Network(None, other.to_string()),
+    })
+}
+
+struct Shuffle<S, R> {
+    tasks: Tasks,
+    send: S,
+    receive: R,
+}
+
+impl<S, R> Round for Shuffle<S, R>
+where
+    S: Fn(usize, &Outbox) -> Result<(), Error> + Sync,
+    R: Fn(&mut FrameReader) -> Result<(), Error> + Sync,
+{
+    type Total = ();
+
+    fn produce(&self, outbox: &Outbox) -> Result<bool, Error> {
+        self.tasks.next().map_or(Ok(false), |task| (self.send)(task, outbox).map(|()| true))
+    }
+
+    fn consume(&self, _: usize, message: &mut FrameReader) -> Result<(), Error> {
+        (self.receive)(message)
+    }
+}
