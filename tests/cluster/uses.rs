@@ -150,7 +150,10 @@ fn a_result_of_another_snapshot_is_joined_by_id_even_after_that_is_removed() -> 
         ];
         for flags in ["--groups 1 --checkpoint-every 1", "--groups 4"] {
             fixture.submit(&new, &jobs)?.words(flags).path("--out", fixture.path(&new)).succeed()?;
-            let mut verify = fixture.command("verify").arg(fixture.path("jobs.jsonl")).path("--results", fixture.path(&new));
+            let mut verify = fixture
+                .command("verify")
+                .arg(fixture.path("jobs.jsonl"))
+                .path("--results", fixture.path(&new));
             for (id, name) in [(parts, "parts"), (degrees, "degrees"), (none, "none")] {
                 verify = verify.arg(format!("--used={id}={}", fixture.path(&old).join(name).display()));
             }

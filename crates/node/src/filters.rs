@@ -16,9 +16,9 @@ use phantom_protocol::memory::FILTER_WINDOW;
 use phantom_protocol::{Fault, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::scan::{Rows, Scan, properties_among};
+use crate::used::Elsewhere;
 
 /// At most so many chunks of columns are read together before the filters run on them.
 const MOST_CHUNKS: usize = 8;
@@ -227,7 +227,13 @@ mod tests {
         let text = format!("d.id > 0{}", " ".repeat((1 << 20) - 8));
         assert!(Filter::parse(&text).is_ok() && Filter::parse(&format!("{text} ")).is_err());
         let mut job = Job { filter: Some(text), ..Job::default() };
-        job.bind(vec![UsedResult { alias: "d".into(), run: 1, lane: 0, columns: Vec::new(), snapshot: None }]);
+        job.bind(vec![UsedResult {
+            alias: "d".into(),
+            run: 1,
+            lane: 0,
+            columns: Vec::new(),
+            snapshot: None,
+        }]);
         let prepared = prepare(vec![Condition { text: job.filter.unwrap(), used: job.used }]);
         assert!(matches!(prepared[..], [Prepared::OnResults(_)]));
     }

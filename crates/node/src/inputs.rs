@@ -10,7 +10,6 @@ use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job, UsedResult};
 use phantom_protocol::{Fault, LaneSet, check_sampled_ids};
 
-use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Verdicts};
@@ -18,6 +17,7 @@ use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
 use crate::measures::Measuring;
 use crate::run::Routes;
+use crate::used::Elsewhere;
 
 /// Filters are evaluated in batches of about this much text, so that a pass of long `IN` lists holds one at a time.
 const BATCH_TEXT: usize = 256 << 10;

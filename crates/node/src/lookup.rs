@@ -16,12 +16,12 @@ use phantom_runtime::memory;
 use phantom_transport::{Address, Request, Server};
 use serde::{Deserialize, Serialize};
 
-use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Filters, Verdicts};
 use crate::holders::{self, ask_holders};
 use crate::measures::Measurement;
+use crate::used::Elsewhere;
 
 /// Preparing a filter takes up to this much for each byte of its text, since two of those can be a member of a list.
 const PREPARING_BYTES_A_LETTER: usize = 8;
@@ -81,7 +81,8 @@ impl Question {
     pub async fn ask(&self, node: &Arc<Context>, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
         let mut answers = BTreeMap::new();
         // A result of another snapshot has been joined on this node, so the properties are fetched to it instead.
-        let must_be_here = self.filters.iter().flat_map(|filter| &filter.used).any(|used| used.snapshot.is_some());
+        let must_be_here =
+            self.filters.iter().flat_map(|filter| &filter.used).any(|used| used.snapshot.is_some());
         let mut stored_here = Vec::new();
         let mut stored_elsewhere = Vec::new();
         for route in routes {

@@ -12,10 +12,10 @@ use phantom_format::jobs::{Measure, Measured, UsedResult};
 use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
 use phantom_protocol::{Fault, Route, Snapshot};
 
-use crate::used::Elsewhere;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::scan::{Rows, Scan};
+use crate::used::Elsewhere;
 
 /// A measure's records in one shard, or why it fails there.
 pub type Measurement = Result<Arc<Measured>, String>;

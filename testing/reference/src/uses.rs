@@ -69,7 +69,10 @@ impl Used {
             for (row, id) in ids(batch.column(0))?.iter().enumerate() {
                 let id = id.as_ref().context("an id is NULL")?;
                 let has_own_type = |own: &Id| discriminant(own) == discriminant(id);
-                ensure!(graph.ids().first().is_none_or(has_own_type), "the ids of `{alias}` are of another type");
+                ensure!(
+                    graph.ids().first().is_none_or(has_own_type),
+                    "the ids of `{alias}` are of another type"
+                );
                 // A result of another snapshot may have vertices that this one has not.
                 let Some(vertex) = graph.numbering.find(id) else { continue };
                 for (name, column) in names.iter().zip(batch.columns()) {

@@ -223,7 +223,9 @@ impl Cluster {
             let record = &self.passes[id].record;
             let snapshot = record.snapshot;
             // New routes do not replace a directory, or those of another snapshot's result.
-            let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty() || !foreign_outputs(record).is_empty();
+            let cannot_read = self.lacks_used_output(record)
+                || !self.directory_for(record).is_empty()
+                || !foreign_outputs(record).is_empty();
             if self.members.obstacle_to_storing(false).is_some()
                 || self.replication.lacks_shards(snapshot)
                 || cannot_read

@@ -39,7 +39,8 @@ impl Cluster {
     /// Whether some output that a pass's filters read has been deleted, or has a part that no node can supply.
     pub(super) fn lacks_used_output(&self, pass: &PassRecord) -> bool {
         let is_readable = |&output: &Object| self.replication.is_reachable(output, self.members.roster());
-        let foreign = foreign_outputs(pass).into_iter().flat_map(|(output, snapshot)| [output, snapshot.ids()]);
+        let foreign =
+            foreign_outputs(pass).into_iter().flat_map(|(output, snapshot)| [output, snapshot.ids()]);
         !used_outputs(pass).into_iter().chain(foreign).all(|object| is_readable(&object))
     }
 

@@ -58,7 +58,8 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
     let bind = |used: &Use| {
         let (output, _) = view.tables.jobs[used.job].output().expect("nothing is lacking");
         let Use { alias, columns, .. } = used.clone();
-        let snapshot = Some(view.tables.jobs[used.job].snapshot).filter(|&it| it != job.snapshot).map(|it| it.0);
+        let snapshot =
+            Some(view.tables.jobs[used.job].snapshot).filter(|&it| it != job.snapshot).map(|it| it.0);
         UsedResult { alias, run: output.run, lane: output.number, columns, snapshot }
     };
     Ok(job.uses.iter().map(bind).collect())
@@ -67,9 +68,12 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
 fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use) -> Result<Object, Cause> {
     let job = view.tables.jobs.job(used.job).or(Err(Cause::Permanent("which has been removed")))?;
     let has_text_ids = |job: &JobRecord| Some(view.tables.snapshots.get(job.snapshot)?.shape.text_ids);
-    let has_other_ids = has_text_ids(job).zip(has_text_ids(dependant)).is_some_and(|(one, other)| one != other);
+    let has_other_ids =
+        has_text_ids(job).zip(has_text_ids(dependant)).is_some_and(|(one, other)| one != other);
     match job.end {
-        _ if has_other_ids => Err(Cause::Permanent("whose ids are of another type; load both with --string-ids")),
+        _ if has_other_ids => {
+            Err(Cause::Permanent("whose ids are of another type; load both with --string-ids"))
+        }
         None => Err(Cause::Unfinished),
         Some((_, End::Failed(_))) => Err(Cause::Permanent("which failed")),
         Some((_, End::Cancelled)) => Err(Cause::Permanent("which was cancelled")),

@@ -44,10 +44,11 @@ fn outputs_are_encoded_as_their_version_says() {
             Values::Keys(numbers().map(|number| number as i64).collect()).into(),
             Values::Reals(numbers().map(|number| number as f32).collect()).into(),
             PartColumn { present: Some(present), values: Values::Integers(integers.collect()) },
+            Values::Doubles(numbers().map(|number| number as f64 / 7.0).collect()).into(),
         ];
         for count in 0..=columns.len() {
             bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (3, 2, 1_642_743_594), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (3, 3, 0), "{ADVICE}");
 }

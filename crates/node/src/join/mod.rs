@@ -53,7 +53,8 @@ pub async fn join(run: &Run, graph: &LocalGraph, order: &Pass, routes: Routes) -
     for result in order.foreign.iter() {
         let wanted = wanted_columns(order, result.output, run.node.config.algorithms);
         let (empty, mut arrived) = join.fetch(result, &wanted, &index).await?;
-        let pieces = routes.iter().map(|route| (route.shard, arrived.remove(&route.shard).unwrap_or_default()));
+        let pieces =
+            routes.iter().map(|route| (route.shard, arrived.remove(&route.shard).unwrap_or_default()));
         joined.extend(run.node.workers.map(Vec::from_iter(pieces), |(shard, pieces)| {
             let vertices = graph.snapshot.shards[shard as usize].0 as usize;
             ((result.output, shard), Arc::new(line_up(result.output, vertices, &wanted, &empty, pieces)))
@@ -104,16 +105,23 @@ impl Join<'_> {
             let mut shards = Vec::new();
             for route in routes {
                 let (node, snapshot) = (&*self.run.node, &*self.graph.snapshot);
-                shards.push((route.shard, ShardColumns { node, snapshot, route, sharing: self.sharing }.ids().await?));
+                shards.push((
+                    route.shard,
+                    ShardColumns { node, snapshot, route, sharing: self.sharing }.ids().await?,
+                ));
             }
             let send = |(shard, ids): &(u32, Arc<Column>), outbox: &Outbox| {
                 let keys = keys_of(ids);
                 rows_by_owner(&keys, nodes).into_iter().enumerate().try_for_each(|(owner, rows)| {
-                    let entries = rows.iter().map(|&index| (keys[index as usize], Place { shard: *shard, index }));
+                    let entries =
+                        rows.iter().map(|&index| (keys[index as usize], Place { shard: *shard, index }));
                     outbox.send(owner, &Frame::default().bytes(&Unsorted::pack(entries)))
                 })
             };
-            shuffle(&mut self.rounds, &shards, send, |message| message.bytes().map(|entries| index.add(entries))).await?;
+            shuffle(&mut self.rounds, &shards, send, |message| {
+                message.bytes().map(|entries| index.add(entries))
+            })
+            .await?;
         }
         Ok(index.sorted(&self.run.node.workers))
     }
@@ -132,7 +140,8 @@ impl Join<'_> {
         for routes in in_turns(&routes, result.routes.len().div_ceil(nodes)) {
             let mut shards = Vec::new();
             for route in routes {
-                let shard = ShardColumns { node: &self.run.node, snapshot: &result.snapshot, route, sharing: false };
+                let shard =
+                    ShardColumns { node: &self.run.node, snapshot: &result.snapshot, route, sharing: false };
                 shards.push(read(&shard, result, wanted).await?);
             }
             // Every node is sent a message, even with no rows, and so learns the kinds of the columns.
@@ -140,17 +149,23 @@ impl Join<'_> {
                 let keys = keys_of(ids);
                 rows_by_owner(&keys, nodes).into_iter().enumerate().try_for_each(|(owner, rows)| {
                     let owners = rows.iter().map(|&row| keys[row as usize]).collect();
-                    outbox.send(owner, &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::default()))
+                    outbox.send(
+                        owner,
+                        &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::default()),
+                    )
                 })
             };
             let found = Mutex::new(Vec::new());
             let look_up = |message: &mut FrameReader| {
                 let Rows { owners, columns } = Rows::<Key>::take(message)?;
                 *empty.lock() = take(&columns, &[]);
-                let mut places = Vec::from_iter(owners.iter().zip(0..).filter_map(|(key, row)| Some((index.find(key)?, row))));
+                let mut places = Vec::from_iter(
+                    owners.iter().zip(0..).filter_map(|(key, row)| Some((index.find(key)?, row))),
+                );
                 places.sort_unstable();
                 for places in places.chunk_by(|(a, _), (b, _)| a.shard == b.shard) {
-                    let (owners, rows): (Vec<u32>, Vec<u32>) = places.iter().map(|&(place, row)| (place.index, row)).unzip();
+                    let (owners, rows): (Vec<u32>, Vec<u32>) =
+                        places.iter().map(|&(place, row)| (place.index, row)).unzip();
                     let rows = Rows { owners, columns: take(&columns, &rows) };
                     found.lock().push((places[0].0.shard, rows));
                 }
@@ -180,25 +195,41 @@ fn in_turns(routes: &[Route], most: usize) -> impl Iterator<Item = &[Route]> {
 }
 
 /// The ids of one shard's rows of a result, and its wanted columns as its user sees them.
-async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]) -> Result<(Column, Vec<Column>), Fault> {
+async fn read(
+    shard: &ShardColumns<'_>,
+    result: &ForeignResult,
+    wanted: &[usize],
+) -> Result<(Column, Vec<Column>), Fault> {
     let stored = shard.result(result.output).await?;
     let mut columns = Vec::new();
     for &at in wanted {
-        let column = stored.columns.get(at).ok_or_else(|| Fault::Unreadable("a result lacks a column".into()))?;
+        let column =
+            stored.columns.get(at).ok_or_else(|| Fault::Unreadable("a result lacks a column".into()))?;
         columns.push(directory::show(shard, &result.routes, column.clone(), Allowance::UNLIMITED).await?);
     }
     Ok((shard.ids().await?.filter(&stored.has_row), columns))
 }
 
 /// One shard's part of a result, from the pieces that have come. Columns that are not wanted stay empty.
-fn line_up(output: Object, vertices: usize, wanted: &[usize], empty: &[Column], pieces: Vec<Rows<u32>>) -> ShardResult {
+fn line_up(
+    output: Object,
+    vertices: usize,
+    wanted: &[usize],
+    empty: &[Column],
+    pieces: Vec<Rows<u32>>,
+) -> ShardResult {
     let mut rows = vec![None; vertices];
-    pieces.iter().flat_map(|piece| &piece.owners).zip(0..).for_each(|(&index, row)| rows[index as usize] = Some(row));
+    pieces
+        .iter()
+        .flat_map(|piece| &piece.owners)
+        .zip(0..)
+        .for_each(|(&index, row)| rows[index as usize] = Some(row));
     let unwanted = ResultColumn { column: Column::ints(Vec::new()), holds_keys: false };
     let mut columns = vec![unwanted; wanted.last().map_or(0, |last| last + 1)];
     for (number, (&at, empty)) in wanted.iter().zip(empty).enumerate() {
         let parts = Vec::from_iter(pieces.iter().map(|piece| piece.columns[number].clone()));
-        columns[at].column = Column::concat(empty.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
+        columns[at].column =
+            Column::concat(empty.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
     }
     ShardResult::new(output, Bitmap::matching(&rows, |row| row.is_some()), columns)
 }
@@ -215,7 +246,8 @@ impl<T: bytemuck::Pod> Rows<T> {
 
     fn take(message: &mut FrameReader) -> Result<Self, Error> {
         let owners = bytemuck::pod_collect_to_vec(message.bytes()?);
-        let columns = std::iter::from_fn(|| (!message.is_empty()).then(|| message.decoded(Column::decode_from)));
+        let columns =
+            std::iter::from_fn(|| (!message.is_empty()).then(|| message.decoded(Column::decode_from)));
         Ok(Self { owners, columns: columns.collect::<Result<_, _>>()? })
     }
 }
@@ -227,7 +259,11 @@ async fn shuffle<T: Sync>(
     send: impl Fn(&T, &Outbox) -> Result<(), Error> + Sync,
     receive: impl Fn(&mut FrameReader) -> Result<(), Error> + Sync,
 ) -> Result<(), Fault> {
-    let round = Shuffle { tasks: Tasks::new(items.len()), send: |task: usize, outbox: &Outbox| send(&items[task], outbox), receive };
+    let round = Shuffle {
+        tasks: Tasks::new(items.len()),
+        send: |task: usize, outbox: &Outbox| send(&items[task], outbox),
+        receive,
+    };
     rounds.run(&round).await.map_err(|error| match error {
         Error::Broken(broken) => broken.into(),
         other => Fault::Network(None, other.to_string()),
