@@ -45,7 +45,9 @@ fn wide_nulls(fixture: &Fixture) -> Result<PathBuf> {
 fn what_can_be_divided_is_loaded_and_what_cannot_is_refused_before_it_is_read() -> Result<()> {
     let fixture = Fixture::start(&format!("--nodes 2 --threads 4 --memory {LIMIT_MIB}MiB"))?;
     let edges = fixture.write("edges.csv", "1,2\n")?;
-    let load = |vertices| fixture.command("load g").path("--edges", &edges).path("--vertices", vertices);
+    let load = |vertices| {
+        fixture.command("load g --allow-unmatched").path("--edges", &edges).path("--vertices", vertices)
+    };
 
     let long = vec![b'x'; 60 << 20];
     for (what, path) in [

@@ -10,7 +10,7 @@ use crate::fixture::{BINARY, Fixture};
 fn every_path_of_a_repeated_table_flag_is_loaded() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let graph: Json = fixture
-        .command("load g")
+        .command("load g --allow-unmatched")
         .path("--edges", fixture.write("monday.csv", "src,dst\n1,2\n")?)
         .path("--edges", fixture.write("tuesday.csv", "src,dst\n3,4\n")?)
         .path("--vertices", fixture.write("old.csv", "id,risk\n5,0.5\n")?)

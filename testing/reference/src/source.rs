@@ -10,6 +10,7 @@ use crate::input::build;
 use crate::partial::build_within;
 
 /// Where a graph comes from.
+#[expect(clippy::large_enum_variant, reason = "a check has one, and none is kept in a list")]
 pub enum Source {
     /// Parquet or CSV tables.
     Files(phantom_tables::Input),
