@@ -28,8 +28,8 @@ bound exists only once something has overflowed, so other filters cost what they
 | Unmerged messages into a table | A hub holds all its neighbours' values, and a merging mirror's edges each cross the network |
 | **On the node that lists the edge** | Chosen. A record goes to each mirror once, and a vertex's own mirror sends back one total. An edge's own columns would never travel |
 
-The expression is cut into the largest parts that read one end, so `other.country = 'GB'` travels as a boolean. Text that meets text across an edge travels as a 64-bit hash.
-Among 6e10 edges, the chance of one false equality is 3e-9.
+The expression is cut into the largest parts that read one end, so `other.country = 'GB'` travels as a boolean. Text that meets text across an edge travels as itself up to 7 bytes, and else as a 63-bit hash.
+Among 6e10 edges, the chance of one false equality is 7e-9.
 
 `summary` finds each group's smallest id once, by a shuffle of one offer for each shard and key. After that it is the engine's `send_to` and `read`.
 Its keys have 128 bits, because 64 would collide among 3e9 groups. Sums carry their rounding error: 1e7 additions of 0.1 are otherwise off by 1.6e-10, and the error grows with the group.

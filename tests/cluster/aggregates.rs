@@ -22,6 +22,12 @@ fn aggregates_use_results_and_are_used_with_ids_of_either_type() -> Result<()> {
             "named": "count(other.region)",
         }}),
         json!({"algorithm": "cc", "uses": {"a": "around"}, "where": "coalesce(a.inside, 0) * a.named >= 2"}),
+        json!({"algorithm": "aggregate", "direction": "both", "where": "abs(age) > 5", "values": {
+            "older": "max(other.age - self.age)",
+            "near": "sum(other.region = self.region AND other.id <> self.id)",
+        }}),
+        json!({"algorithm": "summary", "by": "region", "values": {"risk": "sum(risk * age)"}}),
+        json!({"algorithm": "summary", "by": "age", "one_row": true, "values": {"known": "count(risk)"}}),
         // The text of these two is the same.
         json!({"algorithm": "summary", "uses": parts, "by": "c.id", "values": {"n": "count(*)"}}),
         json!({"algorithm": "summary", "uses": {"c": "around"}, "by": "c.id", "values": {"n": "count(*)"}}),

@@ -89,21 +89,19 @@ impl Sample {
             json!({"algorithm": "communities", "iterations": 4}),
             json!({"algorithm": "pagerank", "direction": "in"}),
             json!({"algorithm": "pagerank", "direction": "both", "iterations": 5}),
-            json!({"algorithm": "aggregate", "direction": "both", "values": {
-                "rows": "count(*)",
-                "risk": "avg(other.risk)",
-                "older": "max(other.age - self.age)",
-                "near": "sum(other.region = self.region AND other.id <> self.id)",
-            }}),
-            json!({"algorithm": "summary", "by": "region", "values": {"size": "count(*)", "risk": "sum(risk * age)"}}),
-            json!({"algorithm": "summary", "by": "age", "one_row": true, "values": {"known": "count(risk)"}}),
+            json!({"algorithm": "aggregate", "direction": "both", "values": {"n": "count(*)", "apart": "avg(other.id <> self.id)"}}),
+            json!({"algorithm": "summary", "by": "id", "values": {"n": "count(id)"}}),
         ];
         for (src, dst) in self.edges.iter().step_by(self.edges.len() / 2 + 1) {
             let far = &self.edges[self.edges.len() - 1].1;
+            let stop = match dst {
+                Id::Int(id) => format!("id = {id}"),
+                Id::Text(id) => format!("id = '{}'", id.replace('\'', "''")),
+            };
             jobs.extend([
                 json!({"algorithm": "cycles", "sources": [src, dst], "max_length": 10}),
                 json!({"algorithm": "cycles", "sources": [src, dst], "max_length": 6, "members": true}),
-                json!({"algorithm": "bfs", "sources": [src, far], "missing_sources": "skip", "stop_where": "abs(age) > 50"}),
+                json!({"algorithm": "bfs", "sources": [src, far], "missing_sources": "skip", "stop_where": stop}),
                 json!({"algorithm": "bfs", "sources": [src]}),
                 json!({"algorithm": "bfs", "sources": [src], "direction": "both", "paths": true}),
                 json!({"algorithm": "bfs", "sources": [src], "max_depth": 0}),

@@ -70,6 +70,13 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "degree"}),
         json!({"algorithm": "triangles"}),
         json!({"algorithm": "cycles", "max_length": 3, "sources": sources}),
+        json!({"algorithm": "cycles", "max_length": 3, "sources": sources, "members": true}),
+        json!({"algorithm": "bfs", "sources": [0], "direction": "both", "stop_where": "bucket < 2"}),
+        json!({"algorithm": "pagerank", "iterations": 3, "direction": "in"}),
+        json!({"algorithm": "pagerank", "iterations": 3, "direction": "both"}),
+        json!({"algorithm": "aggregate", "direction": "both", "values": {"a": "avg(other.id)", "b": "max(other.id / self.id)"}}),
+        json!({"algorithm": "summary", "by": "id", "values": {"a": "avg(id)", "b": "max(id / 7)"}}),
+        json!({"algorithm": "summary", "by": "bucket", "one_row": true, "values": {"n": "count(*)"}}),
     ];
     let named = |mut job: serde_json::Value| {
         job["name"] = "measured".into();

@@ -5,7 +5,7 @@
 //! travel, and a [`Combiner`] evaluates the rest of the expression from the records of both ends.
 //!
 //! If all of the expression reads one end, the record is that one [`Number`]. Otherwise it is a word of [flags](NULL), and
-//! then a word for each term. Text is a 64-bit hash there, and a decimal is its nearest float.
+//! then a word for each term. Text is [`packed`] there, and a decimal is its nearest float.
 
 use std::collections::BTreeSet;
 
@@ -227,14 +227,14 @@ impl Recorder {
                     let record = &mut words[index as usize * width..][..width];
                     let value = computed.column.get(row);
                     if self.is_key {
-                        record.copy_from_slice(&packed(value));
+                        record.copy_from_slice(&packed::<2>(value));
                         continue;
                     }
                     let has_overflowed = computed.overflowed.as_ref().is_some_and(|rows| rows.value(row));
                     let flags =
                         NULL * u64::from(value == Value::Null) + OVERFLOWED * u64::from(has_overflowed);
                     record[0] |= flags << (2 * position);
-                    record[1 + position] = packed(value)[0];
+                    record[1 + position] = packed::<1>(value)[0];
                 }
             }
         }
@@ -242,18 +242,27 @@ impl Recorder {
     }
 }
 
-/// A value as a key. The first word tells values of one kind apart, and with the second it does so among billions.
-fn packed(value: Value) -> [u64; 2] {
+/// A value in `N` words, which are equal only for equal values of one kind. Two words are never [`Measured::NO_KEY`] unless
+/// it is NULL. Text that is too long for them is hashed.
+#[inline]
+fn packed<const N: usize>(value: Value) -> [u64; N] {
+    let mut words = [1; N];
     match value {
-        Value::Null => Measured::NO_KEY,
-        Value::Int(number) => [number as u64, 1],
-        Value::Float(number) => [number.to_bits(), 1],
+        Value::Null => words = [0; N],
+        Value::Int(number) => words[0] = number as u64,
+        Value::Float(number) => words[0] = number.to_bits(),
+        Value::String(text) if text.len() < 8 * N => {
+            let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+            words = std::array::from_fn(|at| text.chunks(8).nth(at).map_or(0, word));
+            words[N - 1] |= (1 + text.len() as u64) << 56;
+        }
         Value::String(text) => {
             let hash = blake3::hash(text);
-            let word = |at: usize| u64::from_le_bytes(hash.as_bytes().as_chunks().0[at]);
-            [word(0), word(1) | 1]
+            words = std::array::from_fn(|at| u64::from_le_bytes(hash.as_bytes().as_chunks().0[at]));
+            words[N - 1] |= 1 << 63;
         }
     }
+    words
 }
 
 /// A value that is no number can only be counted, and stands as 0.

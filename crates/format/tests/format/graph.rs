@@ -128,7 +128,7 @@ proptest! {
 
 #[test]
 fn a_column_is_shown_with_its_nulls_in_their_rows() {
-    let part = Part { rows: Bitmap::ones(4), columns: vec![column(&[3, -5, 6, 1 << 40], 4)] };
+    let part = Part { rows: Bitmap::ones(4), columns: vec![column(&[3, -5, 6, 1 << 40], 5)] };
     let (_, columns) = part.into_columns();
     let expected = [Value::Null, Value::Int(-5), Value::Null, Value::Int(1 << 40)];
     assert!(columns[0].column.iter().eq(expected));
