@@ -55,6 +55,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Versions, a catalogue that heals, and backups](versions-and-backups.md)
 - [A job that crashes its nodes](crashes.md)
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
+- [Grants, and loads that can be repeated](grants.md)
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Groups: moving the graph instead of the messages](groups.md)
 - [Dealing work by what the night measures](dealing.md), in place of the forecast

@@ -1,4 +1,4 @@
-"""A hostile user, who has an ordinary token and uses only the API. Each attack is made by a new such user.
+"""A hostile user, who has an ordinary token and a grant, and uses only the API. Each attack is by a new one.
 
 Phantom may accept an absurd request or refuse it. What the checker demands is that nobody else is harmed.
 """
@@ -40,6 +40,7 @@ class Attacker:
         self.operator = target.workload.client
         self.name = target.workload.new_name(HOSTILE)
         token = self.operator.insist("POST", f"/v1/tokens/{self.name}").json()["token"]
+        self.operator.insist("POST", "/v1/grants", {"pattern": "*", "user": self.name})
         self.client = self.operator.with_token(token)
         self.graph = target.workload.datasets[0].name
 

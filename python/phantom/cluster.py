@@ -51,6 +51,7 @@ class Cluster:
         A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
         or a list of any of these. `edges` may also be a NetworkX graph.
         The other arguments are the flags of `phantom load`.
+        If the name is taken, it succeeds only if the same unchanged files and flags made that snapshot.
         """
         if not isinstance(edge_where, str | None):
             # False, or a list with nothing in it, would leave the flag out and load every edge.
@@ -95,16 +96,16 @@ class Cluster:
     ) -> Batch:
         """As `Graph.submit`, to a snapshot that may still be loading.
 
-        If there is none of that name, it waits `await_load` seconds for a load to begin.
+        With `await_load` it runs only on a load that is running, or that succeeds within so many seconds
+        before or after this call.
         `loaded_by` is as for `graph`.
         """
         flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
-        return _submit(
-            self._command, graph, jobs, {**flags, "await_load": f"{await_load}s", "loaded_by": loaded_by}
-        )
+        patience = f"{await_load}s" if await_load else None
+        return _submit(self._command, graph, jobs, {**flags, "await_load": patience, "loaded_by": loaded_by})
 
     def graphs(self) -> dict[str, Graph]:
-        """Every snapshot, by name."""
+        """Every snapshot that the token may use, by name."""
         return {graph["name"]: Graph._from_json(self._command, graph) for graph in self._command("graphs")}
 
     def graph(self, name: str, *, loaded_by: str | None = None) -> Graph:
@@ -134,6 +135,24 @@ class Cluster:
         Each node's `slow` is None, or why work is being kept from it although it is up.
         """
         return dict(self._command("status"))
+
+    def grant(self, pattern: str, user: str, *, except_: str | Iterable[str] = ()) -> dict[str, Any]:
+        """Lets `user` run jobs on the snapshots whose names match a glob, now or later.
+
+        It does not open the columns in `except_`. Anyone but the operator grants only what they loaded.
+        """
+        columns = [except_] if isinstance(except_, str) else list(except_)
+        if any("," in column for column in columns):
+            raise InvalidInput("give `except_` as a list of columns, with no comma in any")
+        return dict(self._command("grant", pattern, user=user, **{"except": columns}))
+
+    def revoke(self, pattern: str, user: str) -> None:
+        """Ends the grant with exactly this pattern, and fails the jobs that needed it. Results stay."""
+        self._command("revoke", pattern, user=user)
+
+    def grants(self) -> list[dict[str, Any]]:
+        """The grants that the token's user has given or been given. The operator gets all."""
+        return list(self._command("grants"))
 
     def quotas(self) -> list[dict[str, Any]]:
         """The token's `limits` and how much is `used`. The operator gets the default, then every user's."""

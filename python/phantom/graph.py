@@ -33,7 +33,11 @@ class Graph:
     repeated_edges: int
     self_loops: int
     columns: Mapping[str, str]
-    """Each vertex property's kind, by name."""
+    """The kind of each vertex property that the token may read, by name."""
+    loaded_at: int | None
+    """When its load ended, in milliseconds since 1970."""
+    source: Mapping[str, Any] | None = field(repr=False, compare=False)
+    """The paths and flags that made it. Only its loader and the operator are told."""
     _command: Command = field(repr=False, compare=False)
     _load_seconds: float = field(repr=False, compare=False)
     """It tells this snapshot from a later one of the same name."""
@@ -43,6 +47,7 @@ class Graph:
     def _from_json(cls, command: Command, graph: Mapping[str, Any]) -> Graph:
         columns = {column["name"]: column["kind"] for column in graph["columns"]}
         counts = {name: graph[name] for name in ("vertices", "edges", "repeated_edges", "self_loops")}
+        counts |= {name: graph[name] for name in ("loaded_at", "source")}
         return cls(
             graph["name"], columns=columns, _command=command, _load_seconds=graph["load_seconds"], **counts
         )
@@ -186,8 +191,8 @@ class Graph:
 
     def _raise_if_replaced(self) -> None:
         for graph in self._command("graphs"):
-            now = Graph._from_json(self._command, graph)
-            if now.name == self.name and (now != self or now._load_seconds != self._load_seconds):
+            is_same = (graph["loaded_at"], graph["load_seconds"]) == (self.loaded_at, self._load_seconds)
+            if graph["name"] == self.name and not is_same:
                 raise NotFound(f"this snapshot was removed; `cluster.graph({self.name!r})` gives the new one")
 
     def _run(self, algorithm: str, **fields: Any) -> Job:

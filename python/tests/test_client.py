@@ -178,6 +178,7 @@ def test_a_user_connects_by_url_and_is_held_to_their_rights(cluster, known, tmp_
     issue = [binary(), "--json", "--cluster", cluster.dir, "token", "issue", "ann"]
     issued = json.loads(subprocess.check_output(issue))
     remote = phantom.connect(cluster.status()["coordinators"][0]["url"], token=issued["token"])
+    cluster.grant("known", "ann")
     assert remote.graph("known").cc().to_arrow().num_rows == 300
     with pytest.raises(phantom.InvalidInput, match="staging="):
         remote.load("mine", EDGES)

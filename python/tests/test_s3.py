@@ -349,6 +349,8 @@ def test_a_prefix_in_an_export_root_belongs_to_the_first_user_who_exports_into_i
     Command()("up", dir=tmp_path, nodes=2, threads=1, export_root="s3://graphs/shared/")
     with phantom.local(nodes=2, dir=tmp_path) as cluster:
         cluster.load("g", "s3://graphs/small.csv")
+        for user in "owner@bank", "intruder":
+            cluster.grant("g", user)
         tokens = [cluster._command("token issue", user)["token"] for user in ("owner@bank", "intruder")]
         owner, intruder = (phantom.connect(tmp_path, token=token).graph("g").cc() for token in tokens)
         for _ in range(2):

@@ -86,6 +86,7 @@ impl Args {
                 key,
                 graph,
                 loaded_by: None,
+                loaded_within: None,
                 jobs,
                 checkpoint_every: None,
                 no_sharing: false,

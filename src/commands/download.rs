@@ -31,7 +31,7 @@ pub fn local_destination(text: &str) -> Result<PathBuf> {
 /// has the same bytes, so nothing of the command may be.
 pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
     let JobStatus { id, name, graph, submitted_at, .. } = job;
-    let RowsRequest { top, ids, path_to, with } = rows;
+    let RowsRequest { top, ids, path_to, with, user: _ } = rows;
     let mut label = json!({ "job": id, "name": name, "graph": graph, "submitted_at": submitted_at, "with": with, "top": top });
     if ids.is_some() || path_to.is_some() {
         label["ids"] = json!(ids);

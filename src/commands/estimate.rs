@@ -39,7 +39,7 @@ impl Args {
         let Self { graph, vertices, edges, nodes, mirroring, jobs } = self;
         let jobs =
             jobs.as_deref().map(BatchFile::read).transpose()?.map(|file| file.jobs()).unwrap_or_default();
-        let request = EstimateRequest { graph, vertices, edges, nodes, mirroring, jobs };
+        let request = EstimateRequest { graph, vertices, edges, nodes, mirroring, jobs, user: None };
         let estimate = match request.graph {
             Some(_) => target.connect()?.estimate(&request).await?,
             None => phantom_coordinator::estimate(request, algorithms)?,

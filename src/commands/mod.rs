@@ -13,6 +13,7 @@ pub mod download;
 pub mod estimate;
 pub mod export;
 pub mod generate;
+pub mod grants;
 mod job_folders;
 pub mod jobs;
 pub mod load;

@@ -46,6 +46,7 @@ impl Args {
         let Self { id, out, top, ids, whole_ids, path_to, with } = self;
         let ids: Vec<_> = ids.into_iter().chain(whole_ids).map(Into::into).collect();
         let request = RowsRequest {
+            user: None,
             top,
             ids: (!ids.is_empty()).then_some(ids),
             path_to: path_to.map(Into::into),

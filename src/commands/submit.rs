@@ -50,27 +50,37 @@ pub struct Args {
     /// Any text; submitting again with the same key joins the first batch instead of running another
     #[arg(long)]
     key: Option<String>,
-    /// If there is no such snapshot yet, wait this long for its load to begin, such as 1m
+    /// Run only on a load that is running, or that succeeds within this time before or after now, such as 1m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     await_load: Option<Duration>,
 }
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
+        let start = Instant::now();
         let file = BatchFile::read(&self.file)?;
         let may_be_repeat = self.key.is_some();
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
         let Self { graph, loaded_by, checkpoint_every, no_sharing, groups, .. } = self;
-        let submission =
-            Submission { key, graph, loaded_by, jobs, checkpoint_every, no_sharing, groups, user: None };
+        let submission = Submission {
+            key,
+            graph,
+            loaded_by,
+            loaded_within: self.await_load.map(millis),
+            jobs,
+            checkpoint_every,
+            no_sharing,
+            groups,
+            user: None,
+        };
         let folders = self.out.as_deref().map(JobFolders);
         if let Some(folders) = folders {
             folders.prepare(file.names()).await?;
         }
         let mut batch = match (client.submit(&submission).await, self.await_load) {
             (Err(error), Some(patience)) if may_await_load(&error) && !patience.is_zero() => {
-                let accepted = await_load(client, &submission, patience);
+                let accepted = await_load(client, submission, start, patience);
                 match folders.filter(|_| !may_be_repeat) {
                     Some(folders) => folders.empty_pending(accepted, file.names(), console).await?,
                     None => accepted.await?,
@@ -116,21 +126,37 @@ fn warn_of_unconverged_jobs(batch: &Batch, console: &Console) {
 
 /// Whether a batch that is refused so may be accepted once a load has begun.
 fn may_await_load(error: &phantom_api::Error) -> bool {
-    (error.kind == ErrorKind::NotFound && !error.message.contains(phantom_api::BATCH_REMOVED))
-        || (error.kind == ErrorKind::Conflict && error.message.contains(phantom_api::NOT_YOURS))
+    let says = |words| error.message.contains(words);
+    match error.kind {
+        ErrorKind::NotFound => !says(phantom_api::BATCH_REMOVED),
+        ErrorKind::Conflict => says(phantom_api::NOT_YOURS) || says(phantom_api::NOT_LOADED_LATELY),
+        _ => false,
+    }
 }
 
-/// Submits a batch, and tries again for so much `patience` while the cluster has not heard of its snapshot.
-async fn await_load(client: &Client, submission: &Submission, patience: Duration) -> Result<Batch> {
-    let start = Instant::now();
+/// Submits a batch until a load has begun, or has succeeded since `patience` before the `start`. The last try is sent
+/// `patience` after that start or later, however long the cluster took over the others.
+async fn await_load(
+    client: &Client,
+    mut submission: Submission,
+    start: Instant,
+    patience: Duration,
+) -> Result<Batch> {
     loop {
-        match client.submit(submission).await {
-            Err(error) if may_await_load(&error) && start.elapsed() < patience => {
-                tokio::time::sleep(LOAD_POLL.max(start.elapsed() / 10)).await;
+        let waited = start.elapsed();
+        submission.loaded_within = Some(millis(patience.saturating_add(waited)));
+        match client.submit(&submission).await {
+            Err(error) if may_await_load(&error) && waited < patience => {
+                let left = patience.saturating_sub(start.elapsed());
+                tokio::time::sleep(LOAD_POLL.max(waited / 10).min(left)).await;
             }
             outcome => return Ok(outcome?),
         }
     }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 /// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done.

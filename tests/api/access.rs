@@ -21,6 +21,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
         "/v1/exports" => json!({"key": "k", "jobs": [id], "to": site.path("exports/bob")}),
         "/v1/jobs/{id}/rows" => json!({"top": 1}),
         "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
+        "/v1/grants" | "/v1/grants/revoke" => json!({"pattern": "g", "user": "cat"}),
         _ => json!({"graph": "g"}),
     };
     let path = path.replace("{id}", &id.to_string()).replace("{node}", "node-0");
@@ -62,6 +63,10 @@ fn every_route_keeps_one_user_from_what_is_anothers() -> Result<()> {
         "GET /v1/loads",
         "GET /v1/quotas",
         "POST /v1/estimate",
+        // These reach only the caller's own snapshots and grants.
+        "GET /v1/grants",
+        "POST /v1/grants",
+        "POST /v1/grants/revoke",
     ];
     let site = Site::start("")?;
     for (method, route, _) in routes(&site.openapi()?) {

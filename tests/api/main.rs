@@ -3,6 +3,7 @@
 mod access;
 mod bounds;
 mod fuzz;
+mod grants;
 mod limits;
 mod operations;
 mod repeats;

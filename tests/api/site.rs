@@ -27,7 +27,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// Users may load from `open/`, which holds `edges.csv`; it is loaded as `g`. They may export to `exports/`.
+    /// Both users are granted every snapshot. They may load from `open/`, which holds `edges.csv`; it is loaded as `g`. They may export to `exports/`.
     pub fn start(flags: &str) -> Result<Self> {
         let folder = TempDir::new()?;
         let path = |name| folder.path().join(name);
@@ -43,6 +43,9 @@ impl Site {
             |user| anyhow::Ok(cluster.command("token issue").arg(user).succeed()?.stdout.trim().to_owned());
         let ann = issue("ann")?;
         let bob = issue("bob")?;
+        for user in ["ann", "bob"] {
+            cluster.command("grant * --user").arg(user).succeed()?;
+        }
         cluster.command("load g").path("--edges", path("open/edges.csv")).succeed()?;
         let submit = cluster.command("submit g --wait").arg(path("jobs.jsonl")).env("PHANTOM_TOKEN", &ann);
         let mut job = submit.json::<Value>()?["jobs"][0].take();

@@ -120,6 +120,7 @@ fn several_users_download_long_ids_at_once_within_a_low_limit() -> Result<()> {
     for (job, user) in (1..).zip(["ann", "bob", "eve"]) {
         let issued: Json = fixture.command("token issue").arg(user).json()?;
         let token = issued["token"].as_str().context("no token was issued")?;
+        fixture.command("grant g --user").arg(user).succeed()?;
         let degrees = json!({"name": user, "algorithm": "degree"});
         fixture.submit("g", &[degrees])?.arg("--wait").env("PHANTOM_TOKEN", token).succeed()?;
         let download = fixture.command(&format!("result {job}")).path("--out", fixture.path(user));

@@ -86,6 +86,18 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Builds without grants let every user in, and later fixtures have a grant that does.
+fn check_analyst_may_use_every_snapshot(cluster: &Cluster) -> Result<()> {
+    let grants: Vec<Json> = cluster.command("grants").json()?;
+    ensure!(grants.iter().any(|grant| grant["user"] == "analyst" && grant["pattern"] == "*"), "{grants:?}");
+    // Nobody has the stored token, so it is replaced.
+    let token = cluster.command("token issue analyst").succeed()?.stdout;
+    let graphs: Vec<Json> = cluster.command("graphs").env("PHANTOM_TOKEN", token.trim()).json()?;
+    let has_columns = |graph: &Json| graph["columns"].as_array().is_some_and(|columns| columns.len() == 4);
+    ensure!(graphs.iter().filter(|graph| has_columns(graph)).count() >= 2, "{graphs:?}");
+    Ok(())
+}
+
 fn await_job(cluster: &Cluster, name: &str, is_ready: impl Fn(&JobStatus) -> bool) -> Result<JobStatus> {
     eventually(|| {
         let job = cluster.jobs()?.into_iter().find(|job| job.name == name).context("the job is gone")?;
@@ -107,6 +119,7 @@ fn check_opens(root: &Path) -> Result<()> {
     await_job(&cluster, "queued", |job| job.state == "done")?;
     await_job(&cluster, "bad", |job| job.state == "failed")?;
     ensure!(cluster.command("token list").json::<Vec<String>>()? == ["analyst"]);
+    check_analyst_may_use_every_snapshot(&cluster)?;
     check_snapshots_and_results(root, &cluster)?;
 
     // What was written on top of the old data must open too, and so must the old build's backup.

@@ -173,6 +173,14 @@ pub struct Graph {
     pub bytes: u64,
     /// How long it took to load.
     pub load_seconds: f64,
+    /// When its load ended, in milliseconds since 1970. Earlier releases did not record it.
+    #[serde(default)]
+    pub loaded_at: Option<u64>,
+    /// The paths and flags that made it, as the `source` of its load. Only its loader and the operator are shown it. In one
+    /// of over 64 KiB, long lists and texts are cut short with `…`.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub source: Option<serde_json::Value>,
     /// Whether both copies of some shard are gone, so that it must be loaded again.
     pub lost: bool,
 }
@@ -203,6 +211,9 @@ pub struct EstimateRequest {
     /// Jobs, as in a batch file; by default bfs, cc, kcore, pagerank and betweenness. The largest is estimated.
     #[schema(value_type = Vec<Object>)]
     pub jobs: Vec<serde_json::Value>,
+    /// Who asks, unless it is the operator. The server sets it.
+    #[serde(skip)]
+    pub user: Option<String>,
 }
 
 /// One node's predicted memory, in bytes.

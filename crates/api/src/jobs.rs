@@ -42,6 +42,8 @@ id! {
 
 /// What the refusal of a batch says if some other user has the snapshot's name. The operator's load may yet take it.
 pub const NOT_YOURS: &str = "not by you or the operator";
+/// What the refusal of a batch says if its snapshot is older than [`Submission::loaded_within`]. A load may yet come.
+pub const NOT_LOADED_LATELY: &str = "has not been loaded lately";
 /// What a repeated submission is told if its batch is gone. Unlike a missing snapshot, that is no reason to submit it again.
 pub const BATCH_REMOVED: &str = "was accepted, and has been removed";
 
@@ -57,6 +59,10 @@ pub struct Submission {
     /// the operator or the submitter loaded it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
+    /// Refuses the batch unless the snapshot is being loaded, or a load of it has succeeded within so many milliseconds.
+    /// A repeated load counts, if it was the loader's or the submitter's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loaded_within: Option<u64>,
     /// The lines of a batch file: objects, each with a `name` of its own.
     #[schema(value_type = Vec<Object>)]
     pub jobs: Vec<serde_json::Value>,

@@ -36,7 +36,8 @@ pub use rows::*;
 
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///
-/// It trusts its caller: the server has already decided who may do what. Any call's future may be dropped
+/// The server has already decided who is calling, and whose a job is. A call that is given a user decides what that user
+/// may read of a snapshot; with none it is the operator's. Any call's future may be dropped
 /// at any await, and a call whose answer was lost may be repeated.
 #[async_trait]
 pub trait Service: Send + Sync {
@@ -54,7 +55,8 @@ pub trait Service: Send + Sync {
     async fn backup(&self) -> Result<Bytes>;
 
     /// Starts a load, or joins the one with the same key, and waits at most `timeout` for its end.
-    /// A failed load is an error and leaves nothing behind.
+    /// A failed load is an error and leaves nothing behind. A name that is taken is refused, unless the same
+    /// input and flags made that snapshot or are making it.
     async fn load(&self, request: LoadRequest, timeout: Duration) -> Result<Load>;
 
     /// How this command's load came out, if it has. It touches no path, so it can be asked before a client is told to wait
@@ -81,8 +83,8 @@ pub trait Service: Send + Sync {
     /// must be that user's.
     async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()>;
 
-    /// The snapshots that have been loaded.
-    async fn graphs(&self) -> Result<Vec<Graph>>;
+    /// The snapshots that have been loaded, as far as `user` may know of them.
+    async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>>;
 
     /// Removes a snapshot, which must be `user`'s if one is given. Results computed on it stay readable.
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()>;
@@ -126,13 +128,13 @@ pub trait Service: Send + Sync {
     /// Queues again, under the same id, a job that failed, was cancelled or lost its output. Any other stays as it is.
     ///
     /// So does one whose [`ended_at`](JobStatus::ended_at) is not the one given: it has been run again already.
-    async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus>;
+    async fn rerun(&self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<JobStatus>;
 
     /// Forgets a job that has ended, and deletes its output.
     async fn remove_job(&self, id: JobId) -> Result<()>;
 
     /// Where a done job's output is, together with the named vertex columns.
-    async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest>;
+    async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest>;
 
     /// A few rows of a done job's result. If they take more than [`MAX_ROWS_BYTES`] it is [`ErrorKind::Refused`].
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows>;
@@ -182,6 +184,15 @@ pub trait Service: Send + Sync {
 
     /// Forgets a user's token durably.
     async fn revoke_token(&self, user: &str) -> Result<()>;
+
+    /// The grants that `user` has given or been given.
+    async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>>;
+
+    /// Stores a grant durably, replacing any with the same giver, user and pattern.
+    async fn grant(&self, grant: Grant) -> Result<()>;
+
+    /// Ends a grant of the `caller`'s durably, and fails the jobs that needed it.
+    async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()>;
 }
 
 /// What a node does for clients: it hands out the blobs that a [`Manifest`] names.

@@ -16,6 +16,9 @@ pub struct RowsRequest {
     pub path_to: Option<Value>,
     /// Vertex columns to add.
     pub with: Vec<String>,
+    /// Who asks, unless it is the operator. The server sets it.
+    #[serde(skip)]
+    pub user: Option<String>,
 }
 
 /// Some rows, column by column.

@@ -251,6 +251,21 @@ impl Client {
         self.delete(&format!("/v1/tokens/{}", escape(user))).await
     }
 
+    /// The grants that the caller has given or been given. The operator gets all.
+    pub async fn grants(&self) -> Result<Vec<Grant>> {
+        self.get("/v1/grants").await
+    }
+
+    /// Lets a user run jobs on some snapshots.
+    pub async fn grant(&self, grant: &Grant) -> Result<Grant> {
+        self.post("/v1/grants", grant).await
+    }
+
+    /// Ends a grant.
+    pub async fn revoke(&self, revocation: &Revocation) -> Result<()> {
+        self.post("/v1/grants/revoke", revocation).await
+    }
+
     /// Learns the other coordinators' URLs before long work, in case this client was given only the leader's.
     async fn learn_standbys(&self) -> Result<()> {
         self.status().await.map(drop)

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `service`, `exporter`, `rows`, `retention`, `sessions`, `stores`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, calls that test a mount or a bucket, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
-//! | `queries` | the state as clients see it |
+//! | `queries`, `rights` | the state as clients see it, and what each user may read of a snapshot |
 //! | `activity` | how busy the cluster has been, and each batch's timeline |
 //! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
 //! | `runs` | attempts, with one life cycle for every kind; the layouts on the nodes; each node's memory |
@@ -15,7 +15,7 @@
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
 //! | `witnesses`, `keepers` | which nodes have written down how far the catalogue has come, and which keep its latest writes |
-//! | `tables` | the catalogue's snapshots, jobs, tokens, quotas and receipts |
+//! | `tables` | the catalogue's snapshots, jobs, tokens, grants, quotas and receipts |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
@@ -33,10 +33,12 @@ mod job_line;
 mod keepers;
 mod leader;
 mod membership;
+mod origin;
 mod placement;
 mod queries;
 mod replication;
 mod retention;
+mod rights;
 mod rows;
 mod runs;
 mod scheduler;

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use phantom_api::{
     Batch, BatchId, BatchReport, Command, Error, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest,
-    Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
-    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
+    Grant, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment,
+    Quota, QuotaChange, Result, Revocation, Rows, RowsRequest, Service, Source, Status, Submission, Target,
+    Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
@@ -122,13 +123,24 @@ impl Coordinator {
                 Ok(planned) => planned.map_err(invalid)?,
                 Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
             };
-            leadership.act(|cluster| cluster.begin_load(&request, planned, mirroring.unwrap_or_default()))?;
+            let take =
+                |cluster: &mut Cluster| cluster.take_load(&request, planned, mirroring.unwrap_or_default());
+            if let Some(graph) = leadership.ask(take).await? {
+                return Ok(Load::Done { graph });
+            }
         }
         let is_loading =
             |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
         leadership.wait(patience, |view| !is_loading(view)).await;
-        let removed = || snapshots::removed_again(&request.load.name);
-        leadership.query(|view, _| snapshots::load_status(view, &request)?.ok_or_else(removed)).await
+        let status = |view: View, _: &_| match snapshots::load_status(view, &request)? {
+            Some(status) => Ok(status),
+            // It has followed another's load and has no receipt. Its next try is a repeat of the snapshot.
+            None if view.tables.snapshots.named(&request.load.name).is_ok() => {
+                Ok(Load::Loading { progress: 1.0, waiting: None })
+            }
+            None => Err(snapshots::removed_again(&request.load.name)),
+        };
+        leadership.query(status).await
     }
 
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
@@ -231,8 +243,8 @@ impl Service for Coordinator {
         self.change_once(Subject::Removal, |cluster| cluster.cancel_load(name, user)).await
     }
 
-    async fn graphs(&self) -> Result<Vec<Graph>> {
-        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view))).await
+    async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>> {
+        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view, user))).await
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
@@ -240,8 +252,10 @@ impl Service for Coordinator {
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
-        let (nodes, graph) =
-            self.leadership()?.query(|view, _| snapshots::sizing_of(view, request.graph.as_deref())).await?;
+        let (nodes, graph) = self
+            .leadership()?
+            .query(|view, _| snapshots::sizing_of(view, request.graph.as_deref(), request.user.as_deref()))
+            .await?;
         let algorithms = self.algorithms;
         self.workers.blocking(move || sizing::estimate_on(request, graph, nodes, algorithms)).await
     }
@@ -253,7 +267,7 @@ impl Service for Coordinator {
         let used = admission::ids_used_by(&request);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
         let algorithms = self.algorithms;
-        let check = move || admission::check_batch(request, snapshot.as_deref(), &earlier, algorithms);
+        let check = move || admission::check_granted_batch(request, snapshot, &earlier, algorithms);
         let checked = match self.workers.blocking(check).await {
             Ok(checked) => checked,
             Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
@@ -292,18 +306,17 @@ impl Service for Coordinator {
         self.leadership()?.change(cancel).await
     }
 
-    async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus> {
+    async fn rerun(&self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<JobStatus> {
         let leadership = self.leadership()?;
-        if let Some((line, uses, snapshot)) =
-            leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at)).await?
+        if let Some(rerun) = leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at, user)).await?
         {
-            let checked_on = snapshot.id;
             let algorithms = self.algorithms;
-            let turn = if line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
+            let turn =
+                if rerun.line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
             // The thread keeps the turn, because it goes on even if the client hangs up.
-            let check = move || (admission::check_job(&line, &uses, &snapshot, algorithms), turn);
-            let (verdict, _turn) = self.workers.blocking(check).await;
-            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, checked_on, verdict)).await?;
+            let check = move || (rerun.verdict(algorithms), rerun, turn);
+            let (verdict, rerun, _turn) = self.workers.blocking(check).await;
+            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict)).await?;
         }
         self.job(id).await
     }
@@ -312,15 +325,15 @@ impl Service for Coordinator {
         self.change_once(Subject::Job(id), |cluster| cluster.remove_job(id)).await
     }
 
-    async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
+    async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
-        self.leadership()?.query(|view, _| results::manifest(view, id, columns, with)).await
+        self.leadership()?.query(|view, _| results::manifest(view, id, columns, with, user)).await
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
         let columns = self.columns_of(id).await?;
         let locate = |view: View, _: &_| {
-            let result = results::stored(view, id, columns, &request.with)?;
+            let result = results::stored(view, id, columns, &request.with, request.user.as_deref())?;
             let snapshot = result.snapshot.id;
             let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))
@@ -414,5 +427,19 @@ impl Service for Coordinator {
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
         self.change_tokens(|cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
+    }
+
+    async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>> {
+        self.leadership()?.query(|view, _| Ok(users::grants(view, user))).await
+    }
+
+    async fn grant(&self, grant: Grant) -> Result<()> {
+        self.change_tokens(|cluster| cluster.grant(grant).map(|()| String::new())).await.map(drop)
+    }
+
+    async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {
+        self.change_tokens(|cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
+            .await
+            .map(drop)
     }
 }

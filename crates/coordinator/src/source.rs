@@ -8,6 +8,7 @@ use phantom_ingest::Source;
 use phantom_tables::{Input, READERS_VERSION};
 
 use crate::fingerprint::Fingerprint;
+use crate::origin::Asked;
 use crate::tables::Ticket;
 
 /// The names of a snapshot's properties are in the catalogue and in every list of snapshots, so they are bounded.
@@ -35,11 +36,12 @@ pub struct Planned {
     pub fingerprint: Fingerprint,
     /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
     pub former_fingerprint: Fingerprint,
+    pub asked: Asked,
 }
 
 impl Planned {
     /// The next leader may be on another machine, or of another release, and must know the input again.
-    fn new(source: Source, missing_header: Option<&str>) -> Self {
+    fn new(source: Source, missing_header: Option<&str>, asked: Asked) -> Self {
         let (fingerprint, former_fingerprint) = match &source {
             Source::Files(plan) => (
                 Fingerprint::of(&(plan.identity(), missing_header)).read_by(READERS_VERSION),
@@ -47,12 +49,13 @@ impl Planned {
             ),
             other => (Fingerprint::of(other), Fingerprint::of(other)),
         };
-        Self { source: Arc::new(source), fingerprint, former_fingerprint }
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked }
     }
 }
 
 /// Blocks on files, or on S3.
 pub fn plan(source: api::Source) -> Result<Planned, String> {
+    let asked = Asked::new(&source);
     let mut missing_header = None;
     let source = match source {
         api::Source::Files(files) => {
@@ -70,7 +73,7 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
-    Ok(Planned::new(source, missing_header.as_deref()))
+    Ok(Planned::new(source, missing_header.as_deref(), asked))
 }
 
 /// The generator that a client asked for.
@@ -124,15 +127,16 @@ mod tests {
         std::fs::write(file.path(), "src,dst\n1,2\n").unwrap();
         let path = file.path().display().to_string();
         let files = Files { edges: vec![path.clone()], ..Files::default() };
+        let asked = Asked::new(&api::Source::Files(files.clone()));
         let mut plan = input(files).unwrap().plan().unwrap();
         let identity = json!(plan.identity());
         let version = &identity[0][0][0][2];
         let table = json!([[["src", "integer"], ["dst", "integer"]], null, []]);
         assert_eq!(identity, json!([[[[path, 12, version]], [["src", "dst"]], table], [[], [], null]]));
 
-        let before = Planned::new(Source::Files(plan.clone()), None);
+        let before = Planned::new(Source::Files(plan.clone()), None, asked.clone());
         plan.warnings.push("a new warning".into());
         plan.edge_rows += 1;
-        assert_eq!(Planned::new(Source::Files(plan), None).fingerprint, before.fingerprint);
+        assert_eq!(Planned::new(Source::Files(plan), None, asked).fingerprint, before.fingerprint);
     }
 }

@@ -24,6 +24,7 @@ mod error;
 mod evaluate;
 mod exact;
 mod members;
+mod names;
 mod operand;
 mod parse;
 mod scalar;
@@ -36,6 +37,7 @@ use std::collections::BTreeSet;
 use phantom_format::columns::{Bitmap, Column, Field, decimal};
 
 pub use error::Error;
+pub use names::names_in;
 
 /// A parsed filter, which knows nothing yet of any table.
 #[derive(Clone, Debug)]

@@ -1,7 +1,8 @@
 //! Who is calling, and what is theirs.
 //!
 //! [`authenticate`] turns a request's bearer token into a [`Caller`] before any guarded route runs. Each route then
-//! asks the caller whether it owns what it names. The service behind the routes checks no permissions of jobs.
+//! asks the caller whether it owns what it names. The service behind the routes checks no permissions of jobs, but is
+//! told the caller wherever a snapshot is read, since grants must be checked in one step with what they allow.
 
 use std::sync::Arc;
 

@@ -33,9 +33,10 @@ impl Gauges {
     }
 }
 
-pub(crate) async fn scrape(service: &dyn Service) -> Result<String> {
+/// Only the snapshots that `user` may use are named.
+pub(crate) async fn scrape(service: &dyn Service, user: Option<&str>) -> Result<String> {
     let mut gauges = Gauges(Registry::with_prefix("phantom"));
-    let leads = match add_cluster(&mut gauges, service).await {
+    let leads = match add_cluster(&mut gauges, service, user).await {
         Err(error) if error.kind == ErrorKind::NotLeader => false,
         outcome => outcome.map(|()| true)?,
     };
@@ -58,9 +59,9 @@ fn finish(mut gauges: Gauges, leads: bool) -> String {
     text
 }
 
-async fn add_cluster(gauges: &mut Gauges, service: &dyn Service) -> Result<()> {
+async fn add_cluster(gauges: &mut Gauges, service: &dyn Service, user: Option<&str>) -> Result<()> {
     let status = service.status().await?;
-    let graphs = match service.graphs().await {
+    let graphs = match service.graphs(None).await {
         // A new leader lists nothing until a node is up, and the alert for that must fire.
         Err(error) if error.kind == ErrorKind::Unavailable => {
             add_nodes(gauges, &status.nodes);
@@ -77,6 +78,7 @@ async fn add_cluster(gauges: &mut Gauges, service: &dyn Service) -> Result<()> {
     );
     let lost = graphs.iter().filter(|graph| graph.lost).count();
     gauges.one("lost_snapshots", "Snapshots that must be loaded again", lost as u64);
+    let graphs = if user.is_some() { service.graphs(user).await? } else { graphs };
     let sizes = graphs.iter().map(|graph| (vec![("graph", escape(&graph.name))], graph.bytes));
     gauges.many("snapshot_bytes", "The size of one copy of a snapshot", sizes);
     add_nodes(gauges, &status.nodes);

@@ -143,6 +143,7 @@ impl Workload {
             key: self.key(),
             graph: GRAPH.into(),
             loaded_by: None,
+            loaded_within: None,
             jobs: lines,
             checkpoint_every,
             no_sharing: !sharing,
@@ -282,7 +283,7 @@ impl Workload {
                 self.client.world.tally.add("jobs failed by a bad disk, and rerun", 1);
                 self.client.wait(PATIENCE)?;
                 let ended_at = job.ended_at;
-                call!(self.rerun(id, ended_at))??;
+                call!(self.rerun(id, ended_at; None))??;
             }
             JobState::Done => {
                 self.jobs.entry(id).and_modify(|(_, state)| *state = JobState::Done);
@@ -313,7 +314,7 @@ impl Workload {
     /// Downloads a result, waiting for as long as both holders of some part are down, and checks it.
     fn read(&mut self, id: JobId) -> Result<()> {
         loop {
-            match call!(self.manifest(id; &[])).with_context(|| format!("reading job {id}"))? {
+            match call!(self.manifest(id; &[], None)).with_context(|| format!("reading job {id}"))? {
                 Ok(manifest) => {
                     let fetch = |blob| self.client.fetch(blob);
                     let parts =

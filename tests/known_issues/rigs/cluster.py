@@ -87,7 +87,8 @@ class Client:
         return write_file("".join(f"{json.dumps(job)}\n" for job in jobs), ".jsonl")
 
     def user(self, name: str) -> str:
-        """Gives a new user's token."""
+        """Gives a new user's token. They may use every snapshot."""
+        self.json("grant", "*", "--user", name)
         return self.json("token", "issue", name)["token"]
 
     def status(self) -> dict:

@@ -125,6 +125,7 @@ async fn a_submission_whose_answer_was_lost_goes_unchanged_to_the_next_leader() 
         key: "k".into(),
         graph: "g".into(),
         loaded_by: None,
+        loaded_within: None,
         jobs: vec![],
         checkpoint_every: None,
         no_sharing: false,

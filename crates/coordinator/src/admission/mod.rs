@@ -10,6 +10,8 @@ mod uses;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, JobId, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
@@ -22,6 +24,7 @@ pub use self::rehearsal::rehearse;
 pub use self::uses::{EarlierJobs, PlannedUse, ids_used_by};
 use self::uses::{Resolver, check_filter, refuse_circles};
 use crate::job_line::JobLine;
+use crate::rights::Rights;
 use crate::tables::records::Use;
 
 /// A reason may quote its job, and is stored and listed with it. So it is cut to this many characters.
@@ -39,6 +42,10 @@ pub struct CheckedBatch {
     pub graph: String,
     /// The user whose snapshot it asks for, if it names one.
     pub loaded_by: Option<String>,
+    /// How lately that snapshot must have been loaded, if that matters.
+    pub loaded_within: Option<Duration>,
+    /// The rights that its jobs keep within.
+    pub rights: Rights,
     /// Who submits it, unless the operator does.
     pub user: Option<String>,
     pub checkpoint_every: Option<u64>,
@@ -55,15 +62,33 @@ pub struct CheckedBatch {
     pub named_columns: Vec<Option<Vec<usize>>>,
 }
 
+/// As [`check_batch`], and also fails each job that names a column which its submitter's rights leave closed.
+pub fn check_granted_batch(
+    submission: Submission,
+    granted: Option<(Arc<Snapshot>, Rights)>,
+    earlier: &EarlierJobs,
+    algorithms: Registry,
+) -> Result<CheckedBatch> {
+    let Some((snapshot, rights)) = granted else { return check_batch(submission, None, earlier, algorithms) };
+    let mut batch = check_batch(submission, Some(&rights.conceal(snapshot)), earlier, algorithms)?;
+    for (line, verdict) in batch.jobs.iter().zip(&mut batch.verdicts) {
+        if let Err(refusal) = rights.check_job(line) {
+            *verdict = Err(refusal.message);
+        }
+    }
+    Ok(CheckedBatch { rights, ..batch })
+}
+
 /// Checks a batch. It is refused whole if it is too large, if its jobs cannot be told apart, or if some
 /// of them wait for each other.
-pub fn check_batch(
+fn check_batch(
     submission: Submission,
     snapshot: Option<&Snapshot>,
     earlier: &EarlierJobs,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Submission { key, graph, loaded_by, jobs, checkpoint_every, no_sharing, groups, user } = submission;
+    let Submission { key, graph, loaded_by, loaded_within, jobs, checkpoint_every, no_sharing, groups, user } =
+        submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
@@ -97,6 +122,8 @@ pub fn check_batch(
         user,
         graph,
         loaded_by,
+        loaded_within: loaded_within.map(Duration::from_millis),
+        rights: Rights::ALL,
         checkpoint_every,
         no_sharing,
         groups,

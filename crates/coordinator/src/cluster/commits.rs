@@ -85,13 +85,15 @@ impl Cluster {
         self.forget_saved_work(key);
         let load = self.loads.remove(key);
         let mut record = load.snapshot(run, summary, self.cx.now());
+        record.graph.loaded_at = Some(self.cx.timestamp());
+        record.origin.note_success(load.user.as_deref(), &self.cx);
         record.first_layout = attempt
             .built_layout(self.cx.now())
             .map(|layout| (layout.group.nodes().len(), layout.censuses.most));
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);
         self.tables.snapshots.insert(record, &mut self.cx);
-        self.note_outcome(load.ticket.as_ref(), Ok(String::new()));
+        load.tickets().iter().for_each(|ticket| self.note_outcome(Some(ticket), Ok(run.0.to_string())));
         self.stamp();
         self.members.note_commit(attempt.group.nodes());
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));

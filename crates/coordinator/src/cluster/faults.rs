@@ -247,7 +247,10 @@ impl Cluster {
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
         self.forget_saved_work(key);
         self.fail_early_jobs(key, &error);
-        self.note_outcome(self.loads[key].ticket.clone().as_ref(), Err(error.clone()));
+        self.loads[key]
+            .tickets()
+            .iter()
+            .for_each(|ticket| self.note_outcome(Some(ticket), Err(error.clone())));
         self.loads.fail(key, error, self.cx.now());
         self.cx.announce_end();
     }

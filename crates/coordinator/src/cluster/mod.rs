@@ -4,6 +4,7 @@
 //! is only the order in which they hear of things:
 //!
 //! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
+//! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
@@ -25,9 +26,11 @@ mod commits;
 mod early_jobs;
 mod exports;
 mod faults;
+mod grants;
 mod moves;
 mod nodes;
 mod pieces;
+mod repeated_loads;
 mod requests;
 mod restless;
 mod slow;
@@ -148,6 +151,7 @@ impl Cluster {
         };
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
+        cluster.review_rights_of_jobs();
         Ok(cluster)
     }
 

@@ -113,10 +113,7 @@ impl Cluster {
         let node = self.members.join(session, hello, self.tables.root.cluster(), &mut self.cx);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
         if self.tables.root.learn_of_revocation(hello, &mut self.cx) {
-            warn!(
-                "this catalogue has forgotten that some token was revoked, so all users' tokens are; issue them again"
-            );
-            self.tables.tokens.revoke_all(&mut self.cx);
+            self.revoke_everything();
         }
         self.note_attestation(hello);
         self.witnesses.forget(node);

@@ -13,7 +13,9 @@ use tracing::info;
 use super::Cluster;
 use super::early_jobs::EarlyBatch;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
-use crate::queries::{jobs, snapshots, users};
+use crate::queries::jobs::{self, Rerun};
+use crate::queries::{snapshots, users};
+use crate::rights;
 use crate::source::{Planned, Request};
 use crate::tables::no_room;
 use crate::tables::records::{BatchRecord, End, JobRecord, Options};
@@ -27,9 +29,10 @@ impl Cluster {
     /// Queues a batch, or finds the one that was submitted with its key.
     pub fn accept(&mut self, checked: CheckedBatch) -> Result<BatchId> {
         if let Some(batch) = jobs::repeated_batch(self.view(), &checked)? {
-            return Ok(batch);
+            return snapshots::check_is_recent(self.view(), &checked).map(|()| batch);
         }
-        snapshots::check_loader(self.view(), &checked)?;
+        let (rights, loader) = snapshots::check_loader(self.view(), &checked)?;
+        snapshots::check_is_recent(self.view(), &checked)?;
         let CheckedBatch {
             key,
             graph,
@@ -51,13 +54,14 @@ impl Cluster {
             }
         };
         let load = load.map(|load| load.key.clone());
-        if checked.snapshot != Some(snapshot) {
+        if checked.snapshot != Some(snapshot) || checked.rights != rights {
             return Err(outdated(&graph));
         }
         self.tables.jobs.quotas().allow_jobs(&lines)?;
         self.tables.jobs.quotas().allow_in_store(&lines, self.tables.room)?;
         users::allow_results(self.view(), &lines)?;
 
+        let needs_grant = user.is_some();
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
         let preview = load.as_ref().and_then(|load| {
             let sweeps = verdicts.iter().flatten().map(|job| self.algorithms.sweeps(job)).sum();
@@ -74,6 +78,7 @@ impl Cluster {
             id: batch,
             key,
             graph,
+            loader,
             input,
             jobs: ids.clone(),
             options,
@@ -84,7 +89,8 @@ impl Cluster {
         self.stamp();
         for (((id, line), verdict), uses) in (ids.start.0..).map(JobId).zip(lines).zip(verdicts).zip(uses) {
             let uses = uses.iter().map(|planned| planned.in_batch_from(ids.start)).collect();
-            let record = JobRecord { awaits_load, ..JobRecord::new(id, batch, snapshot, line, uses) };
+            let record =
+                JobRecord { awaits_load, needs_grant, ..JobRecord::new(id, batch, snapshot, line, uses) };
             self.tables.jobs.insert(record, &mut self.cx);
             self.parsed.keep(id, &verdict);
             if !awaits_load || preview.is_some() || verdict.is_err() {
@@ -101,25 +107,29 @@ impl Cluster {
         Ok(())
     }
 
-    /// Queues a job afresh, with the verdict of checking it against the snapshot `checked_on`.
+    /// Queues a job afresh for the `caller`, with the verdict on how it was `checked`.
     pub fn accept_rerun(
         &mut self,
         id: JobId,
         ended_at: Option<u64>,
-        checked_on: RunId,
+        caller: Option<&str>,
+        checked: &Rerun,
         verdict: Verdict,
     ) -> Result<()> {
-        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else {
+        let Some(Rerun { line, uses, snapshot, needs_grant, rights }) =
+            jobs::prepare_rerun(self.view(), id, ended_at, caller)?
+        else {
             return Ok(());
         };
-        if snapshot.id != checked_on {
+        if snapshot.id != checked.snapshot.id || rights != checked.rights {
             return Err(outdated(&self.tables.snapshots[snapshot.id].graph.name));
         }
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
         let batch = self.delete_job(id);
-        self.tables.jobs.insert(JobRecord::new(id, batch, snapshot.id, line, uses), &mut self.cx);
+        let record = JobRecord { needs_grant, ..JobRecord::new(id, batch, snapshot.id, line, uses) };
+        self.tables.jobs.insert(record, &mut self.cx);
         self.parsed.keep(id, &verdict);
         self.enqueue(id, verdict);
         Ok(())
@@ -271,6 +281,7 @@ impl Cluster {
         if snapshots::load_status(self.view(), request)?.is_some() {
             return Ok(());
         }
+        snapshots::check_may_take_name(self.view(), &request.load.name, request.load.user.as_deref())?;
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
@@ -333,10 +344,10 @@ impl Cluster {
 
     /// Removes a snapshot, or cancels its load if that has not ended.
     pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
-        let snapshot = match self.tables.snapshots.named(name) {
-            Err(_) if self.loads.named(name).is_some() => return self.cancel_load(name, user),
-            found => found?,
-        };
+        if self.tables.snapshots.named(name).is_err() && rights::to_name(self.view(), user, name).is_ok() {
+            return self.cancel_load(name, user);
+        }
+        let (snapshot, _) = rights::named(self.view(), user, name)?;
         if !snapshot.may_be_removed_by(user) {
             let reason = format!("only the operator, or the user who loaded it, may remove snapshot {name}");
             return Err(ErrorKind::Forbidden.because(reason));

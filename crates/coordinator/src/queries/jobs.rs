@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use phantom_algorithms::Registry;
 use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus, Result, Submission};
 use phantom_protocol::Snapshot;
 
 use super::uses::{Lack, lack_of};
 use super::{results, users};
-use crate::admission::{CheckedBatch, EarlierJobs};
+use crate::admission::{CheckedBatch, EarlierJobs, Verdict, check_job};
 use crate::job_line::JobLine;
 use crate::replication::Survey;
+use crate::rights::{self, Rights};
 use crate::runs::Work;
 use crate::scheduler::Scheduler;
 use crate::tables::records::{End, JobRecord, Use};
@@ -58,14 +60,16 @@ pub fn has_ended(view: View, id: BatchId, count: usize) -> Result<bool> {
     Ok(jobs.clone().filter(|job| job.end.is_some()).count() >= count.min(jobs.count()))
 }
 
-/// The snapshot to check a submission against. There is none if its key is known, or its snapshot is not.
-pub fn snapshot_for(view: View, submission: &Submission) -> Option<Arc<Snapshot>> {
+/// The snapshot to check a submission against, with its user's rights. There is none if its key is known, or if it
+/// names no snapshot that they may use.
+pub fn snapshot_for(view: View, submission: &Submission) -> Option<(Arc<Snapshot>, Rights)> {
     if view.tables.jobs.batch_with_key(&submission.key).is_some() {
         return None;
     }
+    let rights = rights::to_name(view, submission.user.as_deref(), &submission.graph).ok()?;
     match view.loads.named(&submission.graph) {
-        Some(load) => Some(load.expected_shape().into()),
-        None => Some(view.tables.snapshots.named(&submission.graph).ok()?.shape.clone()),
+        Some(load) => Some((load.expected_shape().into(), rights)),
+        None => Some((view.tables.snapshots.named(&submission.graph).ok()?.shape.clone(), rights)),
     }
 }
 
@@ -122,15 +126,35 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     Ok(Some(batch.id))
 }
 
-/// A job, what it uses, and the snapshot to run it on.
-pub type Rerun = (JobLine, Vec<Use>, Arc<Snapshot>);
+/// A job that is to run again.
+pub struct Rerun {
+    pub line: JobLine,
+    pub uses: Vec<Use>,
+    pub snapshot: Arc<Snapshot>,
+    /// Whether it has its user's rights, as it has if they ask or once submitted it. Otherwise it has the operator's.
+    pub needs_grant: bool,
+    pub rights: Rights,
+}
+
+impl Rerun {
+    /// Takes time in proportion to the job.
+    pub fn verdict(&self, algorithms: Registry) -> Verdict {
+        self.rights.check_job(&self.line).map_err(|refusal| refusal.message)?;
+        check_job(&self.line, &self.uses, &self.rights.conceal(self.snapshot.clone()), algorithms)
+    }
+}
 
 /// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
 /// snapshot, or a later one with the same name, input and loader.
 ///
 /// A request may be a repeat whose first answer was lost. So there is nothing to do, and no error, if the job has its
 /// result, or if it has ended again since `ended_at`.
-pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Option<Rerun>> {
+pub fn prepare_rerun(
+    view: View,
+    id: JobId,
+    ended_at: Option<u64>,
+    caller: Option<&str>,
+) -> Result<Option<Rerun>> {
     let job = view.tables.jobs.job(id)?;
     let Some((latest_end, _)) = job.end else { return Ok(None) };
     let has_result = job.output().is_some() && !results::is_missing(view, job);
@@ -138,15 +162,25 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
         return Ok(None);
     }
     let batch = view.tables.jobs.batch_of(job);
-    let snapshot = view.tables.snapshots.meant_by(job.snapshot, &batch.graph);
-    let is_of_use = snapshot.as_ref().is_ok_and(|snapshot| !view.replication.lacks_shards(snapshot.id()));
+    let needs_grant = job.needs_grant || caller.is_some();
+    let user = job.line.user.as_deref().filter(|_| needs_grant);
+    let snapshot = view.tables.snapshots.meant_by(job.snapshot, &batch.graph).ok();
+    let granted = snapshot.and_then(|snapshot| Some((snapshot, rights::to_snapshot(view, user, snapshot)?)));
+    let is_of_use =
+        granted.as_ref().is_some_and(|(snapshot, _)| !view.replication.lacks_shards(snapshot.id()));
     let may_be_loading = job.awaits_load && view.loads.may_return(job.snapshot);
-    if !is_of_use && (may_be_loading || view.loads.named(&batch.graph).is_some()) {
+    let is_loading =
+        view.loads.named(&batch.graph).is_some() && rights::to_name(view, user, &batch.graph).is_ok();
+    if !is_of_use && (may_be_loading || is_loading) {
         let reason =
             format!("the snapshot {} is being loaded; rerun the job when that has ended", batch.graph);
         return Err(ErrorKind::Busy.because(reason));
     }
-    let snapshot = snapshot?;
+    let (snapshot, rights) = granted.ok_or_else(|| match user {
+        Some(user) if caller.is_none() && snapshot.is_some() => ErrorKind::Forbidden
+            .because(format!("{user} submitted job {id}, and needs a grant of {} for it", batch.graph)),
+        _ => rights::no_snapshot(&batch.graph),
+    })?;
     let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
     if snapshot.id() != job.snapshot && !has_same_input {
         let difference = snapshot
@@ -167,7 +201,8 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
     }
     view.tables.jobs.quotas().allow_rerun(&job.line)?;
     users::allow_results(view, [&job.line])?;
-    Ok(Some((job.line.clone(), job.uses.clone(), snapshot.shape.clone())))
+    let snapshot = snapshot.shape.clone();
+    Ok(Some(Rerun { line: job.line.clone(), uses: job.uses.clone(), snapshot, needs_grant, rights }))
 }
 
 fn statuses_with_specs(view: View, scheduler: &Scheduler, jobs: &[&JobRecord]) -> Vec<JobStatus> {

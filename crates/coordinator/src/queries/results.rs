@@ -12,6 +12,7 @@ use phantom_storage::{BlobId, Object};
 
 use crate::export_plan::{EndedJob, Subject};
 use crate::placement::ByShard;
+use crate::rights::{self, Rights};
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
 use crate::view::View;
 
@@ -39,8 +40,14 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
     Err(ErrorKind::Conflict.because(format!("job {} {state}", job.id)))
 }
 
-/// A job's result with the properties named in `with`, if all of that can be read. Its algorithm names its `columns`.
-pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<StoredResult> {
+/// A job's result with the properties named in `with`, if `user` can read all of that. Its algorithm names its `columns`.
+pub fn stored(
+    view: View,
+    id: JobId,
+    columns: &[&str],
+    with: &[String],
+    user: Option<&str>,
+) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
     let (output, _) = output_of(job)?;
     if is_missing(view, job) {
@@ -53,14 +60,20 @@ pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Resul
         );
     }
     let record = &view.tables.snapshots[job.snapshot];
-    let properties = properties(view, record, with)?;
+    let properties = properties(view, record, with, user)?;
     let columns = columns.iter().map(|&name| name.to_owned()).collect();
     Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
 }
 
 /// The blobs of that.
-pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with)?;
+pub fn manifest(
+    view: View,
+    id: JobId,
+    columns: &[&str],
+    with: &[String],
+    user: Option<&str>,
+) -> Result<Manifest> {
+    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with, user)?;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
@@ -140,7 +153,12 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     }
     // Jobs that have no result may have outlived their snapshot.
     let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);
-    let properties = record.map(|record| properties(view, record, &request.with)).transpose()?;
+    let user = request.user.as_deref();
+    if let Some(record) = record.filter(|_| request.join) {
+        // It has a row for every vertex, and so tells more than the results do.
+        rights_beyond_results(view, record, user)?;
+    }
+    let properties = record.map(|record| properties(view, record, &request.with, user)).transpose()?;
     Ok(Subject {
         cluster: view.tables.root.cluster(),
         graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
@@ -183,11 +201,26 @@ fn absence(is_lost: bool) -> ErrorKind {
     if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
 }
 
-/// The positions of some properties, if they can be read.
-fn properties(view: View, snapshot: &SnapshotRecord, names: &[String]) -> Result<Vec<usize>> {
+/// A user's results are theirs whatever they have been granted, but the rest of the snapshot is not.
+fn rights_beyond_results(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Result<Rights> {
+    rights::to_snapshot(view, user, snapshot).ok_or_else(|| {
+        ErrorKind::Forbidden
+            .because("you have no grant of the job's snapshot, so leave out `with` and `join`")
+    })
+}
+
+/// The positions of some properties, if `user` can read them.
+fn properties(
+    view: View,
+    snapshot: &SnapshotRecord,
+    names: &[String],
+    user: Option<&str>,
+) -> Result<Vec<usize>> {
     if names.is_empty() {
         return Ok(Vec::new());
     }
+    let rights = rights_beyond_results(view, snapshot, user)?;
+    names.iter().try_for_each(|name| rights.check_column(name))?;
     let id = snapshot.id();
     if snapshot.removed {
         return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));

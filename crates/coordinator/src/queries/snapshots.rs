@@ -1,13 +1,18 @@
 //! How snapshots and loads stand, and whether a load may go ahead.
 
-use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, NOT_YOURS, Result};
+use std::time::Duration;
+
+use phantom_api::{
+    self as api, ErrorKind, Graph, LoadRequest, LoadStatus, NOT_LOADED_LATELY, NOT_YOURS, Result,
+};
 use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
-use phantom_protocol::ShardSize;
+use phantom_protocol::{RunId, ShardSize};
 
 use crate::admission::CheckedBatch;
 use crate::ids::LoadKey;
 use crate::placement;
+use crate::rights::{self, Rights};
 use crate::runs::{Group, Layout, Progress, memory};
 use crate::scheduler::Scheduler;
 use crate::sizing::Stored;
@@ -17,13 +22,22 @@ use crate::tables::records::SnapshotRecord;
 use crate::view::View;
 use crate::work::Load;
 
-pub fn graphs(view: View) -> Vec<Graph> {
-    view.tables.snapshots.listed().map(|snapshot| graph(view, snapshot)).collect()
+/// What has a name.
+pub enum Holder<'a> {
+    Load(&'a Load),
+    Snapshot(&'a SnapshotRecord),
 }
 
-/// How many nodes would share a graph, and the snapshot with this name.
-pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Stored>)> {
-    let snapshot = name.map(|name| view.tables.snapshots.named(name)).transpose()?;
+/// The snapshots that `user` may use.
+pub fn graphs(view: View, user: Option<&str>) -> Vec<Graph> {
+    let granted = view.tables.snapshots.listed().filter(|it| rights::to_snapshot(view, user, it).is_some());
+    granted.map(|snapshot| graph(view, snapshot, user)).collect()
+}
+
+/// How many nodes would share a graph, and the snapshot with this name, which `user` must be able to use.
+pub fn sizing_of(view: View, name: Option<&str>, user: Option<&str>) -> Result<(usize, Option<Stored>)> {
+    let snapshot =
+        name.map(|name| rights::named(view, user, name)).transpose()?.map(|(snapshot, _)| snapshot);
     let stored = |snapshot: &SnapshotRecord| Stored {
         graph: snapshot.graph.clone(),
         vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices.into()).collect(),
@@ -76,7 +90,7 @@ pub fn loads(view: View, scheduler: &Scheduler) -> Vec<LoadStatus> {
     statuses
 }
 
-/// How the load with this request's key stands, or `None` if it is new and may begin.
+/// How the load with this request's key stands, or `None` if it is new, and may begin or be a repeat.
 pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
     let LoadRequest { key, name, user, .. } = &request.load;
     let check_is_repeat = |earlier: Option<_>, name: &str| {
@@ -89,11 +103,11 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
     };
     if let Some(snapshot) = view.tables.snapshots.listed().find(|snapshot| snapshot.key == *key) {
         check_is_repeat(snapshot.request.as_ref(), &snapshot.graph.name)?;
-        return Ok(Some(api::Load::Done { graph: graph(view, snapshot) }));
+        return Ok(Some(api::Load::Done { graph: graph(view, snapshot, user.as_deref()) }));
     }
     let key = LoadKey::from(key.as_str());
-    if let Some(load) = view.loads.get(&key) {
-        check_is_repeat(Some(&load.request), &load.name)?;
+    if let Some(load) = asked_for_with(view, &key) {
+        check_is_repeat(load.request_with(&key), &load.name)?;
         return Ok(Some(api::Load::Loading {
             progress: progress(view, load),
             waiting: hindrance(view, load),
@@ -104,9 +118,34 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         return Err(failure.error.clone());
     }
     if let Some(outcome) = view.outcome_of(request.ticket.as_ref()) {
-        return outcome.and(Err(removed_again(name)));
+        return made_by(view, &request.load, outcome).map(|graph| Some(api::Load::Done { graph }));
     }
     view.check_is_new(request.ticket.as_ref())?;
+    if repeatable(view, name, user.as_deref()).is_none() {
+        check_may_take_name(view, name, user.as_deref())?;
+    }
+    Ok(None)
+}
+
+/// The load that the request with this key began, or follows.
+pub fn asked_for_with<'a>(view: View<'a>, key: &LoadKey) -> Option<&'a Load> {
+    view.loads.iter().find(|load| load.request_with(key).is_some())
+}
+
+/// What has this name, if a load by `user` could be a repeat of it: their own load, or a whole snapshot to which they have
+/// all rights. The operator repeats nothing of a user's, and takes the name instead.
+pub fn repeatable<'a>(view: View<'a>, name: &str, user: Option<&str>) -> Option<Holder<'a>> {
+    if let Some(load) = view.loads.named(name) {
+        return (load.user.as_deref() == user).then_some(Holder::Load(load));
+    }
+    let (snapshot, rights) = rights::named(view, user, name).ok()?;
+    let is_taken_over = user.is_none() && snapshot.graph.user.is_some();
+    let is_whole = !view.replication.lacks_shards(snapshot.id());
+    (rights.is_all() && is_whole && !is_taken_over).then_some(Holder::Snapshot(snapshot))
+}
+
+/// Refuses a new load whose name is taken.
+pub fn check_may_take_name(view: View, name: &str, user: Option<&str>) -> Result<()> {
     // The operator takes a name from any user.
     let is_in_the_way = |holder: &Option<String>| user.is_some() || holder.is_none();
     if view.loads.named(name).is_some_and(|load| is_in_the_way(&load.user)) {
@@ -114,21 +153,29 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
     }
     let mut namesakes = view.tables.snapshots.listed().filter(|snapshot| snapshot.graph.name == *name);
     if namesakes.any(|snapshot| is_in_the_way(&snapshot.graph.user)) {
-        check_name_is_free(view, name, user.as_deref())?;
+        check_name_is_free(view, name, user)?;
     }
-    Ok(None)
+    Ok(())
 }
 
 /// How the load of a command came out. It is `None` if that certainly has not ended.
 pub fn ended_load(view: View, request: &LoadRequest, ticket: &Ticket) -> Option<Result<api::Graph>> {
-    if view.loads.get(&LoadKey::from(request.key.as_str())).is_some() {
+    if asked_for_with(view, &LoadKey::from(request.key.as_str())).is_some() {
         return None;
     }
     let outcome = view.outcome_of(Some(ticket)).or_else(|| view.check_is_new(Some(ticket)).err().map(Err))?;
     Some(match view.tables.snapshots.listed().find(|snapshot| snapshot.key == request.key) {
-        Some(snapshot) => Ok(graph(view, snapshot)),
-        None => outcome.and(Err(removed_again(&request.name))),
+        Some(snapshot) => Ok(graph(view, snapshot, request.user.as_deref())),
+        None => made_by(view, request, outcome),
     })
+}
+
+/// The snapshot that the receipt of a load names by its id.
+fn made_by(view: View, request: &LoadRequest, outcome: Result<String>) -> Result<Graph> {
+    let user = request.user.as_deref();
+    let snapshot = outcome?.parse().ok().and_then(|id| view.tables.snapshots.get(RunId(id)));
+    let listed = snapshot.filter(|it| !it.removed && rights::to_snapshot(view, user, it).is_some());
+    listed.map(|snapshot| graph(view, snapshot, user)).ok_or_else(|| removed_again(&request.name))
 }
 
 /// What the client of a load is told, if the snapshot is gone before it has heard of it.
@@ -148,21 +195,26 @@ pub fn check_name_is_free(view: View, name: &str, user: Option<&str>) -> Result<
     }
 }
 
-/// Refuses a batch for a snapshot, or a load, that is not of the user whom its submitter expects. All users share the
-/// names, so anyone could otherwise take tomorrow's, and have the night answered from a graph of their choosing.
-pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<()> {
+/// Refuses a batch for a snapshot, or a load, that its submitter may not use or that is not of the user whom they expect.
+/// All users share the names, so anyone could otherwise take tomorrow's, and have the night answered from a graph of their
+/// choosing. Returns the submitter's rights, and the loader.
+pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<(Rights, Option<String>)> {
     let name = &batch.graph;
     let loader = match view.loads.named(name) {
-        Some(load) => &load.user,
-        None => &view.tables.snapshots.named(name)?.graph.user,
+        Some(load) => Some(&load.user),
+        None => view.tables.snapshots.named(name).ok().map(|snapshot| &snapshot.graph.user),
     };
+    let loader = loader.ok_or_else(|| rights::no_snapshot(name))?;
     let own = view.tables.snapshots.once_named(name).find(|snapshot| snapshot.graph.user == batch.user);
-    let reason = match (loader, &batch.loaded_by) {
-        _ if let Some(own) = own.filter(|_| *loader != batch.user) => format!(
+    if let Some(own) = own.filter(|_| *loader != batch.user) {
+        return Err(ErrorKind::Conflict.because(format!(
             "the operator has taken the name {name}, and your snapshot is now called {}; submit to that, or remove it \
              if you mean the one that has the name now",
             own.graph.name
-        ),
+        )));
+    }
+    let rights = rights::to_name(view, batch.user.as_deref(), name)?;
+    let reason = match (loader, &batch.loaded_by) {
         (Some(loader), None) if batch.user.as_ref() != Some(loader) => format!(
             "snapshot {name} was loaded by the user {loader}, {NOT_YOURS}; if you mean theirs, say \
              `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"
@@ -171,9 +223,36 @@ pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<()> {
             let loader = loader.as_deref().unwrap_or("the operator");
             format!("snapshot {name} was loaded by {loader}, who is not the user that `--loaded-by` names")
         }
-        _ => return Ok(()),
+        _ => return Ok((rights, loader.clone())),
     };
     Err(ErrorKind::Conflict.because(reason))
+}
+
+/// Refuses a batch that awaits a load, unless one is running or has just succeeded. Tonight's may have failed where nobody
+/// looks, and the name may still be last night's.
+pub fn check_is_recent(view: View, batch: &CheckedBatch) -> Result<()> {
+    let name = &batch.graph;
+    let Some(within) = batch.loaded_within.filter(|_| view.loads.named(name).is_none()) else {
+        return Ok(());
+    };
+    // One that is submitted again under its key may be joined for as long as it runs, and as long after as a load counts.
+    let now = view.cx.timestamp();
+    let earlier = view.tables.jobs.batch_with_key(&batch.key);
+    let since_end = earlier.map(|earlier| now.saturating_sub(view.tables.jobs.end_of(earlier, now)));
+    if since_end.is_some_and(|millis| Duration::from_millis(millis) <= within) {
+        return Ok(());
+    }
+    let user = batch.user.as_deref();
+    let (snapshot, _) = rights::named(view, user, name)?;
+    let age = snapshot.origin.age([snapshot.graph.user.as_deref(), user], view.cx);
+    if age.is_some_and(|age| age <= within) {
+        return Ok(());
+    }
+    let when = age.map_or_else(|| "an earlier release".into(), |age| format!("{} s ago", age.as_secs()));
+    Err(ErrorKind::Conflict.because(format!(
+        "snapshot {name} {NOT_LOADED_LATELY}, and is from {when}; see whether its `load` has failed, or leave out \
+         `--await-load` to use it as it is"
+    )))
 }
 
 /// Refuses a generated graph that could never fit. It costs its user nothing, and would fill the disks long before
@@ -192,8 +271,17 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
     Ok(())
 }
 
-fn graph(view: View, snapshot: &SnapshotRecord) -> Graph {
-    Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() }
+/// What `user` is told of a snapshot.
+pub fn graph(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Graph {
+    let mut graph = Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() };
+    if !snapshot.may_be_removed_by(user) {
+        let rights = rights::to_snapshot(view, user, snapshot);
+        graph.columns.retain(|column| rights.as_ref().is_some_and(|rights| rights.is_open(&column.name)));
+        // These quote paths, filters and lines of files that another user may not be able to read.
+        graph.warnings.clear();
+        graph.source = None;
+    }
+    graph
 }
 
 /// Why a load that is running does not get on, or is slower than it might be.

@@ -1,8 +1,8 @@
-//! Users' quotas, with what they use of them.
+//! Users' grants and quotas, with what they use of those.
 
 use std::collections::BTreeSet;
 
-use phantom_api::{Quota, Resource, Result};
+use phantom_api::{Grant, Quota, Resource, Result};
 use phantom_format::columns::Field;
 use phantom_ingest::Source;
 use phantom_protocol::Allowance;
@@ -17,6 +17,13 @@ const ROW_BYTES: u64 = 8;
 const COLUMN_BYTES: u64 = 32;
 /// So much is kept of the names of any user's columns, however much their jobs take.
 const FREE_COLUMN_BYTES: u64 = 64 << 10;
+
+/// The grants that a user has given or been given, or with `None` all.
+pub fn grants(view: View, user: Option<&str>) -> Vec<Grant> {
+    let is_shown =
+        |grant: &&Grant| user.is_none_or(|it| grant.user == it || grant.granted_by.as_deref() == user);
+    view.tables.grants.iter().filter(is_shown).cloned().collect()
+}
 
 /// One user's quota, or with `None` that of every user who has no limits of their own.
 pub fn quota(view: View, user: Option<&str>) -> Quota {

@@ -3,6 +3,7 @@
 //! Each table records a write in the [`Context`] whenever it changes, so memory and the catalogue cannot drift
 //! apart. [`records`] has the stored form of every row, and [`set_aside`] deals with rows that cannot be read.
 
+mod grants;
 mod jobs;
 mod quotas;
 mod receipts;
@@ -22,6 +23,7 @@ use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, RunId, Term};
 use phantom_storage::Object;
 
+pub use self::grants::Grants;
 pub use self::jobs::Jobs;
 pub use self::quotas::{Quotas, no_room};
 pub use self::receipts::{Receipts, Subject, Ticket};
@@ -42,6 +44,7 @@ pub struct Tables {
     pub snapshots: Snapshots,
     pub jobs: Jobs,
     pub tokens: Tokens,
+    pub grants: Grants,
     pub receipts: Receipts,
     pub set_aside: SetAside,
     /// What the catalogue's store can still take.
@@ -96,11 +99,13 @@ impl Tables {
             coordinators: reader.table(),
             passes: passes.into_values().rev().collect(),
         };
+        let mut grants = Grants::new(reader.table());
         let tables = Self {
             root,
             snapshots: Snapshots::new(snapshots),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
-            tokens: Tokens::new(reader.table()),
+            tokens: Tokens::new(reader.table(), &mut grants, cx),
+            grants,
             receipts: Receipts::new(reader.table(), cx),
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,

@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use phantom_algorithms::Registry;
-use phantom_api::{BatchId, BatchTimeline, Cost, Graph, JobId, Process, Resource, Superstep, Token};
+use phantom_api::{BatchId, BatchTimeline, Cost, Grant, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
 use phantom_layout::Census;
@@ -23,6 +23,7 @@ use super::split::Split;
 use crate::fingerprint::Fingerprint;
 use crate::ids::PassId;
 use crate::job_line::JobLine;
+use crate::origin::Origin;
 
 /// A value that is stored under `{TABLE}/{key}`.
 pub trait Record: Serialize + DeserializeOwned {
@@ -80,7 +81,8 @@ tables! {
     PastStamps => "stamps", RunId, |past| *past.0.end();
     NodeRecord => "node", String, |node| node.process.id.clone();
     Process => "coordinator", String, |process| process.id.clone();
-    Token => "token", String, |token| token.user.clone();
+    TokenRecord => "token", String, |record| record.token.user.clone();
+    Grant => "grant", String, |grant| Fingerprint::of(&(&grant.granted_by, &grant.user, &grant.pattern)).as_str().into();
     QuotaRecord => "quota", String, |quota| quota.user.clone();
     SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
     BatchRecord => "batch", BatchId, |batch| batch.id;
@@ -110,7 +112,7 @@ pub struct History {
     pub closed: Term,
     /// The first and the last of each later term.
     pub stamps: VecDeque<RangeInclusive<RunId>>,
-    /// The stamp of the last write that revoked or replaced a token.
+    /// The stamp of the last write that revoked or replaced a token or a grant.
     #[serde(default)]
     pub revocation: Option<RunId>,
 }
@@ -145,6 +147,15 @@ pub struct ReceiptRecord {
     pub is_only_in_memory: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct TokenRecord {
+    #[serde(flatten)]
+    pub token: Token,
+    /// Releases without grants did not write this. Their users could use every snapshot.
+    #[serde(default)]
+    pub is_bound_by_grants: bool,
+}
+
 /// The limits that the operator has set for one user, or for all.
 #[derive(Serialize, Deserialize)]
 pub struct QuotaRecord {
@@ -170,6 +181,8 @@ pub struct SnapshotRecord {
     /// Of what was read: the generator's settings, or the files with their sizes and versions.
     #[serde(default)]
     pub input: Option<Fingerprint>,
+    #[serde(default)]
+    pub origin: Origin,
     pub graph: Graph,
     /// The names that it has had to give up to the operator's loads.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -204,6 +217,9 @@ pub struct BatchRecord {
     /// The idempotency key of its submission.
     pub key: String,
     pub graph: String,
+    /// The user who loaded that snapshot, unless the operator did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loader: Option<String>,
     /// Of the input of the snapshot that it was submitted to. Its jobs run only on that data.
     #[serde(default)]
     pub input: Option<Fingerprint>,
@@ -248,6 +264,9 @@ pub struct JobRecord {
     /// batch's `graph` and `input` say which load it waits for.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_load: bool,
+    /// Whether it runs with its user's rights. Otherwise the operator submitted it, or a release without grants took it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_grant: bool,
     /// As it was submitted, so that even a bad job has a name and a user.
     pub line: JobLine,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -290,6 +309,7 @@ impl JobRecord {
             batch,
             snapshot,
             awaits_load: false,
+            needs_grant: false,
             line,
             uses,
             split: None,

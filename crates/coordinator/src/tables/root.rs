@@ -17,13 +17,15 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, UNIX_EPOCH};
 
-use phantom_api::{BatchId, ErrorKind, JobId, Result, Token};
+use phantom_api::{BatchId, ErrorKind, Grant, JobId, Result};
 use phantom_catalogue::{Change, Contents, mark_as_restored, restored_in_term, term_of_clock};
 use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
-use super::records::{BatchRecord, History, JobRecord, NodeRecord, PastStamps, Record, RootRecord};
+use super::records::{
+    BatchRecord, History, JobRecord, NodeRecord, PastStamps, Record, RootRecord, TokenRecord,
+};
 use crate::context::Context;
 
 /// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
@@ -336,9 +338,9 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
     backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
 }
 
-/// Gives a `backup` the tokens of a catalogue that has revoked one since.
+/// Gives a `backup` the tokens and grants of a catalogue that has revoked one since.
 fn keep_tokens(backup: &mut Contents, stored: &Contents) {
-    let is_token = |name: &str| table_of(name) == Some(Token::TABLE);
+    let is_token = |name: &str| matches!(table_of(name), Some(TokenRecord::TABLE | Grant::TABLE));
     backup.retain(|name, _| !is_token(name));
     let tokens = stored.iter().filter(|(name, _)| is_token(name));
     backup.extend(tokens.map(|(name, value)| (name.clone(), value.clone())));

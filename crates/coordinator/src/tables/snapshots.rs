@@ -75,10 +75,18 @@ impl Snapshots {
         self.records.insert(record.id(), record);
     }
 
+    /// Notes that a load by this `user` has found the snapshot to be the one that it would make.
+    pub fn note_repeat(&mut self, id: RunId, user: Option<&str>, cx: &mut Context) {
+        let record = self.records.get_mut(&id).expect("the snapshot exists");
+        record.origin.note_success(user, cx);
+        cx.write(record.put());
+    }
+
     /// Frees a snapshot's name, and notes that only its ids are left.
     pub fn mark_removed(&mut self, id: RunId, cx: &mut Context) {
         let record = self.records.get_mut(&id).expect("the snapshot exists");
         record.removed = true;
+        record.graph.source = None;
         cx.write(record.put());
     }
 

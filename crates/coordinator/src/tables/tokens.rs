@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use phantom_api::{ErrorKind, Result, Token};
+use phantom_api::{ErrorKind, Grant, Result, Token};
 
-use super::records::Record;
+use super::Grants;
+use super::records::{Record, TokenRecord};
 use crate::context::Context;
 
 pub struct Tokens {
@@ -13,7 +14,14 @@ pub struct Tokens {
 }
 
 impl Tokens {
-    pub(super) fn new(by_user: BTreeMap<String, Token>) -> Self {
+    /// Users from before there were `grants` are given one of every snapshot, which is what they had.
+    pub(super) fn new(records: BTreeMap<String, TokenRecord>, grants: &mut Grants, cx: &mut Context) -> Self {
+        for TokenRecord { token, .. } in records.values().filter(|record| !record.is_bound_by_grants) {
+            cx.write(record_of(token).put());
+            let user = token.user.clone();
+            grants.put(Grant { pattern: "*".into(), user, except: Vec::new(), granted_by: None }, cx);
+        }
+        let by_user = BTreeMap::from_iter(records.into_iter().map(|(user, record)| (user, record.token)));
         let users_by_hash = by_user.values().map(|token| (token.hash.clone(), token.user.clone())).collect();
         Self { by_user, users_by_hash }
     }
@@ -34,7 +42,7 @@ impl Tokens {
 
     /// Stores a token, in place of any that its user had.
     pub fn put(&mut self, token: Token, cx: &mut Context) {
-        cx.write(token.put());
+        cx.write(record_of(&token).put());
         self.remove(&token.user);
         self.users_by_hash.insert(token.hash.clone(), token.user.clone());
         self.by_user.insert(token.user.clone(), token);
@@ -42,16 +50,20 @@ impl Tokens {
 
     pub fn revoke_all(&mut self, cx: &mut Context) {
         self.users_by_hash.clear();
-        std::mem::take(&mut self.by_user).values().for_each(|token| cx.write(token.delete()));
+        std::mem::take(&mut self.by_user).values().for_each(|token| cx.write(record_of(token).delete()));
     }
 
     pub fn revoke(&mut self, user: &str, cx: &mut Context) -> Result<()> {
         let unknown = || ErrorKind::NotFound.because(format!("{user} has no token"));
-        cx.write(self.remove(user).ok_or_else(unknown)?.delete());
+        cx.write(record_of(&self.remove(user).ok_or_else(unknown)?).delete());
         Ok(())
     }
 
     fn remove(&mut self, user: &str) -> Option<Token> {
         self.by_user.remove(user).inspect(|token| _ = self.users_by_hash.remove(&token.hash))
     }
+}
+
+fn record_of(token: &Token) -> TokenRecord {
+    TokenRecord { token: token.clone(), is_bound_by_grants: true }
 }

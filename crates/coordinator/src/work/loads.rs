@@ -16,9 +16,11 @@ use phantom_protocol::memory::Shares;
 use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
 use super::cut_off::{CutOff, QUICK_SEARCH};
+use super::followers::Follower;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Membership;
+use crate::origin::{Asked, Origin};
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::Ticket;
@@ -39,6 +41,8 @@ pub struct Load {
     pub request: Fingerprint,
     /// For the receipt that its end leaves, so that the command which asked for it cannot start it again.
     pub ticket: Option<Ticket>,
+    pub followers: Vec<Follower>,
+    pub asked: Asked,
     pub source: Arc<Source>,
     pub mirroring: Mirroring,
     pub asked_at: Duration,
@@ -124,6 +128,8 @@ impl Load {
             user: request.load.user.clone(),
             request: request.fingerprint.clone(),
             ticket: request.ticket.clone(),
+            followers: Vec::new(),
+            asked: planned.asked,
             source: planned.source,
             mirroring,
             asked_at: now,
@@ -239,6 +245,8 @@ impl Load {
             by_community: summary.by_community,
             bytes: summary.shards.iter().map(|shard| shard.bytes).sum(),
             load_seconds: (now - self.asked_at).as_secs_f64(),
+            loaded_at: None,
+            source: Some(self.asked.source.clone()),
             lost: false,
         };
         SnapshotRecord {
@@ -246,6 +254,7 @@ impl Load {
             key: self.key.0.to_string(),
             request: Some(self.request.clone()),
             input: Some(self.input.clone()),
+            origin: Origin::new(&self.asked),
             graph,
             former_names: Vec::new(),
             removed: false,
@@ -320,14 +329,22 @@ impl Loads {
     }
 
     pub fn fail(&mut self, key: &LoadKey, error: Error, at: Duration) {
-        let Load { key, name, user, request, .. } = self.remove(key);
-        let earlier = self.failed.iter().filter(|(_, failure)| failure.user == user);
+        let Load { key, name, user, request, followers, .. } = self.remove(key);
+        for (key, request) in followers.into_iter().map(|it| (it.key, it.request)).chain([(key, request)]) {
+            let failure =
+                FailedLoad { name: name.clone(), request, error: error.clone(), user: user.clone(), at };
+            self.remember(key, failure);
+        }
+    }
+
+    fn remember(&mut self, key: LoadKey, failure: FailedLoad) {
+        let earlier = self.failed.iter().filter(|(_, earlier)| earlier.user == failure.user);
         if earlier.clone().count() >= REMEMBERED_FAILURES
             && let Some(oldest) = earlier.min_by_key(|(_, failure)| failure.at).map(|(key, _)| key.clone())
         {
             self.failed.remove(&oldest);
         }
-        self.failed.insert(key, FailedLoad { name, request, error, user, at });
+        self.failed.insert(key, failure);
     }
 
     pub fn forget_old_failures(&mut self, now: Duration) {

@@ -7,12 +7,14 @@
 mod cut_off;
 mod dependants;
 mod exports;
+mod followers;
 mod loads;
 mod parsed;
 mod passes;
 
 pub use self::dependants::Dependants;
 pub use self::exports::{Export, Exports};
+pub use self::followers::Follower;
 pub use self::loads::{Load, Loads, Preview};
 pub use self::parsed::Parsed;
 pub use self::passes::{Checkpoint, Pass, Passes};

@@ -31,14 +31,19 @@ pub async fn ready(State(server): Shared) -> Result<impl IntoResponse, Failure> 
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub async fn metrics(State(server): Shared, caller: Extension<Caller>) -> Result<impl IntoResponse, Failure> {
     let _turn = server.limits.listing(&caller).await;
-    let text = crate::metrics::scrape(&*server.service).await?;
+    let text = crate::metrics::scrape(&*server.service, caller.user()).await?;
     Ok(crate::metrics::respond(text))
 }
 
 /// The cluster's processes and their health.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
-pub async fn status(State(server): Shared) -> Reply<Status> {
-    Ok(Json(server.service.status().await?))
+pub async fn status(State(server): Shared, caller: Extension<Caller>) -> Reply<Status> {
+    let mut status = server.service.status().await?;
+    if caller.user().is_some() {
+        // A reason may quote its record, which may be anyone's.
+        status.set_aside.iter_mut().for_each(|record| record.reason = "only the operator is told why".into());
+    }
+    Ok(Json(status))
 }
 
 /// Starts moving every copy off a node. Operator only.

@@ -12,21 +12,16 @@ use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
 
-/// The snapshots that have been loaded.
+/// The snapshots that the caller may use, with the columns that are open to them.
 #[utoipa::path(get, path = "/v1/graphs", responses((status = OK, body = Vec<Graph>)))]
 pub async fn graphs(State(server): Shared, caller: Extension<Caller>) -> Reply<Vec<Graph>> {
-    let mut graphs = server.service.graphs().await?;
-    // Warnings quote paths and lines of files that another user may not be able to read.
-    let is_anothers =
-        |graph: &&mut Graph| caller.user().is_some_and(|user| graph.user.as_deref() != Some(user));
-    graphs.iter_mut().filter(is_anothers).for_each(|graph| graph.warnings.clear());
-    Ok(Json(graphs))
+    Ok(Json(server.service.graphs(caller.user()).await?))
 }
 
 /// Loads a snapshot.
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may load only from the roots that
-/// the operator allows.
+/// the operator allows. If the name is taken, the load succeeds only if it would make that very snapshot.
 #[utoipa::path(post, path = "/v1/graphs", params(Wait, Once), request_body = LoadRequest,
     responses((status = OK, body = Load)))]
 pub async fn load(
@@ -100,6 +95,11 @@ pub async fn remove_graph(
 /// Predicts a node's peak memory.
 #[utoipa::path(post, path = "/v1/estimate", request_body = EstimateRequest,
     responses((status = OK, body = Estimate)))]
-pub async fn estimate(State(server): Shared, body: Parsed<EstimateRequest>) -> Reply<Estimate> {
-    Ok(Json(body.memory.spend_on(async move { server.service.estimate(body.value).await }).await?))
+pub async fn estimate(
+    State(server): Shared,
+    caller: Extension<Caller>,
+    body: Parsed<EstimateRequest>,
+) -> Reply<Estimate> {
+    let request = EstimateRequest { user: caller.user().map(str::to_owned), ..body.value };
+    Ok(Json(body.memory.spend_on(async move { server.service.estimate(request).await }).await?))
 }

@@ -158,10 +158,11 @@ pub struct Ending {
     responses((status = OK, body = JobStatus)))]
 pub async fn rerun(
     State(server): Shared,
+    caller: Extension<Caller>,
     Owned(job): Owned,
     Query(ending): Query<Ending>,
 ) -> Reply<JobStatus> {
-    Ok(Json(server.service.rerun(job.id, ending.ended_at).await?))
+    Ok(Json(server.service.rerun(job.id, ending.ended_at, caller.user()).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -183,7 +184,7 @@ pub async fn result(
     let with: Vec<_> =
         columns.with.iter().flat_map(|names| names.split_terminator(',')).map(String::from).collect();
     let _turn = server.limits.listing(&caller).await;
-    let mut manifest = server.service.manifest(job.id, &with).await?;
+    let mut manifest = server.service.manifest(job.id, &with, caller.user()).await?;
     manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));
     Ok(Json(manifest))
 }
@@ -199,7 +200,8 @@ pub async fn rows(
 ) -> Reply<Rows> {
     let _turn = server.limits.pick(&caller).await;
     let service = server.service.clone();
-    Ok(Json(body.memory.spend_on(async move { service.rows(job.id, body.value).await }).await?))
+    let request = RowsRequest { user: caller.user().map(str::to_owned), ..body.value };
+    Ok(Json(body.memory.spend_on(async move { service.rows(job.id, request).await }).await?))
 }
 
 /// What a job cost.

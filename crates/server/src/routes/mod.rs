@@ -3,6 +3,7 @@
 
 mod cluster;
 mod exports;
+mod grants;
 mod graphs;
 mod job_list;
 mod jobs;
@@ -59,6 +60,9 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(cluster::users), Bound::SMALL)
         .with(routes!(cluster::issue_token, cluster::revoke_token), Bound::SMALL)
         .with(routes!(quotas::quotas, quotas::set_quota), Bound::SMALL)
+        .with(routes!(grants::grants), catalogue(64 * MIB))
+        .with(routes!(grants::grant), Bound::SMALL)
+        .with(routes!(grants::revoke), Bound::SMALL)
         .with(routes!(graphs::graphs), catalogue(64 * MIB))
         .with(
             routes!(graphs::load),

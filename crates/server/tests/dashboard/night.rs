@@ -165,7 +165,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn graphs(&self) -> Result<Vec<Graph>> {
+    async fn graphs(&self, _: Option<&str>) -> Result<Vec<Graph>> {
         unused()
     }
 
@@ -185,7 +185,7 @@ impl Service for Night {
         Ok(Batch { id, graph: "night".into(), jobs: self.0.lock().unwrap().clone(), removed: 0 })
     }
 
-    async fn rerun(&self, _: JobId, _: Option<u64>) -> Result<JobStatus> {
+    async fn rerun(&self, _: JobId, _: Option<u64>, _: Option<&str>) -> Result<JobStatus> {
         unused()
     }
 
@@ -193,7 +193,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn manifest(&self, _: JobId, _: &[String]) -> Result<Manifest> {
+    async fn manifest(&self, _: JobId, _: &[String], _: Option<&str>) -> Result<Manifest> {
         unused()
     }
 
@@ -224,6 +224,18 @@ impl Service for Night {
     }
 
     async fn put_token(&self, _: Token, _: String) -> Result<String> {
+        unused()
+    }
+
+    async fn grants(&self, _: Option<&str>) -> Result<Vec<phantom_api::Grant>> {
+        unused()
+    }
+
+    async fn grant(&self, _: phantom_api::Grant) -> Result<()> {
+        unused()
+    }
+
+    async fn revoke(&self, _: phantom_api::Revocation, _: Option<&str>) -> Result<()> {
         unused()
     }
 

@@ -15,7 +15,7 @@ impl Cluster {
         let snapshot = jobs::snapshot_for(self.view(), &submission);
         let earlier =
             jobs::readable(self.view(), &admission::ids_used_by(&submission), submission.user.as_deref());
-        self.accept(admission::check_batch(submission, snapshot.as_deref(), &earlier, self.algorithms)?)
+        self.accept(admission::check_granted_batch(submission, snapshot, &earlier, self.algorithms)?)
     }
 
     pub fn rerun(&mut self, id: JobId) -> Result<()> {
@@ -23,11 +23,12 @@ impl Cluster {
     }
 
     pub fn rerun_if(&mut self, id: JobId, ended_at: Option<u64>) -> Result<()> {
-        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else {
-            return Ok(());
-        };
-        let verdict = admission::check_job(&line, &uses, &snapshot, self.algorithms);
-        self.accept_rerun(id, ended_at, snapshot.id, verdict)
+        self.rerun_as(id, ended_at, None)
+    }
+
+    pub fn rerun_as(&mut self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<()> {
+        let Some(rerun) = jobs::prepare_rerun(self.view(), id, ended_at, user)? else { return Ok(()) };
+        self.accept_rerun(id, ended_at, user, &rerun, rerun.verdict(self.algorithms))
     }
 
     pub fn job_page(&self, user: Option<&str>, after: JobId) -> JobPage {
@@ -43,7 +44,7 @@ impl Cluster {
     }
 
     pub fn manifest(&self, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
-        results::manifest(self.view(), id, columns, with)
+        results::manifest(self.view(), id, columns, with, None)
     }
 
     pub fn job_report(&self, id: JobId) -> Result<JobReport> {
@@ -55,7 +56,7 @@ impl Cluster {
     }
 
     pub fn graphs(&self) -> Vec<Graph> {
-        snapshots::graphs(self.view())
+        snapshots::graphs(self.view(), None)
     }
 
     pub fn load_status(&self, request: &Request) -> Result<Option<Load>> {

@@ -127,6 +127,7 @@ fn a_load_whose_later_columns_do_not_fit_is_tried_again() {
 #[test]
 fn only_a_few_jobs_of_its_owner_spare_a_load_the_placement() {
     let mut rig = Rig::loading(3);
+    rig.grant("h", "ann", &[]);
     let mut is_little_after = |user: Option<&str>, iterations: u32| {
         let job = json!({"name": "ranks", "user": "ann", "algorithm": "pagerank", "iterations": iterations});
         let submission =

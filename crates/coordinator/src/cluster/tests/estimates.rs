@@ -7,7 +7,7 @@ use crate::queries::snapshots;
 
 impl Rig {
     fn estimate(&self, job: &Value, nodes: Option<u32>) -> Estimate {
-        let (up, stored) = snapshots::sizing_of(self.cluster.view(), Some("h")).unwrap();
+        let (up, stored) = snapshots::sizing_of(self.cluster.view(), Some("h"), None).unwrap();
         let request = EstimateRequest { nodes, jobs: vec![job.clone()], ..EstimateRequest::default() };
         crate::sizing::estimate_on(request, stored, up, config().algorithms).unwrap()
     }

@@ -54,6 +54,7 @@ fn a_batch_runs_on_another_users_snapshot_only_if_it_names_that_user() {
     for is_still_loading in [false, true] {
         let mut rig = Rig::new(2, None);
         rig.loads_hang = is_still_loading;
+        rig.grant("*", "ann", &[]);
         rig.begin(&load_request("k", "night", 1000, Some("eve"))).unwrap();
         let mut submit = |graph: &str, user: Option<&str>, loaded_by: Option<&str>| {
             let submission = Submission {

@@ -5,7 +5,7 @@ use phantom_catalogue::Room;
 
 use super::commands::{flood, remove};
 use super::*;
-use crate::admission::check_batch;
+use crate::admission::check_granted_batch;
 use crate::queries::{jobs, snapshots};
 use crate::tables::{Subject, Ticket};
 
@@ -31,7 +31,7 @@ fn submit(rig: &mut Rig, ticket: &Ticket) -> api::Result<api::BatchId> {
     let submission = json!({"key": "k", "graph": "g", "jobs": [lone(0, "ann")]});
     let submission = serde_json::from_value(submission).unwrap();
     let snapshot = jobs::snapshot_for(rig.cluster.view(), &submission);
-    let checked = check_batch(submission, snapshot.as_deref(), &Default::default(), config().algorithms)?;
+    let checked = check_granted_batch(submission, snapshot, &Default::default(), config().algorithms)?;
     rig.act(|cluster| cluster.accept_once(Some(ticket), checked))
 }
 

@@ -21,6 +21,7 @@ mod early_jobs;
 mod errands;
 mod estimates;
 mod exports;
+mod grants;
 mod groups;
 mod hedge;
 mod helping;
@@ -36,6 +37,7 @@ mod pieces;
 mod pretended;
 mod quotas;
 mod repair;
+mod repeated_loads;
 mod runs;
 mod set_aside;
 mod setbacks;
@@ -321,6 +323,7 @@ impl Rig {
             key,
             graph: "g".into(),
             loaded_by: None,
+            loaded_within: None,
             jobs,
             checkpoint_every: None,
             no_sharing: false,

@@ -134,6 +134,7 @@ fn loads_are_limited_in_size_and_in_number_and_only_their_own_user_makes_room() 
     assert_eq!(rig.try_load("second", "eve", 1000), Err(ErrorKind::OverQuota));
 
     for (name, user) in [("first-of-eve", "bob"), ("g", "eve")] {
+        rig.grant(name, user, &[]);
         let refusal = rig.act(|cluster| cluster.remove_graph(name, Some(user))).unwrap_err();
         assert_eq!(refusal.kind, ErrorKind::Forbidden);
     }
@@ -149,7 +150,7 @@ fn jobs_that_were_checked_against_a_replaced_snapshot_are_not_queued() {
     let submission = rig.submission(vec![lone(0, "ann")]);
     let snapshot = jobs::snapshot_for(rig.cluster.view(), &submission);
     let checked =
-        admission::check_batch(submission, snapshot.as_deref(), &Default::default(), config().algorithms)
+        admission::check_granted_batch(submission, snapshot, &Default::default(), config().algorithms)
             .unwrap();
     rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
     rig.load("second");
@@ -372,6 +373,7 @@ fn the_ids_of_a_removed_snapshot_count_for_as_long_as_a_result_keeps_them() {
 #[test]
 fn another_users_result_does_not_keep_a_removed_snapshot_on_its_owners_quota() {
     let mut rig = Rig::new(2, None);
+    rig.grant("own", "eve", &[]);
     rig.begin(&load_request("k", "own", 1000, Some("ann"))).unwrap();
     let used = |rig: &Rig, user| rig.cluster.quota(Some(user)).used[&Resource::StoredBytes];
     let ids = 8 * rig.cluster.tables.snapshots.named("own").unwrap().shape.vertices();

@@ -73,7 +73,7 @@ fn clients_are_sent_to_the_other_copy_first() {
     rig.submit(vec![lone(0, "a")]);
     rig.finish();
     rig.slow_down(1);
-    let manifest = crate::queries::results::manifest(rig.cluster.view(), JobId(1), &[], &[]).unwrap();
+    let manifest = crate::queries::results::manifest(rig.cluster.view(), JobId(1), &[], &[], None).unwrap();
     let at = |position: usize| manifest.parts.iter().any(|part| part.output.holders[position] == "url1");
     assert!(!at(0) && at(1));
 }

@@ -69,6 +69,7 @@ fn a_failure_runs_down_the_longest_chain() {
 fn a_user_cannot_use_the_result_of_another_even_by_a_rerun() {
     let mut rig = with_cores();
     for user in ["bob", "ann"] {
+        rig.grant("g", user, &[]);
         let submission = Submission { user: Some(user.into()), ..rig.submission(vec![reading(user, 1)]) };
         rig.act(|cluster| cluster.submit(submission)).unwrap();
     }

@@ -1,0 +1,127 @@
+//! Granting and revoking, and what that does to the jobs that have not ended.
+//!
+//! Whatever takes a right away counts as a revocation, which the nodes remember, so that no restored catalogue gives it back.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use phantom_api::{ErrorKind, Grant, JobId, Result, Revocation};
+use tracing::warn;
+
+use super::Cluster;
+use crate::rights::{self, Rights};
+use crate::tables::no_room;
+use crate::tables::records::{End, JobRecord};
+
+/// How much of a user's jobs one request searches for columns that it closes, since that holds the leader's lock.
+const MOST_SEARCHED_BYTES: usize = 4 << 20;
+
+/// How many patterns a refusal names.
+const PATTERNS_NAMED: usize = 10;
+
+/// Jobs that have not ended, with the rights that they were last found to keep within.
+type Checked = BTreeMap<JobId, Rc<Rights>>;
+
+impl Cluster {
+    /// Stores a grant, in place of any with the same giver, user and pattern.
+    pub fn grant(&mut self, grant: Grant) -> Result<()> {
+        let grants = &self.tables.grants;
+        grants.allow(&grant)?;
+        let replaced = grants.get(grant.granted_by.as_deref(), &grant.user, &grant.pattern);
+        if replaced.is_none() && self.tables.room.is_exhausted {
+            return Err(no_room());
+        }
+        if replaced.is_some_and(|replaced| replaced.except != grant.except) {
+            self.tables.root.note_revocation(&mut self.cx);
+        }
+        let jobs = self.jobs_under_grants_to(&grant.user);
+        self.tables.grants.put(grant, &mut self.cx);
+        self.fail_jobs_without_rights(jobs, MOST_SEARCHED_BYTES);
+        Ok(())
+    }
+
+    /// Ends the `caller`'s grant with this pattern and user. The operator who has given none ends those that users have.
+    pub fn revoke(&mut self, Revocation { pattern, user }: &Revocation, caller: Option<&str>) -> Result<()> {
+        let grants = &self.tables.grants;
+        let is_revocable = |grant: &&Grant| {
+            grant.user == *user && (caller.is_none() || grant.granted_by.as_deref() == caller)
+        };
+        let revocable = || grants.iter().filter(is_revocable);
+        let revoked = match grants.get(caller, user, pattern) {
+            Some(own) => vec![own.clone()],
+            None => revocable().filter(|grant| grant.pattern == *pattern).cloned().collect(),
+        };
+        if revoked.is_empty() {
+            let patterns = Vec::from_iter(revocable().take(PATTERNS_NAMED).map(|grant| &grant.pattern));
+            return Err(ErrorKind::NotFound.because(format!(
+                "{user} has no grant of exactly {pattern:?} that you could revoke, but has {patterns:?}; nothing was changed"
+            )));
+        }
+        let jobs = self.jobs_under_grants_to(user);
+        revoked.iter().for_each(|grant| self.tables.grants.revoke(grant, &mut self.cx));
+        self.tables.root.note_revocation(&mut self.cx);
+        self.fail_jobs_without_rights(jobs, MOST_SEARCHED_BYTES);
+        Ok(())
+    }
+
+    /// For a catalogue that has forgotten a revocation. The nodes cannot say of what, so nothing that it allows is trusted.
+    pub(super) fn revoke_everything(&mut self) {
+        warn!(
+            "this catalogue has forgotten that some token or grant was revoked, so all users' tokens and grants are; \
+             issue them again"
+        );
+        self.tables.tokens.revoke_all(&mut self.cx);
+        self.tables.grants.revoke_all(&mut self.cx);
+        self.review_rights_of_jobs();
+    }
+
+    /// Checks every job that needs a grant afresh. A restored catalogue may have older jobs than grants.
+    pub(super) fn review_rights_of_jobs(&mut self) {
+        let jobs =
+            self.tables.jobs.open().filter(|job| job.needs_grant).map(|job| (job.id, Rights::ALL.into()));
+        self.fail_jobs_without_rights(jobs.collect(), usize::MAX);
+    }
+
+    fn jobs_under_grants_to(&self, user: &str) -> Checked {
+        let is_hers = |job: &&JobRecord| job.needs_grant && job.line.user.as_deref() == Some(user);
+        let mut rights = rights_by_batch();
+        let jobs = self.tables.jobs.open().filter(is_hers);
+        jobs.filter_map(|job| Some((job.id, rights(self, job)?))).collect()
+    }
+
+    /// Fails those of these jobs that would now be refused. So does any that may be, once `budget` bytes have been searched.
+    fn fail_jobs_without_rights(&mut self, jobs: Checked, mut budget: usize) {
+        let mut rights = rights_by_batch();
+        for (id, earlier) in jobs {
+            let job = &self.tables.jobs[id];
+            if job.end.is_some() {
+                continue;
+            }
+            let reason = match rights(self, job) {
+                None => "your grant of its snapshot has been revoked".to_owned(),
+                Some(rights) if rights.includes(&earlier) => continue,
+                Some(_) if job.line.json().len() > budget => {
+                    "some columns of its snapshot are no longer granted to you; rerun it if it needs none of them".into()
+                }
+                Some(rights) => {
+                    budget -= job.line.json().len();
+                    let Err(refusal) = rights.check_job(&job.line) else { continue };
+                    refusal.message
+                }
+            };
+            self.withdraw(id, End::Failed(reason));
+        }
+    }
+}
+
+/// Gives the rights of one job after another. Neighbours of one batch and snapshot share them.
+fn rights_by_batch() -> impl FnMut(&Cluster, &JobRecord) -> Option<Rc<Rights>> {
+    let mut last = (None, None);
+    move |cluster, job| {
+        let key = Some((job.batch, job.snapshot, job.line.user.clone()));
+        if last.0 != key {
+            last = (key, rights::of_open_job(cluster.view(), job).map(Rc::new));
+        }
+        last.1.clone()
+    }
+}

@@ -1,0 +1,127 @@
+//! What made a snapshot, and when. A repeated load and a batch that awaits a load are judged by it.
+
+use std::time::Duration;
+
+use phantom_api::Source;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::context::Context;
+use crate::fingerprint::Fingerprint;
+
+/// A request's source is kept for listings, whole if it has at most so many bytes.
+const MOST_SHOWN_BYTES: usize = 64 << 10;
+/// Of a longer one, so many entries of each list are kept, and so many characters of each text.
+const SHOWN_ENTRIES: usize = 50;
+const SHOWN_CHARACTERS: usize = 200;
+
+/// What a load was asked for.
+#[derive(Clone)]
+pub struct Asked {
+    /// Of every field of the source but its paths. The files that those lead to have a fingerprint of their own.
+    pub flags: Fingerprint,
+    /// As [`Graph::source`](phantom_api::Graph::source).
+    pub source: Value,
+}
+
+impl Asked {
+    pub fn new(source: &Source) -> Self {
+        let mut source = json!(source);
+        // A later build may know more flags, and must find the same fingerprint if none of them is given.
+        for fields in source.as_object_mut().into_iter().flatten().filter_map(|(_, it)| it.as_object_mut()) {
+            fields.retain(|_, value| !value.is_null());
+        }
+        let mut flags = source.clone();
+        if let Some(files) = flags.get_mut("files").and_then(Value::as_object_mut) {
+            files.retain(|field, _| field != "edges" && field != "vertices");
+        }
+        let is_long = source.to_string().len() > MOST_SHOWN_BYTES;
+        Self { flags: Fingerprint::of(&flags), source: if is_long { abridge(&source) } else { source } }
+    }
+}
+
+/// Whatever is cut ends in `…`.
+fn abridge(value: &Value) -> Value {
+    let cut = |text: &str| match text.char_indices().nth(SHOWN_CHARACTERS) {
+        Some((end, _)) => format!("{}…", &text[..end]),
+        None => text.to_owned(),
+    };
+    let rest = |entries: usize| {
+        (entries > SHOWN_ENTRIES).then(|| json!(format!("{} more…", entries - SHOWN_ENTRIES)))
+    };
+    match value {
+        Value::String(text) => cut(text).into(),
+        Value::Array(items) => {
+            items.iter().take(SHOWN_ENTRIES).map(abridge).chain(rest(items.len())).collect()
+        }
+        Value::Object(fields) => {
+            let kept = fields.iter().take(SHOWN_ENTRIES).map(|(name, field)| (cut(name), abridge(field)));
+            kept.chain(rest(fields.len()).map(|rest| ("…".to_owned(), rest))).collect()
+        }
+        other => other.clone(),
+    }
+}
+
+/// What the catalogue keeps of it. Snapshots of earlier releases have neither part.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Origin {
+    /// As [`Asked::flags`].
+    pub flags: Option<Fingerprint>,
+    /// The latest load that succeeded, for the loader and for each user who has repeated it.
+    successes: Vec<Success>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Success {
+    user: Option<String>,
+    at: u64,
+    uptime: u64,
+}
+
+impl Origin {
+    pub fn new(asked: &Asked) -> Self {
+        Self { flags: Some(asked.flags.clone()), successes: Vec::new() }
+    }
+
+    /// Notes that this user's load has succeeded just now.
+    pub fn note_success(&mut self, user: Option<&str>, cx: &Context) {
+        self.successes.retain(|success| success.user.as_deref() != user);
+        self.successes.push(Success {
+            user: user.map(str::to_owned),
+            at: cx.timestamp(),
+            uptime: cx.uptime(),
+        });
+    }
+
+    /// How long ago a load by any of these `users` last succeeded. Uptime stands still while the cluster is down, and a new
+    /// leader's clock may be behind, so it is the longer of what the two say.
+    pub fn age(&self, users: [Option<&str>; 2], cx: &Context) -> Option<Duration> {
+        let successes = self.successes.iter().filter(|success| users.contains(&success.user.as_deref()));
+        let age =
+            |it: &Success| cx.timestamp().saturating_sub(it.at).max(cx.uptime().saturating_sub(it.uptime));
+        successes.map(age).min().map(Duration::from_millis)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_api::Files;
+
+    use super::*;
+
+    #[test]
+    fn a_long_source_is_shown_in_part_and_known_by_all_of_its_flags() {
+        let asked = |last: &str| {
+            let edge_where = Some(format!("{}{last}", "é".repeat(100_000)));
+            Asked::new(&Source::Files(Files {
+                edges: vec!["/a".repeat(200); 4000],
+                edge_where,
+                ..Files::default()
+            }))
+        };
+        let source = asked("a").source;
+        assert!(source.to_string().len() < MOST_SHOWN_BYTES);
+        assert_eq!(source["files"]["edges"][SHOWN_ENTRIES], "3950 more…");
+        assert_ne!(asked("a").flags, asked("b").flags);
+    }
+}

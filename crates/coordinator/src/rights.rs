@@ -1,0 +1,166 @@
+//! What a user may do with a snapshot. Every request that reads one, or tells of one, gets its [`Rights`] here.
+//!
+//! The operator and a snapshot's loader may use all of it. Anyone else needs a grant from one of those two, and without
+//! one is answered as if there were no such snapshot. Throughout, no user means the operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_api::{Error, ErrorKind, Result};
+use phantom_filter::names_in;
+use phantom_format::columns::decimal;
+use phantom_protocol::Snapshot;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::job_line::JobLine;
+use crate::tables::records::{JobRecord, SnapshotRecord};
+use crate::view::View;
+
+/// The fields of a job that are known to name no column. Any other is searched, so a new field cannot be forgotten.
+const FIELDS_WITHOUT_COLUMNS: [&str; 8] =
+    ["name", "user", "algorithm", "sources", "uses", "direction", "over", "missing_sources"];
+
+/// What may stand before the name of a snapshot's column. Any other qualifier is the alias of a result.
+const QUALIFIERS: [&str; 2] = ["self.", "other."];
+
+/// The right to run jobs on a snapshot, and to read all its columns but some.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rights {
+    /// Each in its [`plain`] form.
+    closed: BTreeSet<String>,
+}
+
+impl Rights {
+    pub const ALL: Self = Self { closed: BTreeSet::new() };
+
+    pub fn is_all(&self) -> bool {
+        self.closed.is_empty()
+    }
+
+    /// Whether these leave open all that the `others` do.
+    pub fn includes(&self, others: &Self) -> bool {
+        self.closed.is_subset(&others.closed)
+    }
+
+    /// Whether a vertex or edge column may be read.
+    pub fn is_open(&self, column: &str) -> bool {
+        self.is_all() || !self.closed.contains(&plain(decimal::owner(column).unwrap_or(column)))
+    }
+
+    pub fn check_column(&self, column: &str) -> Result<()> {
+        if self.is_open(column) {
+            return Ok(());
+        }
+        Err(ErrorKind::Forbidden.because(format!(
+            "the column `{column}` has not been granted to you; ask the operator, or whoever loaded the snapshot"
+        )))
+    }
+
+    /// Refuses a text that is the name of a closed column, or an expression that reads one. It takes time in proportion
+    /// to the text.
+    pub fn check_expression(&self, text: &str) -> Result<()> {
+        if self.is_all() {
+            return Ok(());
+        }
+        std::iter::once(text.to_owned()).chain(names_in(text)).try_for_each(|name| {
+            let name = name.to_lowercase();
+            let unqualified = QUALIFIERS.iter().filter_map(|qualifier| name.strip_prefix(qualifier));
+            unqualified.chain([name.as_str()]).try_for_each(|column| self.check_column(column))
+        })
+    }
+
+    /// Refuses a job that names a closed column anywhere. It takes time in proportion to the job.
+    pub fn check_job(&self, line: &JobLine) -> Result<()> {
+        if self.is_all() {
+            return Ok(());
+        }
+        let invalid = |error: serde_json::Error| ErrorKind::Invalid.because(error);
+        let mut fields: BTreeMap<String, &RawValue> = serde_json::from_str(line.json()).map_err(invalid)?;
+        fields.retain(|field, _| !FIELDS_WITHOUT_COLUMNS.contains(&field.as_str()));
+        fields.values().try_for_each(|it| self.check_value(&serde_json::from_str(it.get()).map_err(invalid)?))
+    }
+
+    fn check_value(&self, value: &Value) -> Result<()> {
+        match value {
+            Value::String(text) => self.check_expression(text),
+            Value::Array(items) => items.iter().try_for_each(|item| self.check_value(item)),
+            Value::Object(fields) => fields.values().try_for_each(|field| self.check_value(field)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The snapshot with its closed columns made invisible, so that no message lists them. The others keep their places.
+    pub fn conceal(&self, mut snapshot: Arc<Snapshot>) -> Arc<Snapshot> {
+        if !self.is_all() {
+            let fields = Arc::make_mut(&mut snapshot).fields.iter_mut();
+            fields.filter(|it| !self.is_open(&it.name)).for_each(|it| it.name = decimal::digits_name(""));
+        }
+        snapshot
+    }
+}
+
+/// The rights of `user` to a snapshot that the `loader` has loaded, or is loading, under this name.
+pub fn to_load(view: View, user: Option<&str>, name: &str, loader: Option<&str>) -> Option<Rights> {
+    granted(view, user, loader, |pattern| pattern.matches(name))
+}
+
+/// The rights of `user` to a snapshot. One that had to give up its name keeps the grants that it had. Its new name, which
+/// nobody chose, is matched only by a grant that spells it out.
+pub fn to_snapshot(view: View, user: Option<&str>, snapshot: &SnapshotRecord) -> Option<Rights> {
+    let name = &snapshot.graph.name;
+    let first_name = snapshot.former_names.first().unwrap_or(name);
+    let loader = snapshot.graph.user.as_deref();
+    granted(view, user, loader, |pattern| pattern.matches(first_name) || pattern.as_str() == name)
+}
+
+/// The rights of `user` to the load that has this name, or else to the snapshot. That is where a batch would run.
+pub fn to_name(view: View, user: Option<&str>, name: &str) -> Result<Rights> {
+    match view.loads.named(name) {
+        Some(load) => to_load(view, user, name, load.user.as_deref()).ok_or_else(|| no_snapshot(name)),
+        None => named(view, user, name).map(|(_, rights)| rights),
+    }
+}
+
+/// The snapshot with this name, if `user` has any rights to it.
+pub fn named<'a>(view: View<'a>, user: Option<&str>, name: &str) -> Result<(&'a SnapshotRecord, Rights)> {
+    let with_rights = |snapshot| Some((snapshot, to_snapshot(view, user, snapshot)?));
+    view.tables.snapshots.named(name).ok().and_then(with_rights).ok_or_else(|| no_snapshot(name))
+}
+
+/// The rights with which a job that has not ended would be accepted now.
+pub fn of_open_job(view: View, job: &JobRecord) -> Option<Rights> {
+    let user = job.line.user.as_deref().filter(|_| job.needs_grant);
+    let batch = view.tables.jobs.batch_of(job);
+    match job.awaits_load {
+        true => to_load(view, user, &batch.graph, batch.loader.as_deref()),
+        false => to_snapshot(view, user, &view.tables.snapshots[job.snapshot]),
+    }
+}
+
+/// The one answer for a snapshot that does not exist, and for one that has not been granted.
+pub fn no_snapshot(name: &str) -> Error {
+    ErrorKind::NotFound.because(format!(
+        "there is no snapshot {name} that you may use; `phantom graphs` lists them, and another's needs a grant"
+    ))
+}
+
+/// A grant that spells a column a little differently from tonight's table still closes it.
+fn plain(column: &str) -> String {
+    column.trim().to_lowercase()
+}
+
+/// A column is open if any grant that `applies` opens it.
+fn granted(
+    view: View,
+    user: Option<&str>,
+    loader: Option<&str>,
+    applies: impl Fn(&glob::Pattern) -> bool,
+) -> Option<Rights> {
+    let Some(user) = user.filter(|_| user != loader) else { return Some(Rights::ALL) };
+    let grants = &view.tables.grants;
+    let of_loader = loader.into_iter().flat_map(|loader| grants.between(Some(loader), user));
+    let applying = grants.between(None, user).chain(of_loader).filter(|(pattern, _)| applies(pattern));
+    let closed = applying.map(|(_, grant)| BTreeSet::from_iter(grant.except.iter().map(|it| plain(it))));
+    closed.reduce(|some, others| &some & &others).map(|closed| Rights { closed })
+}

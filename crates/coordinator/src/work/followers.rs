@@ -1,0 +1,52 @@
+//! Requests that wait for a load which another request began, since they ask for the same snapshot.
+
+use phantom_api::{ErrorKind, Result};
+
+use super::Load;
+use crate::fingerprint::Fingerprint;
+use crate::ids::LoadKey;
+use crate::source::Request;
+use crate::tables::Ticket;
+
+/// Each is told how the load ends, in the write that ends it.
+const MOST_FOLLOWERS: usize = 16;
+
+/// A request that succeeds or fails with the load that it follows.
+pub struct Follower {
+    pub key: LoadKey,
+    pub request: Fingerprint,
+    ticket: Option<Ticket>,
+}
+
+impl Follower {
+    pub fn new(request: &Request) -> Self {
+        let key = request.load.key.as_str().into();
+        Self { key, request: request.fingerprint.clone(), ticket: request.ticket.clone() }
+    }
+}
+
+impl Load {
+    pub fn add_follower(&mut self, follower: Follower) -> Result<()> {
+        if self.followers.len() >= MOST_FOLLOWERS {
+            let reason = format!("{MOST_FOLLOWERS} repeats of the load of {} wait for it already", self.name);
+            return Err(ErrorKind::Busy.because(reason));
+        }
+        self.followers.push(follower);
+        Ok(())
+    }
+
+    /// The request with this key, if it began this load or follows it.
+    pub fn request_with(&self, key: &LoadKey) -> Option<&Fingerprint> {
+        let followers = self.followers.iter().map(|follower| (&follower.key, &follower.request));
+        followers.chain([(&self.key, &self.request)]).find(|(own, _)| *own == key).map(|(_, request)| request)
+    }
+
+    /// Those of the commands that began it or follow it.
+    pub fn tickets(&self) -> Vec<Ticket> {
+        self.ticket
+            .iter()
+            .chain(self.followers.iter().flat_map(|follower| &follower.ticket))
+            .cloned()
+            .collect()
+    }
+}

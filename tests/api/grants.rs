@@ -1,0 +1,176 @@
+//! Who may read a snapshot, through every command that tells of one.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use phantom_harness::Command;
+use serde_json::{Value, json};
+
+use crate::site::Site;
+
+/// The operator has loaded `payroll`, of which Eve has been granted nothing.
+struct Payroll {
+    site: Site,
+    eve: String,
+}
+
+impl Payroll {
+    fn start() -> Result<Self> {
+        let site = Site::start("")?;
+        fs::write(site.path("staff.csv"), "id,team,tax_number\n1,red,TX-1\n2,red,TX-2\n3,blue,TX-3\n")?;
+        let load = site.cluster.command("load payroll").path("--edges", site.path("open/edges.csv"));
+        load.path("--vertices", site.path("staff.csv")).succeed()?;
+        let eve = site.cluster.command("token issue eve").succeed()?.stdout.trim().to_owned();
+        Ok(Self { site, eve })
+    }
+
+    fn eve(&self, words: &str) -> Command {
+        self.site.command(&self.eve, words)
+    }
+
+    fn operator(&self, words: &str) -> Command {
+        self.site.cluster.command(words)
+    }
+
+    /// Adds a batch of one job of Eve's to a `submit`.
+    fn with_job(&self, submit: Command, mut job: Value) -> Result<Command> {
+        job["name"] = "mine".into();
+        job["user"] = "eve".into();
+        fs::write(self.site.path("eve.jsonl"), job.to_string())?;
+        Ok(submit.arg(self.site.path("eve.jsonl")).arg("--wait"))
+    }
+
+    /// Every command that adds a column to a result.
+    fn readings(&self, job: &Value, column: &str) -> [Command; 4] {
+        [
+            self.eve(&format!("result {job} --top 5 --with {column}")),
+            self.eve(&format!("result {job} --ids 1 --with {column}")),
+            self.eve(&format!("result {job} --with {column}")).path("--out", self.site.path("out")),
+            self.eve(&format!("export {job} --with {column}")).path("--to", self.site.path("exports/eve")),
+        ]
+    }
+
+    fn join(&self, job: &Value) -> Command {
+        self.eve(&format!("export {job} --join")).path("--to", self.site.path("exports/eve-joined"))
+    }
+}
+
+fn id_of_job(submit: Command) -> Result<Value> {
+    Ok(submit.json::<Value>()?["jobs"][0]["id"].take())
+}
+
+#[test]
+fn a_snapshot_that_was_not_granted_looks_like_one_that_does_not_exist() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let site = &payroll.site;
+    for path in ["/v1/graphs", "/metrics", "/v1/status", "/v1/loads", "/v1/grants"] {
+        let answer = site.send(Some(&payroll.eve), "GET", path, "")?;
+        ensure!(answer.status == 200 && !answer.body.contains("payroll"), "{path}: {answer:?}");
+    }
+    let ask = |name: &str| {
+        let batch = json!({"key": name, "graph": name, "loaded_by": "bob", "jobs": [{"name": "n", "algorithm": "cc"}]});
+        let requests = [
+            ("POST", "/v1/batches".to_owned(), batch),
+            ("POST", "/v1/estimate".to_owned(), json!({"graph": name})),
+            ("DELETE", format!("/v1/graphs/{name}"), json!({})),
+        ];
+        let answers = requests.into_iter().map(|(method, path, body)| {
+            let answer = site.send(Some(&payroll.eve), method, &path, &body.to_string())?;
+            ensure!(answer.status == 404, "{path}: {answer:?}");
+            Ok(answer.body.replace(name, "NAME"))
+        });
+        answers.collect::<Result<Vec<_>>>()
+    };
+    assert_eq!(ask("payroll")?, ask("unknown")?);
+    Ok(())
+}
+
+#[test]
+fn a_column_that_is_excepted_can_be_neither_read_nor_filtered_on() -> Result<()> {
+    let payroll = Payroll::start()?;
+    payroll.operator("grant pay* --user eve --except tax_number").succeed()?;
+    let graphs: Value = payroll.eve("graphs").json()?;
+    assert_eq!(graphs[0]["columns"], json!([{"name": "team", "kind": "text"}]));
+    assert_eq!(graphs[0]["source"], Value::Null);
+
+    let submit = |job| payroll.with_job(payroll.eve("submit payroll"), job);
+    let job = id_of_job(submit(json!({"algorithm": "degree", "where": "team <> 'tax_number'"}))?)?;
+    for forbidden in [
+        json!({"algorithm": "cc", "where": "tax_number = 'TX-1'"}),
+        json!({"algorithm": "bfs", "sources_where": "`tax_number` > 'TX-1'"}),
+        json!({"algorithm": "cc", "uses": {"d": job}, "where": "d.in_degree > 0 AND tax_number > 'TX-2'"}),
+    ] {
+        submit(forbidden)?.fail(&["`tax_number` has not been granted"])?;
+    }
+    let misspelt = submit(json!({"algorithm": "cc", "where": "teem = 'red'"}))?.fail(&["team"])?;
+    ensure!(!misspelt.stderr.contains("tax_number"), "{}", misspelt.stderr);
+    for (open, closed) in payroll.readings(&job, "team").into_iter().zip(payroll.readings(&job, "tax_number"))
+    {
+        open.succeed()?;
+        closed.fail(&["`tax_number` has not been granted"])?;
+    }
+    payroll.join(&job).succeed()?;
+    payroll.eve("grant * --user eve").succeed()?;
+    payroll.eve(&format!("result {job} --top 5 --with tax_number")).fail(&["granted"]).map(drop)
+}
+
+#[test]
+fn a_result_is_its_users_without_a_grant_but_the_rest_of_the_snapshot_is_not() -> Result<()> {
+    let payroll = Payroll::start()?;
+    payroll.operator("grant payroll --user eve").succeed()?;
+    let job = json!({"algorithm": "degree", "where": "tax_number = 'TX-2'"});
+    let before = id_of_job(payroll.with_job(payroll.eve("submit payroll"), job.clone())?)?;
+    payroll.operator("revoke pay* --user eve").fail(&["nothing was changed", "payroll"])?;
+    payroll.operator("revoke payroll --user eve").succeed()?;
+    payroll.with_job(payroll.eve("submit payroll"), job.clone())?.fail(&["needs a grant"])?;
+    let in_her_name = id_of_job(payroll.with_job(payroll.operator("submit payroll"), job)?)?;
+
+    for job in [before, in_her_name] {
+        assert_eq!(payroll.eve(&format!("result {job} --top 5")).json::<Value>()?[0]["id"], 2);
+        payroll.eve(&format!("result {job}")).path("--out", payroll.site.path("out")).succeed()?;
+        payroll.eve(&format!("export {job}")).path("--to", payroll.site.path("exports/eve")).succeed()?;
+        for command in payroll.readings(&job, "team").into_iter().chain([payroll.join(&job)]) {
+            command.fail(&["no grant"])?;
+        }
+        payroll.operator(&format!("result {job} --top 5 --with tax_number")).succeed()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_grant_that_would_not_close_what_was_meant_is_refused() -> Result<()> {
+    let payroll = Payroll::start()?;
+    payroll.operator("grant payroll --user eve --except id").fail(&["every result has it"])?;
+    payroll.operator("grant payroll --user eve --except").arg("").fail(&["without a name"])?;
+    for pattern in ["{a,b}", "night-[", "a,b", ""] {
+        payroll.operator("grant --user eve").arg(pattern).fail(&["no pattern"])?;
+    }
+    ensure!(payroll.eve("grants").json::<Vec<Value>>()?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_restore_keeps_grants_and_brings_no_revoked_one_back() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let cluster = &payroll.site.cluster;
+    let backup = payroll.site.path("backup");
+    let restore = |loses_store: bool| {
+        cluster.down()?;
+        if loses_store {
+            fs::remove_dir_all(cluster.dir().join("coordinator-0/catalogue"))?;
+        }
+        cluster.command("catalogue restore --replace").arg(&backup).path("--dir", cluster.dir()).succeed()?;
+        cluster.up()?;
+        let grants: Vec<Value> = cluster.command("grants").json()?;
+        let users = grants.iter().map(|grant| grant["user"].as_str().map(String::from).context("no user"));
+        users.collect::<Result<Vec<_>>>()
+    };
+    payroll.operator("grant payroll --user eve").succeed()?;
+    payroll.operator("catalogue backup").arg(&backup).succeed()?;
+    assert_eq!(restore(true)?, ["ann", "bob", "eve"]);
+    payroll.operator("revoke payroll --user eve").succeed()?;
+    assert_eq!(restore(false)?, ["ann", "bob"]);
+    // Without the store only the nodes know of the revocation.
+    assert_eq!(restore(true)?, [""; 0]);
+    Ok(())
+}
