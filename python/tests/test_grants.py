@@ -3,8 +3,9 @@
 import time
 from pathlib import Path
 
-import phantom
 import pytest
+
+import phantom
 
 
 def test_a_user_reads_only_what_has_been_granted(cluster: phantom.LocalCluster, name: str) -> None:

@@ -61,6 +61,8 @@ impl<'a> Fuzzer<'a> {
             "edges" => json!([self.site.path("open/edges.csv")]),
             "algorithm" => json!(["bfs", "cc", "kcore", "pagerank", "betweenness"]),
             "where" | "edge_where" => json!(["id > 1", "src < 2"]),
+            "with" => json!(["", "id"]),
+            "pattern" => json!(["*", "g", "[a-z]?"]),
             "sources" => json!([[1], [2, 3], [99]]),
             _ => return None,
         };

@@ -170,6 +170,8 @@ fn a_restore_keeps_grants_and_brings_no_revoked_one_back() -> Result<()> {
     assert_eq!(restore(true)?, ["ann", "bob", "eve"]);
     payroll.operator("revoke payroll --user eve").succeed()?;
     assert_eq!(restore(false)?, ["ann", "bob"]);
+    // A restore into an empty store takes its term from the clock's seconds, which must have passed the terms so far.
+    std::thread::sleep(std::time::Duration::from_secs(5));
     // Without the store only the nodes know of the revocation.
     assert_eq!(restore(true)?, [""; 0]);
     Ok(())
