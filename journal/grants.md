@@ -18,6 +18,11 @@ reads files and no cluster. The scheduler's reasons and the timelines of reports
 | Have the nodes refuse closed columns | Identical jobs of different users share a lane, and a filter's verdicts are cached by its text |
 | Search every string of the job with the filters' own tokenizer | **Chosen.** A forgotten field is searched, and the worst outcome is a refusal. A second scanner could disagree with the parser about quotes and comments |
 
+**The blobs of a result** were the last way. A part is aligned with its shard, so a download fetches all the shard's keys and string ids, and
+a user for whom the operator had run one small search could list every account. Refusing the manifest would have left such a user only
+10,000 rows, or an export. So the nodes cut the three blobs down to the result's rows, in the same formats, and no client changes. Only
+users without a grant pay for that, and only for a result that lacks some vertex.
+
 **Jobs that were queued before a revocation** fail in the same write. Storing each job's columns would double its record, outside its quota.
 Checking them afterwards, off the leader's lock, leaves a gap if the leader dies. So they are searched under the lock, only if a column has
 been closed, and only up to 4 MiB. The rest fail unread.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use phantom_harness::Command;
 use serde_json::{Value, json};
 
-use crate::site::Site;
+use crate::site::{Site, send};
 
 /// The operator has loaded `payroll`, of which Eve has been granted nothing.
 struct Payroll {
@@ -133,6 +133,47 @@ fn a_result_is_its_users_without_a_grant_but_the_rest_of_the_snapshot_is_not() -
             command.fail(&["no grant"])?;
         }
         payroll.operator(&format!("result {job} --top 5 --with tax_number")).succeed()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_blobs_of_a_result_hold_no_other_vertex_unless_its_user_has_a_grant() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let site = &payroll.site;
+    for (graph, prefix) in [("numbers", ""), ("names", "account-")] {
+        let rows = (1000..1400).map(|number| format!("{prefix}{number},{prefix}{}\n", number + 1));
+        fs::write(site.path("chain.csv"), format!("src,dst\n{}", String::from_iter(rows)))?;
+        payroll.operator("load").arg(graph).path("--edges", site.path("chain.csv")).succeed()?;
+        let source = if prefix.is_empty() { json!(1100) } else { json!("account-1100") };
+        let search = json!({"algorithm": "bfs", "sources": [source], "max_depth": 9, "paths": true});
+        let job = id_of_job(payroll.with_job(payroll.operator("submit").arg(graph), search)?)?;
+
+        // The encoding of keys begins with their number, in one byte if there are so few.
+        let count_keys = || {
+            let manifest =
+                site.send(Some(&payroll.eve), "GET", &format!("/v1/jobs/{job}/result"), "")?.json()?;
+            let mut keys = 0;
+            for part in manifest["parts"].as_array().context("no parts")? {
+                let blob = &part["keys"];
+                let (name, node) =
+                    blob["name"].as_str().zip(blob["holders"][0].as_str()).context("no blob")?;
+                keys +=
+                    u32::from(send(node, None, "GET", &format!("/v1/blobs/{name}"), "")?.body.as_bytes()[0]);
+            }
+            anyhow::Ok(keys)
+        };
+        // A download checks that a shard has as many string ids as keys.
+        let download = |folder: &str| {
+            let folder = site.path(graph).join(folder);
+            payroll.eve(&format!("result {job}")).path("--out", &folder).succeed()?;
+            anyhow::Ok(fs::read(folder.join("result.parquet"))?)
+        };
+        assert_eq!(count_keys()?, 10);
+        let without_grant = download("cut")?;
+        payroll.operator("grant --user eve").arg(graph).succeed()?;
+        assert_eq!(count_keys()?, 401);
+        ensure!(download("whole")? == without_grant);
     }
     Ok(())
 }

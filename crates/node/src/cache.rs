@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_format::graph::Piece;
-use phantom_protocol::RunId;
+use phantom_protocol::{CutBlob, RunId};
 use phantom_storage::Object;
 
 /// What is cached for a snapshot. Each key begins with a shard.
@@ -20,6 +20,8 @@ pub enum Key {
     Keys(u32),
     /// A decoded part of an output.
     Result(u32, Object),
+    /// A blob that was made for a client.
+    Cut(u32, CutBlob),
     /// Which vertices are in each chunk.
     Order(u32),
     /// The vertices that pass the filter with this digest.

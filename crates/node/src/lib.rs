@@ -27,6 +27,7 @@ mod build;
 mod cache;
 mod columns;
 mod context;
+mod cut_blobs;
 mod directory;
 mod export;
 mod filters;
@@ -64,7 +65,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{Blobs, ErrorKind, async_trait};
-use phantom_protocol::parse_blob_name;
+use phantom_protocol::{CutBlob, parse_blob_name};
 use phantom_runtime::Workers;
 use phantom_storage::{BlobId, Disk, Store};
 use phantom_transport::{Listener, Network, Server};
@@ -185,11 +186,19 @@ impl Blobs for Node {
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
     async fn read(&self, name: &str, offset: u64, most: usize) -> phantom_api::Result<(Bytes, u32)> {
+        if let Some(blob) = CutBlob::named(name) {
+            let (bytes, checksum) = cut_blobs::get(&self.0, blob).await?;
+            let start = bytes.len().min(offset as usize);
+            return Ok((bytes.slice(start..bytes.len().min(start.saturating_add(most))), checksum));
+        }
         let slice = self.0.store.slice(blob_named(name)?, offset, most).await;
         slice.map(|slice| (slice.bytes, slice.checksum)).map_err(|error| ErrorKind::NotFound.because(error))
     }
 
     async fn size(&self, name: &str) -> phantom_api::Result<u64> {
+        if let Some(blob) = CutBlob::named(name) {
+            return Ok(cut_blobs::get(&self.0, blob).await?.0.len() as u64);
+        }
         self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
     }
 }

@@ -9,6 +9,7 @@
 //! no algorithm. From `layout` and `ingest` it takes only the types that cross the wire.
 
 mod allowance;
+mod cut_blob;
 mod export;
 mod health;
 mod ids;
@@ -23,6 +24,7 @@ mod rows;
 mod snapshot;
 
 pub use allowance::{Allowance, Usage};
+pub use cut_blob::CutBlob;
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};

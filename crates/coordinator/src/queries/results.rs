@@ -7,10 +7,11 @@ use phantom_api::{
     MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Result,
 };
 use phantom_format::graph::Piece;
-use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};
+use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
 use phantom_storage::{BlobId, Object};
 
 use crate::export_plan::{EndedJob, Subject};
+use crate::ids::NodeId;
 use crate::placement::ByShard;
 use crate::rights::{self, Rights};
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
@@ -65,7 +66,7 @@ pub fn stored(
     Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
 }
 
-/// The blobs of that.
+/// The blobs of that. A shard's own would show the ids of all its vertices, so a user who has no grant is given cut ones.
 pub fn manifest(
     view: View,
     id: JobId,
@@ -80,13 +81,23 @@ pub fn manifest(
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
     let of_body = holders(snapshot.id.body());
-    let blob = |id: BlobId, holders: &ByShard| {
-        let roster = view.members.roster();
-        let mut nodes = holders[id.shard as usize].clone();
-        // Clients ask the first holder first.
-        nodes.sort_by_key(|&node| (roster.is_hung(node), roster.is_slow(node)));
-        let urls = nodes.into_iter().map(|node| roster.process(node).url.clone());
-        Blob { name: blob_name(id), holders: urls.collect() }
+    let blob =
+        |id: BlobId, holders: &ByShard| locate(view, blob_name(id), holders[id.shard as usize].clone());
+    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[snapshot.id]).is_some();
+    let is_cut = !is_granted && answer.rows < snapshot.vertices();
+    let cut_part = |shard: u32| {
+        let mut nodes = of_output[shard as usize].clone();
+        nodes.retain(|node| of_ids[shard as usize].contains(node));
+        if nodes.is_empty() {
+            return Err(
+                ErrorKind::Unavailable.because(format!("job {id}: its copies are being moved; try again"))
+            );
+        }
+        let part = output.blob(shard, 0);
+        let cut = |whole| locate(view, CutBlob { whole, part }.name(), nodes.clone());
+        let id_piece = |piece| cut(Snapshot::blob(snapshot.id, shard, piece));
+        let ids = snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]);
+        Ok(ManifestPart { output: cut(part), keys: id_piece(Piece::KEYS), ids, with: Vec::new() })
     };
     let part = |shard| {
         let id_piece = |piece| blob(Snapshot::blob(snapshot.id, shard, piece), &of_ids);
@@ -98,8 +109,17 @@ pub fn manifest(
             with: properties.iter().map(chunks).collect(),
         }
     };
-    let parts = (0..snapshot.shards.len() as u32).map(part).collect();
+    let shards = 0..snapshot.shards.len() as u32;
+    let parts =
+        if is_cut { shards.map(cut_part).collect::<Result<_>>()? } else { shards.map(part).collect() };
     Ok(Manifest { columns, rows: answer.rows, parts })
+}
+
+fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
+    let roster = view.members.roster();
+    // Clients ask the first holder first.
+    holders.sort_by_key(|&node| (roster.is_hung(node), roster.is_slow(node)));
+    Blob { name, holders: holders.into_iter().map(|node| roster.process(node).url.clone()).collect() }
 }
 
 /// Refuses a manifest that would be too long to put together under the leader's lock.

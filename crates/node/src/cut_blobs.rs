@@ -1,0 +1,58 @@
+//! Makes the [`CutBlob`]s that clients ask for, from the blobs on this node's disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_api::{Error, ErrorKind, Result};
+use phantom_format::columns::Bitmap;
+use phantom_format::graph::{Malformed, Part, Piece, decode_column, decode_keys, encode_keys};
+use phantom_protocol::{CutBlob, RunId, Snapshot};
+use phantom_runtime::checksum;
+use phantom_runtime::memory::{Precedence, with_room};
+use tokio::sync::Semaphore;
+
+use crate::cache::Key;
+use crate::context::Context;
+
+/// Each takes a thread, and a shard's ids in memory that nobody has promised it.
+static TURNS: Semaphore = Semaphore::const_new(2);
+
+/// A cut blob's bytes, and their checksum. A client asks for its size and then for each slice, so it is cached.
+pub async fn get(node: &Arc<Context>, blob: CutBlob) -> Result<(Bytes, u32)> {
+    let owner = RunId(blob.whole.object.run);
+    let key = Key::Cut(blob.whole.shard, blob);
+    if let Some(cached) = node.cache.get(owner, key.clone()) {
+        return Ok(Arc::unwrap_or_clone(cached));
+    }
+    let _turn = TURNS.acquire().await;
+    let made = node.workers.drive_in_spare_memory(Precedence::ForClient, make(node.clone(), blob)).await;
+    let bytes = Bytes::from(made.map_err(|error| ErrorKind::Unavailable.because(error))??);
+    let made = (bytes.clone(), checksum(&bytes));
+    node.cache.put(owner, key, Arc::new(made.clone()), bytes.len());
+    Ok(made)
+}
+
+async fn make(node: Arc<Context>, CutBlob { whole, part }: CutBlob) -> Result<Vec<u8>> {
+    let read = async |id| node.store.get(id).await.map_err(|error| ErrorKind::NotFound.because(error));
+    let stored = read(part).await?;
+    let Part { rows, columns } = with_room(stored.len(), || Part::decode(&stored)).map_err(damaged)?;
+    if whole == part {
+        return Ok(Part { rows: Bitmap::ones(rows.count()), columns }.encode());
+    }
+    drop(columns);
+    let check_length =
+        |length| (length == rows.len()).then_some(()).ok_or(Malformed::Invalid("it is of another shard"));
+    let stored = read(whole).await?;
+    if whole == Snapshot::blob(RunId(whole.object.run), whole.shard, Piece::KEYS) {
+        let keys = with_room(size_of::<i64>() * rows.len(), || decode_keys(&stored)).map_err(damaged)?;
+        check_length(keys.len()).map_err(damaged)?;
+        return Ok(encode_keys(&Vec::from_iter(rows.iter().map(|index| keys[index]))));
+    }
+    let ids = with_room(stored.len(), || decode_column(&stored)).map_err(damaged)?;
+    check_length(ids.len()).map_err(damaged)?;
+    Ok(with_room(2 * ids.memory(), || ids.take(rows.iter().map(|index| Some(index as u32))).encode()))
+}
+
+fn damaged(error: Malformed) -> Error {
+    ErrorKind::NotFound.because(error)
+}
