@@ -72,6 +72,7 @@ fn a_snapshot_that_was_not_granted_looks_like_one_that_does_not_exist() -> Resul
         let requests = [
             ("POST", "/v1/batches".to_owned(), batch),
             ("POST", "/v1/estimate".to_owned(), json!({"graph": name})),
+            ("POST", format!("/v1/graphs/{name}/edges"), json!({"at": [1]})),
             ("DELETE", format!("/v1/graphs/{name}"), json!({})),
         ];
         let answers = requests.into_iter().map(|(method, path, body)| {
@@ -112,6 +113,26 @@ fn a_column_that_is_excepted_can_be_neither_read_nor_filtered_on() -> Result<()>
     payroll.join(&job).succeed()?;
     payroll.eve("grant * --user eve").succeed()?;
     payroll.eve(&format!("result {job} --top 5 --with tax_number")).fail(&["granted"]).map(drop)
+}
+
+#[test]
+fn an_edge_column_that_is_excepted_is_left_out_of_rows_and_cannot_pick_them() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let file = payroll.site.path("wages.csv");
+    fs::write(&file, "src,dst,month,wage\n1,2,3,4000.25\n")?;
+    payroll.operator("load wages --edge-columns month,wage").path("--edges", file).succeed()?;
+    payroll.operator("grant wages --user eve --except wage").succeed()?;
+    assert_eq!(payroll.eve("graphs").json::<Value>()?[0]["edge_columns"], json!([{"name": "month", "kind": "integer"}]));
+    let rows: Value = payroll.eve("edges wages --at 1 --edge-where month=3").json()?;
+    assert_eq!(rows, json!([{"src": 1, "dst": 2, "month": 3}]));
+    payroll.eve("edges wages --at 1 --edge-where wage>1").fail(&["`wage` has not been granted"])?;
+    for job in [
+        json!({"algorithm": "cc", "edge_where": "wage > 1"}),
+        json!({"algorithm": "pagerank", "weight": "wage"}),
+    ] {
+        payroll.with_job(payroll.eve("submit wages"), job)?.fail(&["`wage` has not been granted"])?;
+    }
+    Ok(())
 }
 
 #[test]

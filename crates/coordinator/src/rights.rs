@@ -93,7 +93,8 @@ impl Rights {
     /// The snapshot with its closed columns made invisible, so that no message lists them. The others keep their places.
     pub fn conceal(&self, mut snapshot: Arc<Snapshot>) -> Arc<Snapshot> {
         if !self.is_all() {
-            let fields = Arc::make_mut(&mut snapshot).fields.iter_mut();
+            let Snapshot { fields, edge_fields, .. } = Arc::make_mut(&mut snapshot);
+            let fields = fields.iter_mut().chain(edge_fields);
             fields.filter(|it| !self.is_open(&it.name)).for_each(|it| it.name = decimal::digits_name(""));
         }
         snapshot

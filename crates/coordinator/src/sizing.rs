@@ -128,7 +128,7 @@ fn layout_at_most(graph: &Graph, nodes: usize, fullest: Fullest) -> phantom_layo
 
 /// The most that a vertex's properties take on average. Stored numbers are compressed, and take eight bytes once read.
 fn record_bytes(graph: &Graph) -> u64 {
-    graph.bytes / graph.vertices.max(1) + 8 * (graph.columns.len() as u64 + 1)
+    (graph.bytes - graph.edge_column_bytes) / graph.vertices.max(1) + 8 * (graph.columns.len() as u64 + 1)
 }
 
 /// Predicts one node's layout of a snapshot.
@@ -136,7 +136,7 @@ pub(crate) fn layout(graph: &Graph, nodes: usize) -> phantom_layout::Estimate {
     phantom_layout::estimate_stored(
         graph.vertices,
         graph.edges,
-        graph.bytes,
+        graph.bytes - graph.edge_column_bytes,
         nodes,
         graph.mirroring.parse().unwrap_or_default(),
         graph.by_community,
@@ -213,7 +213,12 @@ pub(crate) fn estimate_on(
     let buffer_bytes = if nodes > 1 { (Shares::of(None).buffers / 2).min(census.bytes / 4) } else { 0 };
     let moving = if graph.by_community { MOVED_VERTEX * census.vertices + MOVED_ROWS } else { 0 };
     let saved = if nodes > 1 { SAVED_EDGE * graph.edges / nodes as u64 } else { 0 };
-    let load_bytes = PROCESS + (build_peak as f64 * BUILT) as u64 + moving + saved + buffer_bytes;
+    // Rows with columns are held by their reader and by their block, and are on disk before the layout is built.
+    let row_bytes = SAVED_EDGE + 8 * graph.edge_columns.len() as u64;
+    let rows = if graph.edge_columns.is_empty() { 0 } else { row_bytes * graph.rows / nodes as u64 };
+    let saved = saved.max(if nodes > 1 { rows } else { 0 });
+    let load_bytes =
+        PROCESS + ((build_peak as f64 * BUILT) as u64 + saved).max(2 * rows) + moving + buffer_bytes;
     Ok(Estimate {
         nodes: nodes as u32,
         graph_bytes: census.bytes,

@@ -10,6 +10,7 @@
 
 mod allowance;
 mod cut_blob;
+mod edges;
 mod export;
 mod health;
 mod ids;
@@ -25,6 +26,7 @@ mod snapshot;
 
 pub use allowance::{Allowance, Usage};
 pub use cut_blob::CutBlob;
+pub use edges::{EdgeQuery, PickEdges};
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::csv::value::{Sample, wider};
+use crate::edge_columns::{self, EdgeRows};
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::surveys::{MOST_COLUMN_BYTES, survey_table};
@@ -36,7 +37,8 @@ impl Input {
         }
         let notes = Notes::default();
         let reading = |ids| Reading { ids, missing_header: self.missing_header, notes: &notes };
-        let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        let mut filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        filtered.extend(self.edge_columns.iter().map(String::as_str));
         let list = |paths| listing::list(paths, self.roots.as_deref());
         let mut room = MOST_COLUMN_BYTES;
         let edges =
@@ -53,11 +55,18 @@ impl Input {
         let chosen_ids = self.chosen_id_kind(&id_columns)?;
         let ids = id_kind(chosen_ids, &id_columns)?;
         let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
+        let kept = match self.edge_columns.is_empty() {
+            true => Vec::new(),
+            false => edge_columns::choose(&self.edge_columns, self.fields(&edges, &ends, ids)?)?,
+        };
+        edge_fields.extend(kept.iter().cloned());
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
             let (all, _) = self.fields(&edges, &ends, ids)?;
             filter.check(&all).map_err(bad_filter)?;
             let read = filter.columns_in(&all);
-            edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
+            edge_fields.extend(
+                all.into_iter().skip(2).filter(|field| read.contains(&field.name) && !kept.contains(field)),
+            );
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
         let mut warnings = warnings::about_left_out(&skipped);
@@ -96,15 +105,17 @@ impl Input {
                 .map(|(_, name)| name.clone())
                 .collect();
             let warned = notes.warnings().iter().map(|warning| warning.doubt).collect();
-            Table { fields, ids, filter, chosen, warned }
+            Table { fields, ids, filter, chosen, warned, edge_rows: EdgeRows::default() }
         };
+        let edge_rows = EdgeRows { columns: kept.len(), is_undirected: self.undirected };
         Ok(Plan {
             ids,
             fields: vertex_fields[1..].to_vec(),
-            edge_rows: total(&edges, |survey| survey.rows),
+            edge_rows: total(&edges, |survey| survey.rows).saturating_mul(1 + u64::from(self.undirected)),
             vertex_rows: total(&vertices, |survey| survey.rows),
             property_bytes: total(&vertices, |survey| survey.bytes),
-            edges: splits(edges, table(edge_fields, 2, self.edge_filter.clone())),
+            edges: splits(edges, Table { edge_rows, ..table(edge_fields, 2, self.edge_filter.clone()) }),
+            edge_fields: kept,
             vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
         })
@@ -138,7 +149,10 @@ impl Input {
         for name in names(surveys) {
             if id_columns.iter().all(|column| column.name != name) {
                 match self.kind(surveys, name)? {
-                    Some(kind) => fields.push(Field::new(name, kind)),
+                    Some(kind) => fields.push(Field {
+                        is_float32: kind == Kind::Float && is_float32(surveys, name),
+                        ..Field::new(name, kind)
+                    }),
                     None => skipped.push(name.to_owned()),
                 }
             }
@@ -155,7 +169,8 @@ impl Input {
         let evidence = || found(surveys, name).map(|(_, found)| &found.kind);
         !self.types.contains_key(name)
             && evidence().any(|evidence| matches!(evidence, Evidence::Decimal))
-            && !evidence().any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float)))
+            && !evidence()
+                .any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float) | Evidence::Float32))
     }
 
     /// The narrowest kind that holds the column's values in every file.
@@ -168,7 +183,7 @@ impl Input {
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
-                Evidence::Decimal => kinds.push((file, Kind::Float)),
+                Evidence::Decimal | Evidence::Float32 => kinds.push((file, Kind::Float)),
                 Evidence::Uuid => kinds.push((file, Kind::Text)),
                 Evidence::Duration(_) => kinds.push((file, Kind::Int)),
                 Evidence::Sampled(_) => {}
@@ -187,6 +202,14 @@ impl Input {
         })?;
         Ok(sampled.kind().and_then(|kind| wider(declared, kind)).or(Some(declared)))
     }
+}
+
+/// Whether some file has floats of 32 bits in a column, and none has other values there.
+fn is_float32(surveys: &[Survey], name: &str) -> bool {
+    let is_blank = |it: &&Evidence| matches!(it, Evidence::Sampled(sample) if sample.kind().is_none());
+    let mut evidence =
+        found(surveys, name).map(|(_, found)| &found.kind).filter(|it| !is_blank(it)).peekable();
+    evidence.peek().is_some() && evidence.all(|it| matches!(it, Evidence::Float32))
 }
 
 /// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.

@@ -287,7 +287,7 @@ impl Cluster {
         }
         if let Some(user) = &request.load.user {
             users::allow_load(self.view(), user, planned.source.bytes())?;
-            users::allow_columns(self.view(), user, planned.source.fields())?;
+            users::allow_columns(self.view(), user, &planned.source)?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
         if request.load.user.is_none() {
@@ -366,7 +366,9 @@ impl Cluster {
     pub(super) fn remove_snapshot(&mut self, id: RunId) {
         self.fail_build(id, &self.view().describe_loss(id));
         self.runs.forget_snapshot(id, self.members.roster(), &mut self.cx);
-        self.replication.discard(id.body(), self.members.roster(), &mut self.cx);
+        for object in id.all_series().into_iter().filter(|&object| object != id.ids()) {
+            self.replication.discard(object, self.members.roster(), &mut self.cx);
+        }
         self.tables.snapshots.mark_removed(id, &mut self.cx);
         self.release_ids(id);
     }

@@ -44,11 +44,10 @@ pub fn sizing_of(view: View, name: Option<&str>, user: Option<&str>) -> Result<(
         links: snapshot.links.clone(),
         most_pieces: snapshot
             .shape
-            .shards
-            .iter()
-            .map(|&ShardSize(_, pieces)| pieces.into())
-            .max()
-            .unwrap_or(0),
+            .objects()
+            .filter_map(|(_, pieces)| pieces.into_iter().max())
+            .map(u64::from)
+            .sum(),
         id_bytes: snapshot.id_bytes,
         counted: census_on_ring(view, snapshot),
     };
@@ -273,10 +272,14 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
 
 /// What `user` is told of a snapshot.
 pub fn graph(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Graph {
-    let mut graph = Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() };
+    // Earlier releases kept one row for each edge, and did not record it.
+    let rows = snapshot.graph.rows.max(snapshot.graph.edges);
+    let mut graph = Graph { lost: view.is_lost(snapshot.id()), rows, ..snapshot.graph.clone() };
     if !snapshot.may_be_removed_by(user) {
         let rights = rights::to_snapshot(view, user, snapshot);
-        graph.columns.retain(|column| rights.as_ref().is_some_and(|rights| rights.is_open(&column.name)));
+        for columns in [&mut graph.columns, &mut graph.edge_columns] {
+            columns.retain(|column| rights.as_ref().is_some_and(|rights| rights.is_open(&column.name)));
+        }
         // These quote paths, filters and lines of files that another user may not be able to read.
         graph.warnings.clear();
         graph.source = None;

@@ -258,7 +258,7 @@ impl Runs {
             roster.send(node, Order::Stop(run), cx);
             // What a load has stored is too large to wait for the next sweep of garbage.
             if let Work::Load(_) = attempt.work {
-                roster.send(node, Order::Delete(vec![run.ids(), run.body()]), cx);
+                roster.send(node, Order::Delete(run.all_series().into()), cx);
             }
         }
     }
