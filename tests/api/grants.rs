@@ -1,12 +1,15 @@
 //! Who may read a snapshot, through every command that tells of one.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use anyhow::{Context, Result, ensure};
+use phantom_format::graph::{decode_column, decode_keys};
 use phantom_harness::Command;
 use serde_json::{Value, json};
 
-use crate::site::{Site, send};
+use crate::site::Site;
 
 /// The operator has loaded `payroll`, of which Eve has been granted nothing.
 struct Payroll {
@@ -53,6 +56,17 @@ impl Payroll {
     fn join(&self, job: &Value) -> Command {
         self.eve(&format!("export {job} --join")).path("--to", self.site.path("exports/eve-joined"))
     }
+}
+
+/// The bytes of one of a manifest's blobs.
+fn fetch(blob: &Value) -> Result<Vec<u8>> {
+    let (name, node) = blob["name"].as_str().zip(blob["holders"][0].as_str()).context("no blob")?;
+    let mut socket = TcpStream::connect(node.trim_start_matches("http://"))?;
+    socket.write_all(format!("GET /v1/blobs/{name} HTTP/1.0\r\n\r\n").as_bytes())?;
+    let mut answer = Vec::new();
+    socket.read_to_end(&mut answer)?;
+    let head = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("not HTTP")?;
+    Ok(answer.split_off(head + 4))
 }
 
 fn id_of_job(submit: Command) -> Result<Value> {
@@ -122,7 +136,10 @@ fn an_edge_column_that_is_excepted_is_left_out_of_rows_and_cannot_pick_them() ->
     fs::write(&file, "src,dst,month,wage\n1,2,3,4000.25\n")?;
     payroll.operator("load wages --edge-columns month,wage").path("--edges", file).succeed()?;
     payroll.operator("grant wages --user eve --except wage").succeed()?;
-    assert_eq!(payroll.eve("graphs").json::<Value>()?[0]["edge_columns"], json!([{"name": "month", "kind": "integer"}]));
+    assert_eq!(
+        payroll.eve("graphs").json::<Value>()?[0]["edge_columns"],
+        json!([{"name": "month", "kind": "integer"}])
+    );
     let rows: Value = payroll.eve("edges wages --at 1 --edge-where month=3").json()?;
     assert_eq!(rows, json!([{"src": 1, "dst": 2, "month": 3}]));
     payroll.eve("edges wages --at 1 --edge-where wage>1").fail(&["`wage` has not been granted"])?;
@@ -170,21 +187,19 @@ fn the_blobs_of_a_result_hold_no_other_vertex_unless_its_user_has_a_grant() -> R
         let search = json!({"algorithm": "bfs", "sources": [source], "max_depth": 9, "paths": true});
         let job = id_of_job(payroll.with_job(payroll.operator("submit").arg(graph), search)?)?;
 
-        // The encoding of keys begins with their number, in one byte if there are so few.
         let count_keys = || {
             let manifest =
                 site.send(Some(&payroll.eve), "GET", &format!("/v1/jobs/{job}/result"), "")?.json()?;
             let mut keys = 0;
             for part in manifest["parts"].as_array().context("no parts")? {
-                let blob = &part["keys"];
-                let (name, node) =
-                    blob["name"].as_str().zip(blob["holders"][0].as_str()).context("no blob")?;
-                keys +=
-                    u32::from(send(node, None, "GET", &format!("/v1/blobs/{name}"), "")?.body.as_bytes()[0]);
+                let count = decode_keys(&fetch(&part["keys"])?)?.len();
+                if let Some(ids) = part["ids"].get(0) {
+                    assert_eq!(decode_column(&fetch(ids)?)?.len(), count);
+                }
+                keys += count;
             }
             anyhow::Ok(keys)
         };
-        // A download checks that a shard has as many string ids as keys.
         let download = |folder: &str| {
             let folder = site.path(graph).join(folder);
             payroll.eve(&format!("result {job}")).path("--out", &folder).succeed()?;

@@ -116,6 +116,7 @@ pub struct Generated {
 /// How far a load has come.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "there is one for each request")]
 pub enum Load {
     /// Repeat the request to wait longer.
     Loading {

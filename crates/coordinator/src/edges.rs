@@ -25,7 +25,12 @@ pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapsho
 }
 
 /// What the nodes are to be asked, or why they cannot be. It takes time in proportion to the request.
-pub fn pick_of(request: EdgesRequest, snapshot: Arc<Snapshot>, routes: Vec<Route>, rights: &Rights) -> Result<PickEdges> {
+pub fn pick_of(
+    request: EdgesRequest,
+    snapshot: Arc<Snapshot>,
+    routes: Vec<Route>,
+    rights: &Rights,
+) -> Result<PickEdges> {
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     let EdgesRequest { among, at, edge_where: filter, limit, after } = request;
     let (ids, needs_both_ends) = match (among, at) {

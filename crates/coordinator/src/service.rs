@@ -9,8 +9,8 @@ use std::time::Duration;
 use phantom_api::{
     Batch, BatchId, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate, EstimateRequest,
     Export, ExportRequest, Grant, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus,
-    Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows, RowsRequest, Service, Source, Status, Submission,
-    Target, Token, async_trait,
+    Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows, RowsRequest, Service, Source, Status,
+    Submission, Target, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
@@ -345,8 +345,10 @@ impl Service for Coordinator {
     }
 
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
-        let (snapshot, routes, rights) = self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
-        let request = self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
+        let (snapshot, routes, rights) =
+            self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
+        let request =
+            self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
         let turn = request.query.snapshot.id.0;
         let (count, encoded) = rows::ask_at(&self.nodes, &request.query.routes, turn, &request).await?;
         self.workers.blocking(move || edges::describe(&request, count, &encoded)).await
