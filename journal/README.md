@@ -57,6 +57,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Versions, a catalogue that heals, and backups](versions-and-backups.md)
 - [A job that crashes its nodes](crashes.md)
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
+- [Grants, and loads that can be repeated](grants.md)
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Groups: moving the graph instead of the messages](groups.md)
 - [Dealing work by what the night measures](dealing.md), in place of the forecast
@@ -66,6 +67,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
+- [The tests in half the time](quicker-tests.md)
 - [The audit](audit.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
@@ -89,6 +91,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Measuring**
 - [The synthetic graphs and the two nights](night.md)
 - [A rough graph, and random nights that look for cliffs](rough-night.md), and [hunting for those cliffs](cliffs.md)
+- [The long night, its slow variant and its roofline](long-night.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)

@@ -14,6 +14,7 @@ pub mod edges;
 pub mod estimate;
 pub mod export;
 pub mod generate;
+pub mod grants;
 mod job_folders;
 pub mod jobs;
 pub mod load;

@@ -31,6 +31,7 @@ mod expression;
 mod fixed;
 mod formula;
 mod members;
+mod names;
 mod operand;
 mod outcomes;
 mod parse;
@@ -45,6 +46,7 @@ use std::collections::BTreeSet;
 use phantom_format::columns::{Bitmap, Column, Field};
 
 pub use error::Error;
+pub use names::names_in;
 pub use quantity::{Combiner, Quantity, Recorder};
 
 /// A parsed filter, which knows nothing yet of any table.
