@@ -1,7 +1,7 @@
 """The readers, checked against DuckDB, pyarrow and pandas.
 
-The reference shares its readers with the cluster, so nothing else would show a file that both misread. Each writer
-here saves the same two tables, which `phantom verify` must read as they were before they were saved.
+The reference shares its readers with the cluster, so nothing else would show a file that both misread.
+Each writer here saves the same two tables, which `phantom verify` must read as they were before that.
 """
 
 import csv
@@ -135,7 +135,8 @@ def test_tables_are_read_as_they_were_before_they_were_saved(
     for number, where in enumerate(["true", *FILTERS]):
         degrees = database.sql(
             f"""WITH kept AS (SELECT id FROM vertices WHERE {where}),
-                     pairs AS (SELECT DISTINCT src, dst FROM edges WHERE src <> dst AND src IN (FROM kept) AND dst IN (FROM kept))
+                     pairs AS (SELECT DISTINCT src, dst FROM edges
+                               WHERE src <> dst AND src IN (FROM kept) AND dst IN (FROM kept))
                 SELECT id, (SELECT count(*) FROM pairs WHERE dst = id) AS in_degree,
                            (SELECT count(*) FROM pairs WHERE src = id) AS out_degree FROM kept"""
         )
