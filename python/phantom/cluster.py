@@ -151,6 +151,13 @@ class Cluster:
         """Saves the catalogue to a file, for `phantom catalogue restore`. Only the operator may."""
         self._command("catalogue backup", file)
 
+    def accept_catalogue_loss(self) -> None:
+        """Has a leader that waits for machines go on without them, although they may know of writes that it lacks.
+
+        `status()` says under `waiting` which those are. Only the operator may.
+        """
+        self._command("catalogue accept-loss")
+
     def close(self) -> None:
         """Stops the cluster if this object started it."""
 

@@ -1,4 +1,4 @@
-//! `catalogue backup` and `catalogue restore`.
+//! `catalogue backup`, `catalogue restore` and `catalogue accept-loss`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,14 @@ pub enum Action {
     },
     /// Put a backup into the store of a cluster whose coordinators are stopped
     Restore(Restore),
+    /// Go on without the machines that the leader waits for, although they may know of writes that it lacks
+    ///
+    /// A leader waits until enough machines have shown that its catalogue has forgotten nothing, and `status` names those that are
+    /// missing. Start them if you can. Otherwise this makes it go on with the nodes that are up. If etcd or the coordinator's folder
+    /// has gone back to an older state, the loads, batches and results that only the missing machines know of are lost. New job
+    /// ids go on from the clock, so none is used twice. Should a machine return that shows such a loss, the coordinators stop
+    /// until they are given --abandon-term.
+    AcceptLoss,
 }
 
 #[derive(clap::Args)]
@@ -44,8 +52,18 @@ impl Action {
         match self {
             Self::Backup { file } => back_up(&file, target, console).await,
             Self::Restore(restore) => restore.run(console).await,
+            Self::AcceptLoss => accept_loss(target, console).await,
         }
     }
+}
+
+async fn accept_loss(target: &Target, console: &Console) -> Result<()> {
+    let client = target.connect()?;
+    client.accept_loss().await?;
+    let voters = client.status().await?.voters;
+    let text = format!("The cluster goes on with {} nodes as its voters.", voters.len());
+    console.answer(&json!({ "voters": voters }), text);
+    Ok(())
 }
 
 async fn back_up(file: &Path, target: &Target, console: &Console) -> Result<()> {

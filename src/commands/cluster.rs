@@ -43,6 +43,9 @@ fn describe(status: &Status) -> String {
     };
     let table = table(["ID", "MACHINE", "STATE", "PID", ""], coordinators.chain(nodes));
     let mut text = format!("{table}\n{up} of {} nodes are up, and {copies}.", status.nodes.len());
+    if let Some(why) = &status.waiting {
+        text += &format!("\nThe leader waits: {why}.");
+    }
     for node in &status.nodes {
         if let Some(why) = &node.slow {
             let state = if node.state == ProcessState::Down { "down" } else { "slow" };

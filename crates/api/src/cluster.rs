@@ -20,6 +20,12 @@ pub struct Status {
     /// Records of the catalogue that cannot be read, up to 100 of them. All else is served without them.
     #[serde(default)]
     pub set_aside: Vec<SetAside>,
+    /// Which machines the leader waits for before it answers or writes, and why, if it waits.
+    #[serde(default)]
+    pub waiting: Option<String>,
+    /// The nodes whose word shows that the catalogue has lost no write.
+    #[serde(default)]
+    pub voters: Vec<String>,
     /// When the jobs that are queued or running are expected to have ended, in milliseconds since 1970. It follows from
     /// what the passes on their snapshots have cost so far, and leaves out jobs that wait for another's result.
     #[serde(default)]

@@ -50,6 +50,10 @@ pub trait Service: Send + Sync {
     /// Starts moving every copy off a node, which then leaves the cluster.
     async fn drain(&self, node: &str) -> Result<()>;
 
+    /// Has a leader that [waits](Status::waiting) for machines go on with those that are up, although the others may know of writes
+    /// that the catalogue lacks.
+    async fn accept_loss(&self) -> Result<()>;
+
     /// The bytes of a backup of the catalogue, with everything in it that has been acknowledged.
     async fn backup(&self) -> Result<Bytes>;
 

@@ -62,6 +62,11 @@ impl Client {
         }
     }
 
+    /// Has a leader that waits for machines go on without them.
+    pub async fn accept_loss(&self) -> Result<()> {
+        self.post("/v1/catalogue/accept-loss", &()).await
+    }
+
     /// The bytes of a backup of the catalogue.
     pub async fn backup(&self) -> Result<Bytes> {
         self.coordinators.get_patiently("/v1/catalogue/backup").await

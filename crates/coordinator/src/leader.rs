@@ -2,12 +2,12 @@
 //!
 //! The state runs ahead of the catalogue, so that the next pass never waits for the last one's commit to be
 //! fsynced. What cannot be taken back, an answer to a client or a deletion, waits until the catalogue has
-//! caught up and has thereby proved that this coordinator still leads.
+//! caught up, which proves that this coordinator still leads, and until the write is [acknowledged](crate::history).
 
 mod offers;
 mod recall;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -24,17 +24,17 @@ use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_storage::Note;
 use phantom_transport::{Address, Sender};
 use tokio::sync::{Notify, Semaphore, mpsc};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use self::offers::Offers;
 use self::recall::{LONG_RECALLS, Recalled};
 use crate::Config;
-use crate::cluster::Cluster;
+use crate::cluster::{Access, Cluster};
 use crate::context::Effects;
 use crate::fingerprint::Fingerprint;
+use crate::history::{Commit, Content, Part, Release};
 use crate::ids::SessionId;
-use crate::keepers::{Content, Keepers, Part};
 use crate::scheduler::Scheduler;
 use crate::view::View;
 
@@ -46,14 +46,10 @@ const LONGEST_BETWEEN_OFFERS: Duration = Duration::from_secs(600);
 /// The least time between two offers for the sake of a mount or a bucket. Each coordinator may lack another.
 const BETWEEN_OFFERS_FOR_STORES: Duration = Duration::from_secs(300);
 
-/// How long a client waits for nodes to write down a stamp. A node that is paused must not hold up every answer.
-const WITNESSING: Duration = Duration::from_secs(2);
-
 /// An event that makes fewer allocations than this is not worth a line in the log.
 const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 
-/// A write, the latest stamp as of that write, and the orders that are sent once it has succeeded.
-type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Option<RunId>, Vec<(SessionId, Order)>);
+type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Commit);
 
 /// What a coordinator remembers from one of its terms to the next.
 #[derive(Default)]
@@ -77,11 +73,11 @@ pub struct Leadership {
     deferred: mpsc::UnboundedSender<Deferred>,
     /// Tells when a job or a load ends. A `watch` would wake its waiters in a random order, which no seed could replay.
     news: Notify,
-    /// Tells when a node has written down a stamp.
-    testimony: Notify,
+    /// Tells when a later stamp has been acknowledged.
+    acknowledgement: Notify,
     /// Whether a client may have been answered in this term. It changes only under the state's lock.
     has_answered: AtomicBool,
-    /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
+    /// What [`Cluster::check`] said of [`Access::Status`] after the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
     /// A mount or a bucket that has long answered only a standby, until the next tick takes note of it.
     cut_from: Mutex<Option<String>>,
@@ -96,11 +92,7 @@ struct State {
     cluster: Cluster,
     /// Bounded by the protocol: a node is sent a few orders for each run, and is dropped if it falls silent.
     outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
-    keepers: Keepers,
-    /// The orders that wait for the keepers to have the write of a stamp, the oldest first.
-    withheld: VecDeque<(RunId, Vec<(SessionId, Order)>)>,
-    /// The stamp of a keeper's write, if that and not a witness has shown that the catalogue has gone back.
-    sought: Option<RunId>,
+    release: Release,
     sessions_opened: u64,
     /// The most allocations that one event of this term has made.
     heaviest_event: u64,
@@ -122,6 +114,11 @@ impl State {
             self.heaviest_event = allocations;
             info!(allocations, "an event has held the leader's lock for more work than any before it");
         }
+    }
+
+    fn send_acknowledged(&mut self) {
+        let orders = self.release.take_acknowledged(self.cluster.history());
+        self.send(orders);
     }
 
     fn send(&self, orders: Vec<(SessionId, Order)>) {
@@ -157,9 +154,7 @@ impl Leadership {
         let state = Mutex::new(State {
             cluster,
             outboxes: BTreeMap::new(),
-            keepers: Keepers::default(),
-            withheld: VecDeque::new(),
-            sought: None,
+            release: Release::default(),
             sessions_opened: 0,
             heaviest_event: 0,
         });
@@ -174,7 +169,7 @@ impl Leadership {
             experience,
             deferred,
             news: Notify::new(),
-            testimony: Notify::new(),
+            acknowledgement: Notify::new(),
             has_answered: AtomicBool::default(),
             not_lost: Mutex::new(Ok(())),
             cut_from: Mutex::default(),
@@ -192,15 +187,21 @@ impl Leadership {
         let allocations_before = allocations_of_this_thread();
         state.cluster.advance(self.started.elapsed());
         state.cluster.note_room(self.leader.room());
+        let acknowledged = state.cluster.history().acknowledged();
         let outcome = event(&mut state.cluster);
         let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
-        *self.not_lost.lock() = state.cluster.check_not_lost();
+        *self.not_lost.lock() = state.cluster.check(Access::Status);
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
             let stamp = state.cluster.view().tables.root.latest_stamp();
+            let commit = Commit { stamp, visible: state.cluster.history().visible(), orders: after_commit };
             // The receiver is gone only once the term is over.
-            let _ = self.deferred.send((self.leader.write(changes).boxed(), stamp, after_commit));
+            let _ = self.deferred.send((self.leader.write(changes).boxed(), commit));
+        }
+        if state.cluster.history().acknowledged() > acknowledged {
+            state.send_acknowledged();
+            self.acknowledgement.notify_waiters();
         }
         if ended {
             self.news.notify_waiters();
@@ -220,50 +221,14 @@ impl Leadership {
         read(self.state.lock().cluster.view())
     }
 
-    /// As [`Self::act`], for a client: what it is told is durable.
+    /// As [`Self::act`], for a client: what it is told has been acknowledged.
     pub async fn ask<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
-        let checked = |cluster: &mut Cluster| {
-            cluster.check_readable()?;
-            self.has_answered.fetch_or(cluster.check_history().is_ok(), Relaxed);
-            request(cluster)
-        };
-        self.answer(checked).await
-    }
-
-    /// This is answered with no node up too, since it says which are down.
-    pub async fn status(&self) -> Result<Status> {
-        let status = |cluster: &mut Cluster| {
-            cluster.check_not_lost()?;
-            let is_trusted = cluster.check_readable().is_ok() && cluster.check_history().is_ok();
-            self.has_answered.fetch_or(is_trusted, Relaxed);
-            Ok(Status { term_id: self.term_id.clone(), ..cluster.status() })
-        };
-        self.answer(status).await
-    }
-
-    async fn answer<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
-        // Before the nodes are back, every output would look lost.
-        while !self.act(|cluster| cluster.is_assembled()) {
-            self.confirm().await?;
-            sleep(TICK / 10).await;
-        }
-        let (outcome, stamp) =
-            self.act(|cluster| (request(cluster), cluster.view().tables.root.latest_stamp()));
-        self.confirm().await?;
-        // The embedded store forgets nothing that it has acknowledged.
-        if self.leader.has_shared_store() {
-            self.await_keepers(stamp).await?;
-            self.await_witnesses(stamp).await;
-        }
-        outcome
+        self.answer(Access::Read, request).await
     }
 
     /// As [`Self::ask`], for a request that writes.
     pub async fn write<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
-        let outcome = self.ask(|cluster| cluster.check_writable().and_then(|()| request(cluster))).await?;
-        // The last node may have been lost before it had the write.
-        self.state.lock().cluster.check_writable()?;
-        Ok(outcome)
+        self.answer(Access::Write, request).await
     }
 
     /// As [`Self::write`], for a request that draws no stamp by itself.
@@ -271,38 +236,58 @@ impl Leadership {
         self.write(|cluster| request(cluster).inspect(|_| cluster.stamp())).await
     }
 
-    /// Waits until the nodes have written down a stamp that has been committed.
-    pub async fn await_witnesses(&self, stamp: Option<RunId>) {
-        let Some(stamp) = stamp else { return };
-        let witnessed = async {
-            while let testimony = self.testimony.notified()
-                && !self.state.lock().cluster.is_witnessed(stamp)
-            {
-                testimony.await;
-            }
-        };
-        if timeout_at(Instant::now() + WITNESSING, witnessed).await.is_err() {
-            self.state.lock().cluster.excuse_witnesses(stamp);
+    /// This is answered with no node up too, since it says which are down and what is awaited.
+    pub async fn status(&self) -> Result<Status> {
+        let status = |cluster: &mut Cluster| Ok(Status { term_id: self.term_id.clone(), ..cluster.status() });
+        self.answer(Access::Status, status).await
+    }
+
+    pub async fn answer<T>(
+        &self,
+        access: Access,
+        request: impl FnOnce(&mut Cluster) -> Result<T>,
+    ) -> Result<T> {
+        // Before the nodes are back, every output would look lost.
+        while !self.act(|cluster| cluster.is_assembled()) {
+            self.confirm().await?;
+            sleep(TICK / 10).await;
         }
+        let (outcome, visible) = self.act(|cluster| {
+            let outcome = cluster.check(access).map(|()| request(cluster));
+            self.has_answered.fetch_or(outcome.is_ok() && cluster.history().is_sound(), Relaxed);
+            (outcome, cluster.history().visible())
+        });
+        self.confirm().await?;
+        let outcome = outcome?;
+        // The embedded store forgets nothing that it has committed.
+        if self.leader.has_shared_store() && access > Access::Status {
+            self.await_acknowledgement(visible).await?;
+        }
+        outcome
+    }
+
+    /// Waits until a majority of the voters has written down a stamp that has been committed. It fails once too few are up for that.
+    pub async fn await_acknowledgement(&self, stamp: Option<RunId>) -> Result<()> {
+        while let acknowledgement = self.acknowledgement.notified()
+            && self.state.lock().cluster.history().acknowledged() < stamp
+        {
+            if timeout(TICK, acknowledgement).await.is_err() {
+                self.check_term()?;
+                self.check(Access::Write)?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes in what a session brought.
     pub fn hear(&self, session: SessionId, report: Report) {
-        if let Report::LacksBase = report {
-            self.state.lock().keepers.note_lack_of_base(session);
-        }
-        let is_kept = if let Report::Kept(is_kept) = report { Some(is_kept) } else { None };
-        let is_testimony = matches!(report, Report::Witnessed(_) | Report::Kept(_));
-        // A keeper must be expected as a witness before a client can find that it has the write.
-        self.act(|cluster| cluster.hear(session, report));
-        if let Some(is_kept) = is_kept {
+        {
             let mut state = self.state.lock();
-            state.keepers.hear(session, is_kept, self.started.elapsed());
-            self.supply_keepers(&mut state);
+            if state.release.hear(session, &report, self.started.elapsed()) {
+                self.supply_keepers(&mut state);
+            }
         }
-        if is_testimony {
-            self.testimony.notify_waiters();
-        }
+        self.act(|cluster| cluster.hear(session, report));
     }
 
     /// As [`Self::ask`], for a request that changes nothing.
@@ -352,14 +337,19 @@ impl Leadership {
         self.not_lost.lock().clone()
     }
 
-    /// Fails while the nodes may yet give back a token that the catalogue lacks.
+    /// See [`Cluster::check`].
+    pub fn check(&self, access: Access) -> Result<()> {
+        self.state.lock().cluster.check(access)
+    }
+
+    /// Fails while the nodes may yet give back a token that the catalogue lacks. Calling it wrong would end a command that has only to wait.
     pub fn check_no_token_is_forgotten(&self) -> Result<()> {
-        self.state.lock().cluster.check_no_token_is_forgotten()
+        self.check(if self.leader.has_shared_store() { Access::Read } else { Access::Status })
     }
 
     /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
     pub async fn backup(&self) -> Result<Backup> {
-        self.ask(|cluster| cluster.check_worth_backing_up()).await?;
+        self.ask(|_| Ok(())).await?;
         let backup = self.leader.backup().await;
         backup.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))
     }
@@ -377,9 +367,7 @@ impl Leadership {
         state.outboxes.insert(session, outbox);
         let send = async move {
             let idle = || Some(Outgoing::Order(Order::Heartbeat));
-            while let Some(next) =
-                tokio::time::timeout(heartbeat, orders.recv()).await.unwrap_or_else(|_| idle())
-            {
+            while let Some(next) = timeout(heartbeat, orders.recv()).await.unwrap_or_else(|_| idle()) {
                 let order = match next {
                     Outgoing::Order(order) => order,
                     Outgoing::Tail(Part { content, stamp }) => Order::Keep(note_of(content), stamp),
@@ -416,9 +404,9 @@ impl Leadership {
 
     async fn serve(self: Arc<Self>, mut pending: mpsc::UnboundedReceiver<Deferred>) -> Result<()> {
         let release = async {
-            while let Some((write, stamp, orders)) = pending.recv().await {
+            while let Some((write, commit)) = pending.recv().await {
                 if write.await.is_ok() {
-                    self.release(stamp, orders);
+                    self.release(commit);
                 }
             }
         };
@@ -474,7 +462,7 @@ impl Leadership {
             self.leader.show_progress(Duration::MAX);
             let _ = self.leader.disown().await;
         }
-        if let Some(stamp) = self.state.lock().sought {
+        if let Some(stamp) = self.state.lock().cluster.history().sought() {
             warn!("no tail leads to the write that a keeper has named; leading again without it");
             self.experience.lock().sought_in_vain = Some(stamp);
             return Ok(());

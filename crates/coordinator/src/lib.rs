@@ -14,7 +14,7 @@
 //! | `work` | the loads, passes and exports that have not ended |
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
-//! | `witnesses`, `keepers` | which nodes have written down how far the catalogue has come, and which keep its latest writes |
+//! | `history` | which writes are acknowledged, and whether the catalogue lacks one: the voters, and the nodes that keep its latest writes |
 //! | `tables` | the catalogue's snapshots, jobs, tokens, quotas and receipts |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
@@ -28,9 +28,9 @@ mod effort;
 mod export_plan;
 mod exporter;
 mod fingerprint;
+mod history;
 mod ids;
 mod job_line;
-mod keepers;
 mod leader;
 mod membership;
 mod placement;
@@ -48,7 +48,6 @@ mod source;
 mod stores;
 mod tables;
 mod view;
-mod witnesses;
 mod work;
 
 use std::sync::Arc;

@@ -16,12 +16,14 @@ use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
 use serde::Serialize;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Access, Cluster};
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, exporter, rows, sizing, source};
 
+/// How long a revocation waits for the nodes to write it down, if the store is embedded.
+const WITNESSING: Duration = Duration::from_secs(2);
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
@@ -142,12 +144,10 @@ impl Coordinator {
     async fn read_tokens<T>(&self, read: impl FnOnce(&Tokens) -> T) -> Result<T> {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
-        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
-            leadership.status().await?;
-        }
-        if leadership.peek(|view| view.tables.root.may_lack_revocation()) {
-            let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
-            return Err(ErrorKind::Unavailable.because(reason));
+        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss())
+            && leadership.check(Access::Read).is_err()
+        {
+            leadership.ask(|_| Ok(())).await?;
         }
         leadership.check_history()?;
         // Anyone can cause this call, so it must not cost a write.
@@ -159,7 +159,8 @@ impl Coordinator {
         let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());
         let answer = leadership.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await?;
-        leadership.await_witnesses(leadership.peek(|view| view.tables.root.latest_revocation())).await;
+        let revocation = leadership.peek(|view| view.tables.root.latest_revocation());
+        let _ = tokio::time::timeout(WITNESSING, leadership.await_acknowledgement(revocation)).await;
         Ok(answer)
     }
 }
@@ -176,6 +177,15 @@ impl Service for Coordinator {
 
     async fn drain(&self, node: &str) -> Result<()> {
         self.change_once(Subject::Administration, |cluster| cluster.drain(node)).await
+    }
+
+    async fn accept_loss(&self) -> Result<()> {
+        let leadership = self.leadership()?;
+        let ticket = self.ticket(Subject::Administration, &());
+        leadership
+            .answer(Access::Status, |cluster| cluster.once(ticket.as_ref(), Cluster::accept_loss))
+            .await?;
+        leadership.ask(|_| Ok(())).await
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {
@@ -392,6 +402,7 @@ impl Service for Coordinator {
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
+        self.leadership()?.ask(|_| Ok(())).await?;
         self.read_tokens(|tokens| tokens.iter().cloned().collect()).await
     }
 

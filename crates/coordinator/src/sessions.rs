@@ -50,7 +50,8 @@ pub async fn serve(
         }
         return;
     };
-    let Some(Ok(Report::Hello(hello))) = silence.bear(reports.receive()).await else { return };
+    let called_at = Instant::now();
+    let Some(Ok(Report::Hello(mut hello))) = silence.bear(reports.receive()).await else { return };
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
     if leadership.confirm().await.is_err() {
         if let Hello::Node(hello) = *hello {
@@ -62,6 +63,10 @@ pub async fn serve(
         && (leadership.overtake(hello).await || leadership.seek_kept_write(hello))
     {
         return;
+    }
+    if let Hello::Node(hello) = &mut *hello {
+        // Its lease has gone on running out meanwhile.
+        hello.leased_at = hello.leased_at.map(|at| at.saturating_sub(called_at.elapsed()));
     }
     let (session, send) = leadership.open(orders, heartbeat(timeout));
     // The cluster judges a node's silence. This limit only frees a connection that is too full to be ended.

@@ -1,7 +1,7 @@
 //! A node's settings, and the parts of it that outlive a session.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
 use crate::running::{ComputingRuns, StoppedRuns};
+use crate::witness::Witness;
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -74,12 +75,9 @@ pub struct Context {
     pub longest_stall: LongestStall,
     /// Held while the pieces of a job are added up for one shard.
     pub summing: tokio::sync::Mutex<()>,
-    /// The highest stamp that a leader has given, which may not be on the disk yet.
-    pub latest_stamp: AtomicU64,
     /// The time since 1970 that a leader last gave, and when.
     pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
-    /// Held while a stamp is written down.
-    pub stamping: tokio::sync::Mutex<()>,
+    pub witness: Witness,
     pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
     /// How the last process crashed, until a leader has been told.
@@ -117,9 +115,8 @@ impl Context {
             stopped_runs: StoppedRuns::default(),
             longest_stall: LongestStall::default(),
             summing: tokio::sync::Mutex::default(),
-            latest_stamp: AtomicU64::default(),
             leaders_time: Mutex::default(),
-            stamping: tokio::sync::Mutex::default(),
+            witness: Witness::new(),
             keeping: Keeping::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),

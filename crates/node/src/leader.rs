@@ -4,7 +4,6 @@
 //! catalogue, or an older one, can thus be stopped before it deletes what it does not know.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -16,12 +15,10 @@ use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::context::Context;
-use crate::{keeping, upkeep};
+use crate::{keeping, upkeep, witness};
 
-/// The names under which the disk remembers its cluster, and how far that cluster's catalogue had come.
+/// The name under which the disk remembers its cluster.
 pub const CLUSTER: &str = "cluster";
-const STAMP: &str = "stamp";
-const REVOCATION: &str = "revocation";
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
 /// How long to wait after a refusal, which only an operator or a timeout at the leader can lift.
@@ -104,21 +101,6 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) {
     }
 }
 
-/// Writes down a stamp, so that no older catalogue can adopt this disk. Every commit draws one, so those that
-/// come during a write share the next.
-pub async fn record_stamp(
-    node: &Context,
-    stamp: RunId,
-    revocation: Option<RunId>,
-) -> phantom_storage::Result<()> {
-    node.latest_stamp.fetch_max(stamp.0, Relaxed);
-    let _turn = node.stamping.lock().await;
-    if let Some(revocation) = revocation {
-        node.store.raise(REVOCATION, revocation.0).await?;
-    }
-    node.store.raise(STAMP, node.latest_stamp.load(Relaxed)).await
-}
-
 /// Opens a session and says hello.
 async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer> {
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
@@ -130,9 +112,11 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
         memory: node.config.memory,
         threads: node.workers.threads(),
         cluster: node.store.number(CLUSTER).map(ClusterId),
-        stamp: node.store.number(STAMP).map(RunId),
+        stamp: node.witness.stamp(&node.store),
+        clock: node.witness.clock(),
+        leased_at: *node.witness.leased_at.lock(),
         kept: node.store.number(keeping::KEPT).map(RunId),
-        revocation: node.store.number(REVOCATION).map(RunId),
+        revocation: node.store.number(witness::REVOCATION).map(RunId),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
         is_disk_hung,

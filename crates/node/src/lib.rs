@@ -57,6 +57,7 @@ mod topology;
 mod upkeep;
 mod used;
 mod watchdog;
+mod witness;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -234,12 +234,14 @@ impl Session {
                 *self.node.leaders_time.lock() =
                     Some((Duration::from_millis(millis), tokio::time::Instant::now()));
             }
+            Order::Lease(clock) => *self.node.witness.leased_at.lock() = Some(clock),
             Order::Stamp(stamp, revocation) => {
+                self.node.witness.take(stamp);
                 let node = self.node.clone();
                 let reports = self.reports.clone();
                 // Not one of the session's tasks: it matters most when the leader is about to vanish.
                 tokio::spawn(async move {
-                    match leader::record_stamp(&node, stamp, revocation).await {
+                    match node.witness.write(&node.store, revocation).await {
                         Ok(()) => reports.send(Report::Witnessed(stamp)),
                         Err(error) => warn!(%error, "cannot write down the catalogue's stamp"),
                     }

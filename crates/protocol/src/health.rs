@@ -30,6 +30,8 @@ pub struct Vitals {
     pub cores: usize,
     /// Whether one of its timers was late, for whatever reason.
     pub was_stalled: bool,
+    /// For how long the process has run.
+    pub clock: std::time::Duration,
     /// How long the period was, in seconds.
     pub seconds: f64,
     /// The bytes that it received from other processes of the cluster.

@@ -1,6 +1,7 @@
 //! What a coordinator tells a node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
@@ -55,6 +56,8 @@ pub enum Order {
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
     Stamp(RunId, Option<RunId>),
+    /// Remember that you have been sent every stamp that was drawn before your [clock](crate::Vitals::clock) read this.
+    Lease(Duration),
     /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk. The tail then
     /// has the write of this stamp, if there is one.
     Keep(Note, Option<RunId>),

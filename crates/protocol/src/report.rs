@@ -1,5 +1,7 @@
 //! What a node tells its coordinator.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use phantom_api::{MAX_SAMPLED_ID_BYTES, Process};
 use phantom_format::jobs::Id;
@@ -41,6 +43,10 @@ pub struct NodeHello {
     pub stamp: Option<RunId>,
     /// The highest stamp whose write it has [kept](crate::Order::Keep). No client need have been told of that.
     pub kept: Option<RunId>,
+    /// For how long its process has run.
+    pub clock: Duration,
+    /// Its latest [lease](crate::Order::Lease), unless it has had none since it started.
+    pub leased_at: Option<Duration>,
     /// The latest revocation of a token that came with a stamp.
     pub revocation: Option<RunId>,
     /// How its last process crashed. A kill or a loss of power is no crash.

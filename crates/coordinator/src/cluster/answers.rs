@@ -155,7 +155,7 @@ impl Cluster {
         self.runs.forgive_faults(&Work::Pass(id));
         self.replace_checkpoint(id, Some(checkpoint));
         // The one before is about to be deleted, so a store that went back would leave the pass with none.
-        if self.has_shared_store {
+        if self.history.is_shared() {
             self.stamp();
         }
         for (job, share) in self.passes[id].pieces() {

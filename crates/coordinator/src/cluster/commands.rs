@@ -6,7 +6,7 @@
 
 use phantom_api::{BATCH_REMOVED, BatchId, ErrorKind, Result};
 
-use super::Cluster;
+use super::{Access, Cluster};
 use crate::admission::CheckedBatch;
 use crate::queries::jobs;
 use crate::tables::{Subject, Ticket};
@@ -59,9 +59,7 @@ impl Cluster {
     /// Keeps the outcome of a command that has changed nothing in the catalogue. Where a write could do harm, only this
     /// leader remembers it.
     pub fn settle(&mut self, ticket: &Ticket, outcome: Result<()>) {
-        // A term's first stamp keeps an absent node from giving back what the store has forgotten.
-        let might_fork = !self.tables.root.has_stamped_this_term() && !self.members.has_heard_all();
-        let may_write = self.check_writable().is_ok() && !might_fork && !self.tables.room.is_exhausted;
+        let may_write = self.check(Access::Write).is_ok() && !self.tables.room.is_exhausted;
         if self.add_receipt(ticket, outcome.map(|()| String::new()), may_write) {
             self.stamp();
         }

@@ -47,8 +47,8 @@ impl Cluster {
         }
         // A job that has failed may have been run again since. Exporting a result only reads the cluster, as a download does.
         let withdraws = plan.tables.iter().any(|table| table.folder.shards == 0);
-        if withdraws && let Some(reason) = self.members.doubt_about_catalogue() {
-            return Err(reason);
+        if withdraws && self.members.doubt_about_catalogue().is_some() {
+            return Err("too few machines are up to show that the catalogue has not gone back");
         }
         if self.exports.iter().any(|(_, other)| other.shares_a_folder_with(&plan)) {
             return Err("another export is writing to the same folder");

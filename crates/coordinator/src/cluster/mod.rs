@@ -5,6 +5,7 @@
 //!
 //! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`nodes`]: what nodes say, and their failures;
+//! - [`history`]: what waits until the catalogue is known to lack no write;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
@@ -19,12 +20,12 @@
 
 mod answers;
 mod attempts;
-mod attestation;
 mod commands;
 mod commits;
 mod early_jobs;
 mod exports;
 mod faults;
+mod history;
 mod moves;
 mod nodes;
 mod pieces;
@@ -40,15 +41,16 @@ use std::time::Duration;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Result, Status};
-use phantom_catalogue::{Change, Contents, Room};
-use phantom_protocol::{ClusterId, NodeHello, Order, RunId, Term};
+use phantom_catalogue::{Contents, Room};
+use phantom_protocol::{ClusterId, RunId, Term};
 
+pub use self::history::Access;
 use self::restless::Restless;
 use crate::Config;
 use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
-use crate::ids::SessionId;
+use crate::history::History;
 use crate::membership::{Coordinators, Membership};
 use crate::replication::Replication;
 use crate::runs::Runs;
@@ -56,7 +58,6 @@ use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
 use crate::tables::records::{End, JobRecord, PassRecord};
 use crate::view::View;
-use crate::witnesses::Witnesses;
 use crate::work::{Dependants, Exports, Loads, Parsed, Passes};
 
 /// How often to look again at what only time can change.
@@ -65,9 +66,6 @@ const REVIEW: Duration = Duration::from_secs(1);
 /// How long nothing starts after a failure. The nodes of a machine die together, and a layout that was built between
 /// their deaths would be wasted.
 const SETTLING: Duration = Duration::from_millis(200);
-
-/// With a shared store, a write draws a stamp once so much has been written without one.
-const MOST_UNSTAMPED_BYTES: usize = 1 << 20;
 
 /// A finish that is expected in more seconds than this, about ten years, is reported as this far away.
 const FURTHEST_FINISH: f64 = 3e8;
@@ -78,7 +76,7 @@ pub struct Cluster {
     tables: Tables,
     coordinators: Coordinators,
     members: Membership,
-    witnesses: Witnesses,
+    history: History,
     replication: Replication,
     loads: Loads,
     passes: Passes,
@@ -93,13 +91,10 @@ pub struct Cluster {
     reviewed_at: Duration,
     /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
     awaits_loads_since: Option<Duration>,
-    /// Whether the store is one that may forget writes, which nodes then give back.
-    has_shared_store: bool,
-    /// Whether the nodes have been sent this catalogue's latest stamp. That waits until they are back, since one of them may show
-    /// that the cluster has gone on without its write, which must then not seem to have been acknowledged.
-    has_spread_stamp: bool,
-    /// The latest stamp, and the bytes that have been written since its write.
+    /// The latest visible stamp, and the bytes that have been written since its write.
     unstamped: (Option<RunId>, usize),
+    /// Whether a node has listed garbage while there was doubt about the catalogue.
+    has_spared_garbage: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
@@ -115,6 +110,8 @@ impl Cluster {
         let mut cx = Context::new(now, config.started_at, last_run);
         let abandoned = Term(config.abandoned_term);
         let (tables, rows) = Tables::read(contents, term, abandoned, ClusterId(config.seed), &mut cx)?;
+        let nodes = rows.nodes.iter().map(|node| &node.process);
+        let history = History::new(rows.voters, nodes, &tables.root, config.failure_timeout, &mut cx);
         let mut cluster = Self {
             algorithms: config.algorithms,
             tables,
@@ -128,7 +125,7 @@ impl Cluster {
                 config.failure_timeout,
                 now,
             ),
-            witnesses: Witnesses::default(),
+            history,
             replication: Replication::default(),
             loads: Loads::new(term),
             passes: Passes::default(),
@@ -140,12 +137,12 @@ impl Cluster {
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
             reviewed_at: now,
             awaits_loads_since: Some(now),
-            has_shared_store: false,
-            has_spread_stamp: false,
             unstamped: (None, 0),
+            has_spared_garbage: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
         };
+        cluster.review_history();
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
         Ok(cluster)
@@ -173,6 +170,8 @@ impl Cluster {
             under_replicated: self.replication.under_replicated(&self.members),
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
+            waiting: self.history.waiting(),
+            voters: self.history.voters(),
             expected_finish: self.scheduler.seconds_left(self.view()).map(after),
             ..Status::default()
         }
@@ -186,17 +185,7 @@ impl Cluster {
 
     /// Fails for good once a node has shown that the catalogue has gone back.
     pub fn check_history(&self) -> Result<()> {
-        self.tables.root.check_history()
-    }
-
-    /// Notes how far a node that cannot be let in has seen the catalogue come.
-    pub fn check_stamp_of(&mut self, hello: &NodeHello) {
-        self.tables.root.check_stamp_of(hello);
-    }
-
-    /// Says whether a node's tail is the first sign that the catalogue has gone back.
-    pub fn check_tail_of(&mut self, hello: &NodeHello) -> bool {
-        self.tables.root.check_tail_of(hello)
+        self.history.check()
     }
 
     /// Sets the time for the events that follow.
@@ -205,11 +194,6 @@ impl Cluster {
         self.activity.usage.advance(self.cx.timestamp());
         self.members.advance(now);
         self.runs.advance(now);
-    }
-
-    /// Says where the catalogue is, before the first event.
-    pub fn note_store(&mut self, is_shared: bool) {
-        self.has_shared_store = is_shared;
     }
 
     /// Sets what the catalogue can still take.
@@ -225,6 +209,7 @@ impl Cluster {
         for node in self.members.tick(&mut self.cx) {
             self.fail_node(node);
         }
+        self.review_history();
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
         self.consider_hedging();
@@ -233,6 +218,7 @@ impl Cluster {
         }
         if now >= self.reviewed_at + REVIEW {
             self.reviewed_at = now;
+            self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
             self.release_slow_nodes();
             self.retire_dead_draining_nodes();
@@ -260,11 +246,7 @@ impl Cluster {
     pub fn reconcile(&mut self) -> Effects {
         self.review_previews();
         // Before the nodes are back, every result would look lost.
-        if self.members.is_assembled() {
-            // With a stamp, a node whose disk was empty would attest this catalogue to the next leader.
-            if !self.has_spread_stamp && self.members.is_attested() {
-                self.spread_stamp();
-            }
+        if self.history.is_sound() {
             self.enforce_storage_quotas();
             self.release_dependants();
         }
@@ -323,54 +305,6 @@ impl Cluster {
         for (batch, activity) in self.activity.take_ended_batches(view) {
             self.tables.jobs.note_activity(batch, activity, &mut self.cx);
         }
-    }
-
-    /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
-    pub fn stamp(&mut self) {
-        self.tables.root.draw_stamp(&mut self.cx);
-        self.spread_stamp();
-    }
-
-    /// Keepers are sent writes only with a stamp, and until then the leader's tail must hold on to them. That
-    /// also holds the records that are deleted, which may be of any size.
-    fn stamp_if_much_is_unstamped(&mut self) {
-        let bytes = |change: &Change| match change {
-            Change::Put(name, value) => name.len() + value.len(),
-            Change::Delete(_) => MOST_UNSTAMPED_BYTES,
-        };
-        let (stamp, unstamped) = &mut self.unstamped;
-        *unstamped += self.cx.changes().iter().map(bytes).sum::<usize>();
-        let is_stamped = *stamp != self.tables.root.latest_stamp();
-        let is_due = self.has_shared_store && !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
-        // A stamp that is drawn before the nodes are back would keep them from giving back what the store has forgotten.
-        let are_back = self.members.is_assembled() && self.members.doubt_about_catalogue().is_none();
-        if is_due && are_back && self.members.too_few_machines().is_none() {
-            self.stamp();
-        }
-        if self.unstamped.0 != self.tables.root.latest_stamp() {
-            self.unstamped = (self.tables.root.latest_stamp(), 0);
-        }
-    }
-
-    fn spread_stamp(&mut self) {
-        self.has_spread_stamp = true;
-        Vec::from_iter(self.members.roster().sessions()).into_iter().for_each(|it| self.send_stamp(it));
-    }
-
-    fn send_stamp(&mut self, session: SessionId) {
-        if let Some(stamp) = self.tables.root.latest_stamp() {
-            self.cx.send_after_commit(session, Order::Stamp(stamp, self.tables.root.latest_revocation()));
-        }
-    }
-
-    /// Whether so many nodes have written down this stamp that a client may be told of its write.
-    pub fn is_witnessed(&self, stamp: RunId) -> bool {
-        self.witnesses.have(stamp, &self.members)
-    }
-
-    /// Stops waiting for the nodes that have not written down this stamp.
-    pub fn excuse_witnesses(&mut self, stamp: RunId) {
-        self.witnesses.excuse(stamp, &self.members);
     }
 
     /// Lists the catalogue's snapshots and outputs, with no copy yet.

@@ -8,7 +8,7 @@ use phantom_storage::{Kind, Object, Stock};
 use phantom_transport::Address;
 use tracing::{info, warn};
 
-use super::{Cluster, SETTLING};
+use super::{Access, Cluster, SETTLING};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::{Overlap, RingChange, Suspect, Workload};
 use crate::runs::{Attempt, Group, PassProgress, Work};
@@ -30,12 +30,12 @@ impl Cluster {
             Hello::Node(hello) => hello,
         };
         self.coordinators.note_own_caller(&hello.process.id);
-        self.tables.root.check_stamp_of(&hello);
+        self.take_testimony(&hello);
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
                 self.members.note_refusal(&hello);
                 if self.members.note_stranger(&hello, self.tables.root.cluster())
-                    && let Err(error) = self.check_not_lost()
+                    && let Err(error) = self.check(Access::Status)
                 {
                     warn!(node = hello.process.id, %error, "a node has been turned away");
                 }
@@ -58,6 +58,7 @@ impl Cluster {
         }
         match report {
             Report::Heartbeat(vitals) => {
+                self.history.note_clock(&self.members.roster().process(node).id, vitals.clock);
                 self.members.note_vitals(node, vitals);
                 self.on_disk_state(node, vitals.disk);
             }
@@ -66,9 +67,8 @@ impl Cluster {
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Damage => self.replication.note_damage(node),
-            Report::Witnessed(stamp) => self.witnesses.hear(node, stamp),
-            Report::Kept(true) => self.witnesses.expect(node),
-            Report::Kept(false) | Report::LacksBase => {}
+            Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
+            Report::Kept(_) | Report::LacksBase => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if self.members.note_probe(node, &peer, reached) {
@@ -118,11 +118,7 @@ impl Cluster {
             );
             self.tables.tokens.revoke_all(&mut self.cx);
         }
-        self.note_attestation(hello);
-        self.witnesses.forget(node);
-        if self.has_spread_stamp {
-            self.send_stamp(session);
-        }
+        self.admit_to_history(node, hello);
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());
         self.tables.root.report_forgotten(&hello.process.id, self.replication.unlisted(&hello.stock));
@@ -144,6 +140,7 @@ impl Cluster {
         self.members.note_failure(node, was_engaged || was_bypassed, repeats);
         self.members.pause(SETTLING);
         self.replication.remove_node(node);
+        self.review_history();
         // A machine that was bypassed fails as one, or the rest of it would be given work again.
         bypassed.into_iter().for_each(|other| self.fail_node(other));
         self.update_ring();
@@ -300,6 +297,8 @@ impl Cluster {
             self.replication.request_listing(node);
         } else if self.members.doubt_about_catalogue().is_none() {
             garbage.into_iter().for_each(|object| self.cx.delete_after_commit(session, object));
+        } else {
+            self.has_spared_garbage = true;
         }
     }
 

@@ -306,7 +306,7 @@ impl Cluster {
         while let Some(id) =
             self.tables.snapshots.named(name).ok().filter(|it| it.graph.user.is_some()).map(|it| it.id())
         {
-            self.check_beyond_doubt()?;
+            self.check(super::Access::Write)?;
             let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
             let is_free = |name: &String| {
                 self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none()

@@ -1,4 +1,4 @@
-//! Has [keepers](crate::keepers) hold the catalogue's latest writes, and gets those back if a shared store forgets them.
+//! Has [keepers](crate::history) hold the catalogue's latest writes, and gets those back if a shared store forgets them.
 //!
 //! Once a node has shown that the catalogue has gone back, the state machine has no more effects. Each node that calls is
 //! then asked for its tail. The first that leads to a later state is committed, and the term ends. A node with a longer tail
@@ -10,22 +10,19 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{NodeHello, Order, Report, RunId, Silence, Term, heartbeat};
+use phantom_protocol::{NodeHello, Order, Report, Silence, Term, heartbeat};
 use phantom_transport::{Receiver, Sender};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::{Leadership, Outgoing, State, TICK};
-use crate::ids::SessionId;
-use crate::keepers::PATIENCE;
-use crate::tables::Descent;
+use super::{Leadership, Outgoing, State};
+use crate::history::{Commit, Descent, Sequel};
 
 /// For how many failure timeouts the keepers have to turn up.
 const RECALL_TIMEOUTS: u32 = 2;
@@ -44,13 +41,13 @@ pub(super) struct Recalled {
 }
 
 impl Leadership {
-    /// Sends the orders that waited for a commit, once the keepers have it too. If the store forgot a write that no keeper
-    /// has, a successor would stop for its stamp, and would list what its deletions have taken.
-    pub(super) fn release(&self, stamp: Option<RunId>, orders: Vec<(SessionId, Order)>) {
+    /// Sends the orders that waited for a commit, or has them wait on for the keepers and the voters.
+    pub(super) fn release(&self, commit: Commit) {
         let mut state = self.state.lock();
-        let Some(stamp) = stamp.filter(|_| self.leader.has_shared_store()) else { return state.send(orders) };
-        state.withheld.push_back((stamp, orders));
-        state.keepers.note_commit(stamp);
+        if !self.leader.has_shared_store() {
+            return state.send(commit.orders);
+        }
+        state.release.note_commit(commit, self.started.elapsed());
         self.supply_keepers(&mut state);
     }
 
@@ -60,50 +57,26 @@ impl Leadership {
             return;
         }
         let now = self.started.elapsed();
-        let roster = state.cluster.view().members.roster();
+        let members = state.cluster.view().members;
+        let roster = members.roster();
         // A slow link would hold up the node's other orders, so such a node comes last.
         let nodes = roster.up().filter(|&node| !roster.is_slow(node)).chain(roster.up());
-        let candidates =
-            nodes.filter_map(|node| Some((roster.session_of(node)?, &roster.process(node).machine)));
-        state.keepers.review(now, |session| roster.node_of(session).is_some(), candidates);
-        let are_back = state.cluster.is_assembled();
-        for (session, part) in state.keepers.supply(self.leader.tail(), are_back, now) {
+        let candidates = nodes.filter_map(|node| Some((roster.session_of(node)?, roster.process(node))));
+        let candidates = candidates.filter(|(_, process)| !process.spot);
+        let is_up = |session| roster.node_of(session).is_some();
+        for (session, part) in
+            state.release.supply(self.leader.tail(), state.cluster.history(), is_up, candidates, now)
+        {
             if let Some(outbox) = state.outboxes.get(&session) {
                 outbox.send(Outgoing::Tail(part)).ok();
             }
         }
-        let copies = state.cluster.view().members.copies();
-        while let Some((_, orders)) =
-            state.withheld.pop_front_if(|(stamp, _)| state.keepers.have(*stamp, copies))
-        {
-            state.send(orders);
-        }
+        let orders = state.release.take_kept(members.copies(), now);
+        state.send(orders);
+        state.send_acknowledged();
     }
 
-    /// Waits until the keepers have the write of a stamp that has been committed. If they are silent, so may their
-    /// replacements be, and those are waited for too. The first to have it is waited for without limit: a node that is
-    /// paused is evicted in the end, and one whose disk hangs says that it has failed.
-    pub(super) async fn await_keepers(&self, stamp: Option<RunId>) -> Result<()> {
-        let Some(stamp) = stamp else { return Ok(()) };
-        let deadline = Instant::now() + 2 * PATIENCE;
-        let is_kept = || {
-            let mut state = self.state.lock();
-            self.supply_keepers(&mut state);
-            state.keepers.have(stamp, state.cluster.view().members.copies())
-                || (Instant::now() >= deadline && state.keepers.have_a_copy(stamp))
-        };
-        while let testimony = self.testimony.notified()
-            && !is_kept()
-        {
-            if timeout(TICK, testimony).await.is_err() {
-                self.check_term()?;
-            }
-        }
-        // The sessions of a term that is over end too, which leaves no keeper to wait for.
-        self.check_term()
-    }
-
-    fn check_term(&self) -> Result<()> {
+    pub(super) fn check_term(&self) -> Result<()> {
         match self.leader.deposed().now_or_never() {
             Some(_) => Err(ErrorKind::NotLeader.because("this coordinator no longer leads")),
             None => self.check_history(),
@@ -123,8 +96,8 @@ impl Leadership {
             let _turns = self.long_recalls.acquire_many(LONG_RECALLS as u32).await;
             let recalled = self.recalled.lock().await.take();
             if let Some((changes, spent_term)) = recalled.and_then(|recalled| recalled.last_resort)
-                && self.state.lock().sought.is_none()
-                && self.peek(|view| view.tables.root.sequel(&changes, spent_term).is_some())
+                && self.state.lock().cluster.history().sought().is_none()
+                && self.sequel(&changes, spent_term).is_some()
                 && self.leader.rescue().await.is_ok()
             {
                 self.recover(changes, spent_term).await;
@@ -147,32 +120,24 @@ impl Leadership {
         is_overtaken
     }
 
-    /// Takes the catalogue to have gone back if this node has kept a later write, and says whether it has. Once the nodes are back
-    /// it is too late, since what that write has saved may have been deleted.
+    /// Takes the catalogue to have gone back if this node has kept a later write, and says whether it has.
     pub fn seek_kept_write(&self, hello: &NodeHello) -> bool {
         let mut state = self.state.lock();
-        let is_sought = self.leader.has_shared_store()
-            && !self.has_answered.load(Relaxed)
-            && !state.cluster.view().members.is_assembled()
+        self.leader.has_shared_store()
             && hello.kept > self.experience.lock().sought_in_vain
-            && state.cluster.check_tail_of(hello);
-        if is_sought {
-            state.sought = hello.kept;
-        }
-        is_sought
+            && state.cluster.seek_kept_write(hello)
     }
 
     /// If the catalogue has gone back, fetches as much of this node's tail as is needed, and commits what the catalogue lacks.
     pub async fn recall(&self, hello: &NodeHello, mut orders: Sender<Order>, mut reports: Receiver<Report>) {
         let node = &hello.process.id;
         let is_wanted = self.leader.has_shared_store()
-            && self.peek(|view| {
-                view.tables.root.check_history().is_err() && hello.cluster == Some(view.tables.root.cluster())
-            });
+            && self.check_history().is_err()
+            && self.peek(|view| hello.cluster == Some(view.tables.root.cluster()));
         if !is_wanted {
             return;
         }
-        self.state.lock().cluster.check_stamp_of(hello);
+        self.state.lock().cluster.take_testimony(hello);
         if self.recalled.lock().await.as_ref().is_none_or(|recalled| recalled.nodes.contains(node)) {
             return;
         }
@@ -222,8 +187,7 @@ impl Leadership {
         let own = self.leader.tail().clone();
         let stretches = stretches.to_vec();
         for changes in self.workers.blocking(move || own.changes_towards(&stretches)).await {
-            let sequel = self.peek(|view| view.tables.root.sequel(&changes, Term::of(hello.epoch)));
-            let Some(sequel) = sequel else { continue };
+            let Some(sequel) = self.sequel(&changes, Term::of(hello.epoch)) else { continue };
             // The operator may have put this catalogue back in order to undo a restore, so it is saved before one is made again.
             if sequel.descent == Descent::Partial {
                 recalled.last_resort = Some((changes, sequel.term));
@@ -233,6 +197,11 @@ impl Leadership {
             return true;
         }
         false
+    }
+
+    fn sequel(&self, changes: &[Change], followed: Term) -> Option<Sequel> {
+        let cluster = &self.state.lock().cluster;
+        cluster.history().sequel(&cluster.view().tables.root, changes, followed)
     }
 
     /// Commits what was forgotten, and returns once the term is over.

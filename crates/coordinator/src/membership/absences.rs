@@ -71,45 +71,13 @@ impl Membership {
         unheard >= heard.max(1)
     }
 
-    /// Notes that a node which knew the catalogue before this term has been let in.
-    pub fn note_witness(&mut self) {
-        self.has_met_witness = true;
+    /// Why no write to the catalogue could be acknowledged now, if that is so.
+    pub fn doubt_about_catalogue(&self) -> Option<&str> {
+        self.doubt_about_catalogue.as_deref()
     }
 
-    /// Whether some node has agreed with the catalogue, or else none that could is expected any more.
-    pub fn is_attested(&self) -> bool {
-        self.has_met_witness || self.has_heard_all_that_it_can()
-    }
-
-    /// Why a node that has yet to be heard may still show that the catalogue has gone back, if one may.
-    pub fn doubt_about_catalogue(&self) -> Option<&'static str> {
-        if !self.is_attested() {
-            return Some(
-                "no node with the cluster's data is up yet, to show that the catalogue has not gone back",
-            );
-        }
-        // That machine may have been down for the last writes. Two others would have them, and nothing can be stored on one anyway.
-        self.has_heard_one_of_many()
-            .then_some("only one machine is up yet, which cannot show that the catalogue has not gone back; start another, if need be a new one")
-    }
-
-    /// Whether this leader has heard from every node.
-    pub fn has_heard_all(&self) -> bool {
-        self.roster.iter().all(|(_, node)| !node.is_unheard())
-    }
-
-    /// Whether every node has been heard, or else enough machines to work with, and the rest have had their time.
-    fn has_heard_all_that_it_can(&self) -> bool {
-        self.has_heard_all()
-            || (!self.is_taking_over() && self.machines_where(|node| !node.is_unheard()) >= self.copies)
-    }
-
-    /// Whether this leader has heard only one machine, and has yet to hear several. With a single copy, one must do.
-    fn has_heard_one_of_many(&self) -> bool {
-        // The scheduler often asks, so the ring answers where it can.
-        self.ring.machines() < self.copies
-            && self.machines_where(|node| !node.is_unheard()) < self.copies
-            && self.machines_where(|_| true) > 2
+    pub fn note_doubt(&mut self, doubt: Option<&str>) {
+        self.doubt_about_catalogue = doubt.map(String::from);
     }
 
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.

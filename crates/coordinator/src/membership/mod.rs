@@ -67,8 +67,8 @@ pub struct Membership {
     bypassed: BTreeSet<NodeId>,
     /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
     is_assembled: bool,
-    /// Whether a node that knew the catalogue before this term has been let in.
-    has_met_witness: bool,
+    /// What the catalogue's history last gave as the reason that nothing can be committed.
+    doubt_about_catalogue: Option<String>,
     /// Whether the nodes that have lately failed may only have lost their way to this leader.
     may_be_cut_off: bool,
     /// The nodes that are down, and are calling a standby.
@@ -199,7 +199,7 @@ impl Membership {
             ring_changed_at: now,
             bypassed: BTreeSet::new(),
             is_assembled: false,
-            has_met_witness: false,
+            doubt_about_catalogue: None,
             may_be_cut_off: false,
             stranded: BTreeSet::new(),
             strangers: BTreeMap::new(),

@@ -27,8 +27,9 @@ pub use self::quotas::{Quotas, no_room};
 pub use self::receipts::{Receipts, Subject, Ticket};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
+    VotersRecord,
 };
-pub use self::root::{Descent, Root, has_forgotten, is_of_another_cluster, prepare_restore};
+pub use self::root::{Root, has_forgotten, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
@@ -51,6 +52,7 @@ pub struct Tables {
 /// The rows of the tables that other parts own.
 pub struct OtherRows {
     pub nodes: Vec<NodeRecord>,
+    pub voters: Option<VotersRecord>,
     pub coordinators: BTreeMap<String, Process>,
     /// The newest first.
     pub passes: Vec<PassRecord>,
@@ -93,6 +95,7 @@ impl Tables {
         }
         let others = OtherRows {
             nodes: reader.table::<NodeRecord>().into_values().collect(),
+            voters: reader.table().into_values().next(),
             coordinators: reader.table(),
             passes: passes.into_values().rev().collect(),
         };

@@ -78,6 +78,7 @@ macro_rules! tables {
 tables! {
     RootRecord => "cluster", u64, |root| root.cluster.0;
     PastStamps => "stamps", RunId, |past| *past.0.end();
+    VotersRecord => "voters", &'static str, |_voters| "all";
     NodeRecord => "node", String, |node| node.process.id.clone();
     Process => "coordinator", String, |process| process.id.clone();
     Token => "token", String, |token| token.user.clone();
@@ -128,6 +129,26 @@ impl History {
 /// The first and the last stamp of a term that [`History`] has no room for, or whose writes a restore has replaced.
 #[derive(Serialize, Deserialize)]
 pub struct PastStamps(pub RangeInclusive<RunId>);
+
+/// The nodes that must have a write's stamp before it is acknowledged. While they change there are several sets, the oldest first.
+#[derive(Serialize, Deserialize)]
+pub struct VotersRecord {
+    pub sets: Vec<Vec<Voter>>,
+}
+
+/// A node, and where it was when it was given its vote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Voter {
+    pub node: String,
+    pub machine: String,
+    pub rack: Option<String>,
+}
+
+impl Voter {
+    pub fn of(process: &Process) -> Self {
+        Self { node: process.id.clone(), machine: process.machine.clone(), rack: process.rack.clone() }
+    }
+}
 
 /// How a command came out. See [`Receipts`](super::Receipts).
 #[derive(Serialize, Deserialize)]

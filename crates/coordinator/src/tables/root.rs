@@ -1,9 +1,7 @@
-//! The catalogue's root: the cluster's id, the counters of ids, and proof that the catalogue has not gone back.
+//! The catalogue's root: the cluster's id, the counters of ids, and the stamps that have been drawn.
 //!
-//! A leader deletes whatever the catalogue does not list, which is right only if the catalogue has forgotten
-//! nothing. So each write that a client is told of draws a *stamp*, and the nodes keep the latest on their
-//! disks. A stamp that the catalogue never drew proves it older than the nodes. Unless they can give back what
-//! it lacks, the coordinator stops.
+//! Each write that a client is told of draws a *stamp*, and the nodes keep the latest on their disks. A stamp that the
+//! catalogue never drew proves it older than the nodes. The `history` module acts on that.
 //!
 //! The root names only the latest terms' stamps. Older ones, and those that a restore has replaced, get records of their own, by
 //! which a catalogue shows that it is a later state of one that has gone back however far.
@@ -14,16 +12,18 @@
 //! snapshots and outputs that it does not list until the operator gives them up. A catalogue whose root cannot be read
 //! is of unknown age, so it gets a new root and is treated in the same way. The root's name still gives the cluster's id.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use phantom_api::{BatchId, ErrorKind, JobId, Result, Token};
-use phantom_catalogue::{Change, Contents, mark_as_restored, restored_in_term, term_of_clock};
+use phantom_api::{BatchId, JobId, Token};
+use phantom_catalogue::{Contents, mark_as_restored, restored_in_term, term_of_clock};
 use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
-use super::records::{BatchRecord, History, JobRecord, NodeRecord, PastStamps, Record, RootRecord};
+use super::records::{
+    BatchRecord, History, JobRecord, NodeRecord, PastStamps, Record, RootRecord, VotersRecord,
+};
 use crate::context::Context;
 
 /// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
@@ -33,38 +33,11 @@ const IDS_PER_TERM: u64 = 10_000;
 /// A node that slept through this many leaders is no longer checked against the history.
 const TERMS_REMEMBERED: usize = 32;
 
-/// A later state of a catalogue that has gone back.
-pub struct Sequel {
-    /// The last term in which it is known to have been led.
-    pub term: Term,
-    pub descent: Descent,
-}
-
-/// What a [`Sequel`] has of the stamps of the catalogue.
-#[derive(PartialEq)]
-pub enum Descent {
-    /// Its root has them all.
-    Direct,
-    /// It has them on record, as those of a term long past or of writes that a restore has replaced.
-    Recorded,
-    /// It lacks the last ones of leaders that were lost. Another went on without those, in a later term or in the same one
-    /// lived again, and no node has shown one.
-    Partial,
-}
-
 pub struct Root {
     term: Term,
     record: RootRecord,
     /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
     restored_in: Option<Term>,
-    /// Why the catalogue cannot be trusted, once that is known.
-    gone_back: Option<String>,
-    /// The stamps of the last term that had drawn any by that moment. No later one is committed.
-    last_committed: Option<RangeInclusive<RunId>>,
-    /// The latest of its stamps that a node has shown.
-    latest_shown: Option<RunId>,
-    /// Whether the catalogue was restored or has abandoned a term, and no node has joined this leader yet.
-    may_lack_revocation: bool,
 }
 
 impl Root {
@@ -96,28 +69,28 @@ impl Root {
         if abandoned > record.history.closed {
             record.history.closed = abandoned;
             // Clients may still hold the ids that are given up.
-            record.jobs = record.jobs.max(id_of_clock(cx.timestamp()));
-            record.batches = record.batches.max(id_of_clock(cx.timestamp()));
+            record.skip_ids_to(id_of_clock(cx.timestamp()));
         }
         if let Some(restored) = restored_in {
             record.history.closed = record.history.closed.max(restored);
-            record.jobs = record.jobs.max(restored.0 * IDS_PER_TERM);
-            record.batches = record.batches.max(restored.0 * IDS_PER_TERM);
+            record.skip_ids_to(restored.0 * IDS_PER_TERM);
         }
         cx.write(record.put());
-        Ok(Self {
-            term,
-            record,
-            restored_in: restored_in.filter(|&term| term > abandoned),
-            gone_back: None,
-            last_committed: None,
-            latest_shown: None,
-            may_lack_revocation: restored_in.is_some() || abandoned > Term(0),
-        })
+        Ok(Self { term, record, restored_in: restored_in.filter(|&term| term > abandoned) })
     }
 
     pub fn cluster(&self) -> ClusterId {
         self.record.cluster
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Has ids go on from the clock, beyond any that the catalogue may have forgotten.
+    pub fn skip_ids(&mut self, cx: &mut Context) {
+        self.record.skip_ids_to(id_of_clock(cx.timestamp()));
+        cx.write(self.record.put());
     }
 
     /// Draws the ids of a new batch and of its jobs.
@@ -164,14 +137,8 @@ impl Root {
         self.record.history.closed > Term(0)
     }
 
-    /// Whether a token may have been revoked for all that this leader knows, since it has no node to ask.
-    pub fn may_lack_revocation(&self) -> bool {
-        self.may_lack_revocation
-    }
-
     /// Whether a joining node remembers a revocation that this catalogue has forgotten. It says so only once.
     pub fn learn_of_revocation(&mut self, hello: &NodeHello, cx: &mut Context) -> bool {
-        self.may_lack_revocation = false;
         let is_news =
             hello.cluster == Some(self.record.cluster) && hello.revocation > self.record.history.revocation;
         if is_news {
@@ -185,74 +152,14 @@ impl Root {
         self.record.history.stamps.back().map(|drawn| *drawn.end())
     }
 
-    pub fn has_stamped_this_term(&self) -> bool {
-        self.latest_stamp().is_some_and(|stamp| stamp.term() == self.term)
-    }
-
-    /// Checks that the stamp which a joining node remembers is one that this catalogue drew.
-    pub fn check_stamp_of(&mut self, hello: &NodeHello) {
-        self.latest_shown =
-            hello.stamp.filter(|&stamp| self.record.history.has_drawn(stamp)).max(self.latest_shown);
-        if hello.cluster == Some(self.record.cluster)
-            && self.gone_back.is_none()
-            && let Some(stamp) = hello.stamp.filter(|&stamp| !self.knows(stamp))
-        {
-            self.last_committed = self.record.history.stamps.back().cloned();
-            let node = &hello.process.id;
-            let Term(term) = stamp.term().max(Term::of(hello.epoch));
-            self.gone_back = Some(format!(
-                "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; \
-                 restore a backup (docs/backup.md), or give up all that it has forgotten with --abandon-term {term}"
-            ));
-        }
-    }
-
-    /// Takes the catalogue to have gone back if a node has kept a later write than its last, and nothing else has shown that yet.
-    pub fn check_tail_of(&mut self, hello: &NodeHello) -> bool {
-        let is_ahead = self.gone_back.is_none()
-            && self.has_all_of(hello)
-            && hello.kept > self.latest_stamp()
-            && hello.kept.is_some_and(|kept| !self.knows(kept));
-        if is_ahead {
-            self.last_committed = self.record.history.stamps.back().cloned();
-            self.gone_back = Some(format!("{} has kept a write that the catalogue lacks", hello.process.id));
-        }
-        is_ahead
+    pub fn stamps(&self) -> &History {
+        &self.record.history
     }
 
     /// Whether a node is of this cluster, and knows of no write that the catalogue lacks.
     pub fn has_all_of(&self, hello: &NodeHello) -> bool {
-        hello.cluster == Some(self.record.cluster) && hello.stamp.is_none_or(|stamp| self.knows(stamp))
-    }
-
-    fn knows(&self, stamp: RunId) -> bool {
-        self.record.history.knows(stamp)
-    }
-
-    /// Where these changes would take a catalogue that has gone back, unless that is no later state of it. The node that
-    /// offers them has `followed` a leader of this term.
-    pub fn sequel(&self, changes: &[Change], followed: Term) -> Option<Sequel> {
-        let RootRecord { history, .. } =
-            written::<RootRecord>(changes).find(|root| root.cluster == self.cluster())?;
-        let past = Vec::from_iter(written::<PastStamps>(changes));
-        let follows =
-            |stamp: RunId| history.has_drawn(stamp) || past.iter().any(|past| past.0.contains(&stamp));
-        let latest = Some(*history.stamps.back()?.end()).filter(|&latest| !self.knows(latest))?;
-        let term = latest.term().max(followed);
-        let Some(own) = self.last_committed.as_ref().filter(|own| !history.has_drawn(*own.end())) else {
-            return Some(Sequel { term, descent: Descent::Direct });
-        };
-        if follows(*own.end()) {
-            return Some(Sequel { term, descent: Descent::Recorded });
-        }
-        let was_passed_over = own.end().term() <= term && own.end().term() < self.term;
-        let is_unwitnessed = self.latest_shown.is_none_or(follows);
-        (was_passed_over && is_unwitnessed).then_some(Sequel { term, descent: Descent::Partial })
-    }
-
-    /// Fails for good once a node has shown that the catalogue has gone back.
-    pub fn check_history(&self) -> Result<()> {
-        self.gone_back.as_ref().map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
+        hello.cluster == Some(self.record.cluster)
+            && hello.stamp.is_none_or(|stamp| self.stamps().knows(stamp))
     }
 
     /// Whether an object that the catalogue does not list may have been acknowledged after the backup from
@@ -280,12 +187,11 @@ impl Root {
     }
 }
 
-/// The records of a table that these changes write.
-fn written<R: Record>(changes: &[Change]) -> impl Iterator<Item = R> {
-    changes.iter().filter_map(|change| match change {
-        Change::Put(name, value) if table_of(name) == Some(R::TABLE) => serde_json::from_slice(value).ok(),
-        _ => None,
-    })
+impl RootRecord {
+    fn skip_ids_to(&mut self, id: u64) {
+        self.jobs = self.jobs.max(id);
+        self.batches = self.batches.max(id);
+    }
 }
 
 fn table_of(name: &str) -> Option<&str> {
@@ -326,6 +232,8 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
     backup.extend(
         replaced.map(|past| (past.name(), serde_json::to_vec(&past).expect("a record is JSON").into())),
     );
+    // The backup's voters may have been replaced since.
+    backup.extend(VotersRecord::rows(stored).map(|(name, _)| (name.clone(), stored[name].clone())));
     if new.history.revocation > old.history.revocation {
         old.history.revocation = new.history.revocation;
         keep_tokens(backup, stored);

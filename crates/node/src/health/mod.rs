@@ -78,6 +78,7 @@ impl<'a> Monitor<'a> {
             memory: self.node.workers.memory_usage(),
             free_space: *self.node.free_space.lock(),
             cores: self.node.workers.usable_cores(),
+            clock: self.node.witness.clock(),
             was_stalled: self.stalls.take_finding(),
             seconds: (self.last.at - earlier.at).as_secs_f64(),
             received: self.last.received - earlier.received,

@@ -48,6 +48,13 @@ pub async fn drain(Once(service): Once, caller: Extension<Caller>, Path(node): P
     Ok(Json(service.drain(&node).await?))
 }
 
+/// Has a leader that waits for machines go on without them, although they may know of writes that it lacks. Operator only.
+#[utoipa::path(post, path = "/v1/catalogue/accept-loss", params(Once), responses((status = OK)))]
+pub async fn accept_loss(Once(service): Once, caller: Extension<Caller>) -> Reply<()> {
+    caller.must_be_operator()?;
+    Ok(Json(service.accept_loss().await?))
+}
+
 /// A backup of the catalogue, for `phantom catalogue restore`. Operator only.
 #[utoipa::path(get, path = "/v1/catalogue/backup",
     responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream")))]

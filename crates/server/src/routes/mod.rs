@@ -54,6 +54,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
     Routes::default()
         .with(routes!(cluster::status), Bound::SMALL)
         .with(routes!(cluster::drain), Bound::SMALL)
+        .with(routes!(cluster::accept_loss), Bound::SMALL)
         .with(routes!(cluster::backup), catalogue(kept_jobs))
         .with(routes!(cluster::metrics), Bound::SMALL)
         .with(routes!(cluster::users), Bound::SMALL)

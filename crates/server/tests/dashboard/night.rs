@@ -149,6 +149,10 @@ impl Service for Night {
         Ok(Vec::new())
     }
 
+    async fn accept_loss(&self) -> Result<()> {
+        unused()
+    }
+
     async fn drain(&self, _: &str) -> Result<()> {
         unused()
     }

@@ -86,7 +86,7 @@ fn one_machine_that_missed_the_same_writes_lets_no_id_be_given_out_again() {
         rig.cluster.note_store(is_shared);
         rig.rejoin(0..1);
         rig.wait(100);
-        assert!(rig.cluster.check_writable().is_err(), "with a shared store: {is_shared}");
+        assert!(rig.cluster.check(Access::Write).is_err(), "with a shared store: {is_shared}");
     }
 }
 
@@ -116,9 +116,9 @@ fn one_machine_of_many_exports_its_results_and_says_what_writes_wait_for() {
     rig.rejoin(0..1);
     rig.wait(100);
     assert_eq!(rig.begin_export_of(1), Ok(true));
-    assert!(rig.cluster.check_writable().unwrap_err().message.contains("start another"));
+    assert!(rig.cluster.check(Access::Write).unwrap_err().message.contains("start another"));
     rig.start_with_empty_disk(1);
-    assert!(rig.cluster.check_writable().is_ok());
+    assert!(rig.cluster.check(Access::Write).is_ok());
 }
 
 /// A leader on a blank catalogue, in the place of one that these machines knew.
@@ -138,18 +138,18 @@ impl Rig {
 #[test]
 fn a_blank_catalogue_answers_nobody_while_most_nodes_belong_to_another() {
     let mut rig = on_blank_catalogue(5);
-    assert!(rig.cluster.check_readable().is_ok(), "a new cluster answers before it has nodes");
+    assert!(rig.cluster.check(Access::Read).is_ok(), "a new cluster answers before it has nodes");
     rig.start_as_stranger(0);
-    assert!(rig.cluster.check_readable().unwrap_err().message.contains("restore a backup"));
-    assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("restore a backup"));
+    assert!(rig.cluster.check(Access::Read).is_err());
 
     // Some machines have lost their disks together with the catalogue.
     (3..5).for_each(|node| rig.start_with_empty_disk(node));
     (0..3).for_each(|node| rig.start_as_stranger(node));
-    assert!(rig.cluster.check_readable().is_err());
+    assert!(rig.cluster.check(Access::Read).is_err());
 
     rig.start_with_empty_disk(0);
-    assert!(rig.cluster.check_readable().is_ok());
+    assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
 #[tokio::test]
@@ -180,18 +180,18 @@ fn a_stray_node_stops_no_new_cluster_and_many_stop_none_that_has_data() {
     rig.start_as_stranger(0);
     (3..5).for_each(|node| rig.start_with_empty_disk(node));
     rig.start_as_stranger(0);
-    assert!(rig.cluster.check_worth_backing_up().is_ok());
+    assert!(rig.cluster.check(Access::Read).is_ok());
     rig.wait(10);
     rig.load("first");
     (0..3).for_each(|node| rig.start_as_stranger(node));
-    assert!(rig.cluster.check_worth_backing_up().is_ok());
+    assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
 #[test]
 fn no_backup_is_given_of_a_catalogue_that_no_node_has_vouched_for() {
     for mut rig in [on_blank_catalogue(4), on_old_catalogue()] {
         rig.wait(100);
-        assert!(rig.cluster.check_worth_backing_up().is_err());
+        assert!(rig.cluster.check(Access::Read).is_err());
     }
 }
 
@@ -215,15 +215,15 @@ fn a_new_cluster_goes_on_once_the_strays_that_outnumbered_it_have_been_stopped()
     let mut rig = on_blank_catalogue(5);
     rig.start_as_stranger(0);
     rig.wait(100);
-    assert!(rig.cluster.check_readable().is_err(), "it has no machine of its own");
+    assert!(rig.cluster.check(Access::Read).is_err(), "it has no machine of its own");
     (3..5).for_each(|node| rig.start_with_empty_disk(node));
     for _ in 0..4 {
         (0..3).for_each(|node| rig.start_as_stranger(node));
         rig.wait(20);
-        assert!(rig.cluster.check_readable().is_err());
+        assert!(rig.cluster.check(Access::Read).is_err());
     }
     rig.wait(20);
-    assert!(rig.cluster.check_readable().is_ok());
+    assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
 /// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
@@ -232,5 +232,5 @@ fn a_new_cluster_goes_on_once_the_strays_that_outnumbered_it_have_been_stopped()
 fn a_blank_catalogue_is_not_listed_before_any_node_has_called() {
     let mut rig = on_blank_catalogue(4);
     rig.wait(100);
-    assert!(rig.cluster.check_readable().is_err(), "it is listed");
+    assert!(rig.cluster.check(Access::Read).is_err(), "it is listed");
 }

@@ -170,7 +170,7 @@ fn a_rotten_pack_is_kept_while_a_node_may_yet_show_that_the_catalogue_has_gone_b
     rig.lead_on(backup, 2, config());
     rig.rejoin(0..2);
     rig.wait(23);
-    assert!(rig.cluster.members.is_assembled() && rig.cluster.check_writable().is_err());
+    assert!(rig.cluster.members.is_assembled() && rig.cluster.check(Access::Write).is_err());
     assert!(rig.rotten_packs.values().all(|packs| packs == &[7]));
 }
 
@@ -194,38 +194,6 @@ fn removing_a_snapshot_after_a_restore_spares_the_ids_of_results_that_are_not_li
     rig.rejoin(0..4);
     rig.wait(30);
     assert!(rig.disks.iter().all(Disk::is_empty));
-}
-
-#[test]
-fn a_write_is_witnessed_once_two_machines_have_its_stamp_or_the_rest_are_excused() {
-    let mut rig = Rig::new(3, None);
-    let stamp = |rig: &mut Rig| {
-        rig.act(Cluster::stamp);
-        rig.cluster.tables.root.latest_stamp().unwrap()
-    };
-    rig.silent = 0..2;
-    let first = stamp(&mut rig);
-    assert!(!rig.cluster.is_witnessed(first));
-    rig.cluster.excuse_witnesses(first);
-    let second = stamp(&mut rig);
-    assert!(rig.cluster.is_witnessed(second));
-    rig.tell(0, Report::Witnessed(first));
-    assert!(!rig.cluster.is_witnessed(second));
-    rig.tell(0, Report::Witnessed(second));
-    assert!(rig.cluster.is_witnessed(second));
-}
-
-#[test]
-fn a_witness_that_was_excused_is_waited_for_again_once_it_has_kept_a_write() {
-    let mut rig = Rig::new(3, None);
-    rig.silent = 0..3;
-    rig.act(Cluster::stamp);
-    let stamp = rig.cluster.tables.root.latest_stamp().unwrap();
-    rig.cluster.excuse_witnesses(stamp);
-    rig.tell(0, Report::Kept(false));
-    assert!(rig.cluster.is_witnessed(stamp));
-    rig.tell(0, Report::Kept(true));
-    assert!(!rig.cluster.is_witnessed(stamp));
 }
 
 fn with_unreadable_root(mut contents: Contents) -> Contents {
@@ -297,11 +265,11 @@ fn a_new_leader_takes_no_write_until_a_node_that_knew_the_catalogue_is_back() {
     rig.stamps[0] = None;
     rig.start(0);
     rig.wait(100);
-    assert!(rig.cluster.check_writable().is_err());
+    assert!(rig.cluster.check(Access::Write).is_err());
     rig.rejoin(0..1);
-    assert!(rig.cluster.check_writable().is_err());
+    assert!(rig.cluster.check(Access::Write).is_err());
     rig.rejoin(1..2);
-    assert!(rig.cluster.check_writable().is_ok());
+    assert!(rig.cluster.check(Access::Write).is_ok());
 }
 
 #[test]
@@ -311,9 +279,9 @@ fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_the_other_nodes_have_h
     rig.stamps.fill(None);
     (0..2).for_each(|node| rig.start(node));
     rig.wait(20);
-    assert!(rig.cluster.check_writable().is_err());
+    assert!(rig.cluster.check(Access::Write).is_err());
     rig.wait(60);
-    assert!(rig.cluster.check_writable().is_ok());
+    assert!(rig.cluster.check(Access::Write).is_ok());
 }
 
 #[test]
@@ -323,12 +291,12 @@ fn no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it(
     rig.cluster.note_store(true);
     for machines in [0..0, 0..1] {
         rig.rejoin(machines);
-        assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+        assert!(rig.cluster.check(Access::Read).is_err());
         rig.wait(100);
-        assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+        assert!(rig.cluster.check(Access::Read).is_err());
     }
     rig.rejoin(1..3);
-    assert!(rig.cluster.check_no_token_is_forgotten().is_ok());
+    assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
 #[test]
@@ -340,9 +308,9 @@ fn no_token_is_called_wrong_while_the_machines_that_have_it_may_still_follow_the
     rig.cluster.note_store(true);
     (0..2).for_each(|node| rig.start(node));
     rig.wait(12);
-    assert!(rig.cluster.check_no_token_is_forgotten().is_err());
+    assert!(rig.cluster.check(Access::Read).is_err());
     rig.wait(5);
-    assert!(rig.cluster.check_no_token_is_forgotten().is_ok());
+    assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
 /// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
@@ -355,5 +323,5 @@ fn an_old_catalogue_is_not_listed_while_the_only_machine_that_is_up_has_missed_t
     rig.stamps[0] = rig.cluster.tables.root.latest_stamp();
     rig.rejoin(0..1);
     rig.wait(100);
-    assert!(rig.cluster.check_readable().is_err(), "it is listed");
+    assert!(rig.cluster.check(Access::Read).is_err(), "it is listed");
 }

@@ -69,7 +69,7 @@ use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
-use super::Cluster;
+use super::{Access, Cluster};
 use crate::Config;
 use crate::ids::SessionId;
 use crate::scheduler::Decision;

@@ -143,6 +143,8 @@ impl Rig {
             epoch: Epoch(0),
             stamp: self.stamps[node],
             kept: None,
+            clock: self.now,
+            leased_at: None,
             revocation: None,
             crash: None,
             is_disk_hung: false,

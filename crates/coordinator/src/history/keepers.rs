@@ -1,8 +1,8 @@
 //! Which nodes keep the catalogue's latest writes.
 //!
 //! etcd can forget writes that it has acknowledged, and their leader may be lost at the same time. So a node on each of
-//! three machines is a *keeper*, which is sent the catalogue's [tail](Tail) with every stamp. A client is answered only once
-//! two machines have it on their disks. A keeper that fails or falls silent is replaced by another node. However slow
+//! three machines is a *keeper*, which is sent the catalogue's [tail](Tail) with every stamp. The stamp is put to the vote only once
+//! two machines have the write on their disks, in two racks if there are two. A keeper that fails or falls silent is replaced by another node. However slow
 //! they all are, one must have the write, and the leader holds on to what they lack.
 //!
 //! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap, and again whenever the writes since outweigh it.
@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use phantom_api::Process;
 use phantom_catalogue::{Base, BasePart, Stretch, Tail};
 use phantom_protocol::RunId;
 
@@ -22,7 +23,7 @@ use crate::ids::SessionId;
 /// One more than must answer, so that one slow machine delays nobody.
 const KEEPERS: usize = 3;
 /// How long a keeper may take to answer before it is excused.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// When a keeper whose disk has failed it may be tried again, while another is sound.
 const RETRY: Duration = Duration::from_secs(60);
 /// When a keeper that has given up a base is sent the next. Each takes the whole catalogue over its link.
@@ -31,6 +32,9 @@ const BASE_RETRY: Duration = Duration::from_secs(600);
 const PART_BYTES: usize = 4 << 20;
 /// A keeper is sent at least this much before its base is renewed.
 const BETWEEN_BASES: usize = 64 << 20;
+
+/// A node that could be a keeper.
+pub type Candidate<'a> = (SessionId, &'a Process);
 
 /// What a keeper is sent.
 pub struct Part {
@@ -73,6 +77,7 @@ impl Progress {
 
 struct Keeper {
     machine: String,
+    rack: Option<String>,
     sent: Progress,
     /// Whether it has been sent only a part of what it lacks.
     is_midway: bool,
@@ -106,9 +111,10 @@ enum Standing {
 }
 
 impl Keeper {
-    fn new(machine: String, now: Duration) -> Self {
+    fn new(process: &Process, now: Duration) -> Self {
         Self {
-            machine,
+            machine: process.machine.clone(),
+            rack: process.rack.clone(),
             sent: Progress::default(),
             is_midway: false,
             unanswered: VecDeque::new(),
@@ -200,13 +206,12 @@ impl Keepers {
         self.stamp = Some(stamp);
     }
 
-    /// Drops the keepers that are not `up`, excuses the silent, and fills their places from the `candidates` with their
-    /// machines.
+    /// Drops the keepers that are not `up`, excuses the silent, and fills their places from the `candidates`.
     pub fn review<'a>(
         &mut self,
         now: Duration,
         is_up: impl Fn(SessionId) -> bool,
-        candidates: impl Iterator<Item = (SessionId, &'a String)> + Clone,
+        candidates: impl Iterator<Item = Candidate<'a>> + Clone,
     ) {
         self.keepers.retain(|&session, keeper| {
             is_up(session) && !(keeper.may_be_forgiven() && now > keeper.since + RETRY)
@@ -224,12 +229,20 @@ impl Keepers {
         }
     }
 
-    fn appoint<'a>(&mut self, mut candidates: impl Iterator<Item = (SessionId, &'a String)>, now: Duration) {
-        while self.has_place()
-            && let Some((session, machine)) = candidates.next()
-        {
-            if self.needs(machine) && !self.keepers.contains_key(&session) {
-                self.keepers.insert(session, Keeper::new(machine.clone(), now));
+    /// Racks that have no keeper come first.
+    fn appoint<'a>(&mut self, candidates: impl Iterator<Item = Candidate<'a>> + Clone, now: Duration) {
+        for needs_new_rack in [true, false] {
+            for (session, process) in candidates.clone() {
+                if !self.has_place() && !(needs_new_rack && self.is_in_one_rack()) {
+                    break;
+                }
+                let is_suited = !needs_new_rack || self.active().all(|keeper| keeper.rack != process.rack);
+                if is_suited
+                    && self.needs(&process.machine, &process.rack)
+                    && !self.keepers.contains_key(&session)
+                {
+                    self.keepers.insert(session, Keeper::new(process, now));
+                }
             }
         }
     }
@@ -281,7 +294,7 @@ impl Keepers {
                 keeper.base = None;
             }
             if is_kept && keeper.unanswered.is_empty() && !keeper.is_midway {
-                if self.needs(&keeper.machine) {
+                if self.needs(&keeper.machine, &keeper.rack) {
                     keeper.standing = Standing::Active;
                 } else if keeper.base.is_none() {
                     return;
@@ -295,8 +308,10 @@ impl Keepers {
     pub fn have(&self, stamp: RunId, machines: usize) -> bool {
         let has_it = |keeper: &&Keeper| keeper.kept.stamp >= Some(stamp);
         let holders = self.keepers.values().filter(has_it).filter(|keeper| !keeper.lacks_base);
-        let holders = BTreeSet::from_iter(holders.map(|keeper| &keeper.machine));
-        holders.len() >= machines
+        let holders = BTreeMap::from_iter(holders.map(|keeper| (&keeper.machine, &keeper.rack)));
+        let racks = BTreeSet::from_iter(holders.values().copied());
+        let spans_racks = racks.len() >= machines || self.active().all(|keeper| racks.contains(&keeper.rack));
+        (holders.len() >= machines && spans_racks)
             || self.given_up >= Some(stamp)
             || (self.have_a_copy(stamp) && self.active().all(|keeper| has_it(&keeper)))
     }
@@ -321,138 +336,16 @@ impl Keepers {
             && self.active().count() < 2 * KEEPERS
     }
 
-    fn needs(&self, machine: &str) -> bool {
-        self.has_place() && self.active().all(|keeper| keeper.machine != machine)
+    fn is_in_one_rack(&self) -> bool {
+        self.active().zip(self.active().skip(1)).all(|(one, next)| one.rack == next.rack)
+    }
+
+    /// A second rack gets a keeper even if there is no place.
+    fn needs(&self, machine: &str, rack: &Option<String>) -> bool {
+        let adds_a_rack = self.is_in_one_rack() && self.active().all(|keeper| keeper.rack != *rack);
+        (self.has_place() || adds_a_rack) && self.active().all(|keeper| keeper.machine != machine)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Two nodes on each of four machines. Returns the nodes that are sent something.
-    fn supply(keepers: &mut Keepers, now: Duration) -> Vec<u64> {
-        let machines = ["a", "a", "b", "b", "c", "c", "d", "d"].map(String::from);
-        keepers.review(now, |_| true, (0..).map(SessionId).zip(&machines));
-        keepers.supply(&Tail::default(), false, now).into_iter().map(|(session, ..)| session.0).collect()
-    }
-
-    #[test]
-    fn a_write_waits_for_two_machines_and_keepers_that_fail_or_fall_silent_are_replaced() {
-        let mut keepers = Keepers::default();
-        let stamp = RunId(1);
-        keepers.note_commit(stamp);
-        assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
-        keepers.hear(SessionId(0), true, Duration::ZERO);
-        keepers.hear(SessionId(2), false, Duration::ZERO);
-        // What follows a failure has a gap before it.
-        keepers.hear(SessionId(2), true, Duration::ZERO);
-        assert_eq!(supply(&mut keepers, PATIENCE / 2), [3]);
-        assert_eq!(supply(&mut keepers, PATIENCE), [5]);
-        assert!(!keepers.have(stamp, 2));
-        keepers.hear(SessionId(5), true, PATIENCE);
-        assert!(keepers.have(stamp, 2));
-
-        keepers.hear(SessionId(4), true, PATIENCE);
-        keepers.note_commit(RunId(2));
-        assert_eq!(supply(&mut keepers, PATIENCE), [0, 3, 5]);
-    }
-
-    #[test]
-    fn keepers_without_room_for_a_base_count_only_if_no_other_machine_has_room() {
-        let mut keepers = Keepers::default();
-        let stamp = RunId(1);
-        keepers.note_commit(stamp);
-        assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
-        for session in [0, 2, 4].map(SessionId) {
-            keepers.note_lack_of_base(session);
-            keepers.hear(session, true, Duration::ZERO);
-        }
-        assert_eq!(supply(&mut keepers, Duration::ZERO), [6]);
-        assert!(!keepers.have(stamp, 2) && !keepers.have_a_copy(stamp));
-
-        keepers.hear(SessionId(6), false, Duration::ZERO);
-        assert_eq!(supply(&mut keepers, Duration::ZERO), [7]);
-        keepers.note_lack_of_base(SessionId(7));
-        keepers.hear(SessionId(7), true, Duration::ZERO);
-        assert!(supply(&mut keepers, Duration::ZERO).is_empty() && keepers.have(stamp, 2));
-    }
-
-    fn fail_all(keepers: &mut Keepers) -> usize {
-        let mut failures = 0;
-        while let sessions = supply(keepers, Duration::ZERO)
-            && !sessions.is_empty()
-        {
-            failures += sessions.len();
-            sessions.into_iter().for_each(|session| keepers.hear(SessionId(session), false, Duration::ZERO));
-        }
-        failures
-    }
-
-    #[test]
-    fn a_write_goes_without_a_keeper_only_once_every_node_has_failed_since_its_commit() {
-        let mut keepers = Keepers::default();
-        keepers.note_commit(RunId(1));
-        fail_all(&mut keepers);
-        assert!(keepers.have(RunId(1), 2));
-        keepers.note_commit(RunId(2));
-        assert!(!keepers.have_a_copy(RunId(2)));
-        assert_eq!(fail_all(&mut keepers), 8);
-        assert!(keepers.have(RunId(2), 2));
-    }
-
-    #[test]
-    fn a_stream_of_writes_that_no_disk_takes_holds_up_none_of_them_for_ever() {
-        let mut keepers = Keepers::default();
-        for stamp in 1..10 {
-            keepers.note_commit(RunId(stamp));
-            let sessions = supply(&mut keepers, Duration::ZERO);
-            sessions.into_iter().for_each(|session| keepers.hear(SessionId(session), false, Duration::ZERO));
-        }
-        supply(&mut keepers, Duration::ZERO);
-        assert!(keepers.have(RunId(1), 2) && !keepers.have_a_copy(RunId(9)));
-    }
-
-    #[test]
-    fn a_keeper_that_dies_midway_does_not_hide_that_another_has_had_the_stamp() {
-        let stamp = RunId(1);
-        let whole = Progress { steps: 3, stamp: Some(stamp) };
-        // Writes without a stamp have followed, and this one has been sent some of them too.
-        let midway = Progress { steps: 5, stamp: None };
-        for answers in [[whole, midway], [midway, whole]] {
-            let mut keepers = Keepers::default();
-            keepers.note_commit(stamp);
-            assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
-            for (session, progress) in [0, 2].map(SessionId).into_iter().zip(answers) {
-                keepers.keepers.get_mut(&session).unwrap().unanswered = [(progress, 0)].into();
-                keepers.hear(session, true, Duration::ZERO);
-            }
-            keepers.review(Duration::ZERO, |session| session == SessionId(4), std::iter::empty());
-            assert!(keepers.have_a_copy(stamp));
-            assert_eq!(keepers.kept.steps, 5);
-        }
-    }
-
-    #[test]
-    fn a_keeper_that_has_given_up_its_base_is_sent_another_and_counts_again_if_it_takes_that() {
-        let mut keepers = Keepers::default();
-        let machine = String::new();
-        keepers.note_commit(RunId(1));
-        keepers.review(Duration::ZERO, |_| true, [(SessionId(0), &machine)].into_iter());
-        let mut parts_sent = |now, has_room: bool| {
-            let parts = keepers.supply(&Tail::default(), true, now).len();
-            for _ in 0..parts {
-                if !has_room {
-                    keepers.note_lack_of_base(SessionId(0));
-                }
-                keepers.hear(SessionId(0), true, now);
-            }
-            (parts, keepers.keepers[&SessionId(0)].lacks_base)
-        };
-        assert_eq!(parts_sent(Duration::ZERO, false), (2, true));
-        assert_eq!(parts_sent(BASE_RETRY / 2, true), (0, true));
-        assert_eq!(parts_sent(BASE_RETRY, false), (1, true));
-        assert_eq!(parts_sent(2 * BASE_RETRY, true), (1, false));
-        assert_eq!(parts_sent(4 * BASE_RETRY, true), (0, false));
-    }
-}
+mod tests;

@@ -1,0 +1,130 @@
+//! What a leader may do, given what it knows of its catalogue's [history](crate::history).
+//!
+//! While there is any [doubt](History::doubt), it takes no write, starts nothing that stores, withdraws no exported table, and
+//! deletes no garbage.
+
+use phantom_api::{ErrorKind, Result};
+use phantom_catalogue::Change;
+use phantom_protocol::{NodeHello, RunId};
+
+use super::Cluster;
+use crate::history::{Attendee, History};
+use crate::ids::NodeId;
+use crate::membership::Roster;
+
+/// With a shared store, a write draws a stamp once so much has been written without one.
+const MOST_UNSTAMPED_BYTES: usize = 1 << 20;
+
+/// What a client wants of the catalogue. Each needs all that those before it do.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Access {
+    /// To be told which processes are up, and what is awaited.
+    Status,
+    Read,
+    Write,
+}
+
+impl Cluster {
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// Says where the catalogue is, before the first event.
+    pub fn note_store(&mut self, is_shared: bool) {
+        self.history.note_store(is_shared);
+    }
+
+    /// Fails with what must happen before a client can have this access.
+    pub fn check(&self, access: Access) -> Result<()> {
+        // A catalogue that has been lost altogether looks like a new cluster's, except that the nodes which call belong to another.
+        let is_blank =
+            self.tables.snapshots.iter().next().is_none() && self.tables.jobs.all().next().is_none();
+        if is_blank && self.members.is_outnumbered() {
+            return Err(ErrorKind::Unavailable.because(
+                "the catalogue is blank, and the nodes that call belong to another: restore a backup \
+                 (docs/backup.md), or empty those nodes' folders, or stop them if they are strays",
+            ));
+        }
+        let least_refused = if self.history.is_sound() { Access::Write } else { Access::Read };
+        let doubt = self.history.doubt().filter(|_| access >= least_refused);
+        doubt.map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
+    }
+
+    /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
+    pub fn stamp(&mut self) {
+        self.history.stamp(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// Notes how far a node has seen the catalogue come, whether or not it can be let in.
+    pub fn take_testimony(&mut self, hello: &NodeHello) {
+        self.history.take_testimony(hello, &self.tables.root, self.cx.now());
+    }
+
+    /// See [`History::seek_kept_write`].
+    pub fn seek_kept_write(&mut self, hello: &NodeHello) -> bool {
+        self.history.seek_kept_write(hello, &self.tables.root)
+    }
+
+    /// See [`History::accept_loss`].
+    pub fn accept_loss(&mut self) -> Result<()> {
+        self.review_history();
+        self.history.accept_loss(&mut self.tables.root, &mut self.cx)?;
+        self.review_history();
+        Ok(())
+    }
+
+    pub(super) fn admit_to_history(&mut self, node: NodeId, hello: &NodeHello) {
+        let attendee = attendee(self.members.roster(), node).expect("it has just joined");
+        self.history.admit(attendee, hello.clock, &self.tables.root, &mut self.cx);
+        self.review_history();
+    }
+
+    pub(super) fn on_witnessed(&mut self, node: NodeId, stamp: RunId) {
+        if self.history.hear(&self.members.roster().process(node).id, stamp, self.cx.now()) {
+            self.review_history();
+        }
+    }
+
+    pub(super) fn review_history(&mut self) {
+        let roster = self.members.roster();
+        let up = roster.up().filter_map(|node| attendee(roster, node));
+        let are_back = self.members.is_assembled();
+        let has_room = !self.tables.room.is_exhausted;
+        self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
+        let doubt = self.history.doubt();
+        if doubt == self.members.doubt_about_catalogue() {
+            return;
+        }
+        self.members.note_doubt(doubt);
+        if doubt.is_none() {
+            self.cx.wake_scheduler();
+            if std::mem::take(&mut self.has_spared_garbage) {
+                self.replication.request_all_listings();
+            }
+        }
+    }
+
+    /// Keepers are sent writes only with a stamp, and until then the leader's tail must hold on to them. That
+    /// also holds the records that are deleted, which may be of any size.
+    pub(super) fn stamp_if_much_is_unstamped(&mut self) {
+        let bytes = |change: &Change| match change {
+            Change::Put(name, value) => name.len() + value.len(),
+            Change::Delete(_) => MOST_UNSTAMPED_BYTES,
+        };
+        let (stamp, unstamped) = &mut self.unstamped;
+        *unstamped += self.cx.changes().iter().map(bytes).sum::<usize>();
+        let is_stamped = *stamp != self.history.visible();
+        let is_due = self.history.is_shared() && !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
+        if is_due && self.history.doubt().is_none() && self.members.too_few_machines().is_none() {
+            self.stamp();
+        }
+        if self.unstamped.0 != self.history.visible() {
+            self.unstamped = (self.history.visible(), 0);
+        }
+    }
+}
+
+fn attendee(roster: &Roster, node: NodeId) -> Option<Attendee<'_>> {
+    let session = roster.session_of(node)?;
+    Some(Attendee { session, process: roster.process(node), is_draining: roster.is_draining(node) })
+}

@@ -1,0 +1,150 @@
+use super::*;
+
+fn on_machine(machine: &str) -> Process {
+    Process { machine: machine.into(), ..Process::default() }
+}
+
+/// Two nodes on each of four machines. Returns the nodes that are sent something.
+fn supply(keepers: &mut Keepers, now: Duration) -> Vec<u64> {
+    let machines = ["a", "a", "b", "b", "c", "c", "d", "d"].map(on_machine);
+    keepers.review(now, |_| true, (0..).map(SessionId).zip(&machines));
+    keepers.supply(&Tail::default(), false, now).into_iter().map(|(session, ..)| session.0).collect()
+}
+
+#[test]
+fn a_write_waits_for_two_machines_and_keepers_that_fail_or_fall_silent_are_replaced() {
+    let mut keepers = Keepers::default();
+    let stamp = RunId(1);
+    keepers.note_commit(stamp);
+    assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
+    keepers.hear(SessionId(0), true, Duration::ZERO);
+    keepers.hear(SessionId(2), false, Duration::ZERO);
+    // What follows a failure has a gap before it.
+    keepers.hear(SessionId(2), true, Duration::ZERO);
+    assert_eq!(supply(&mut keepers, PATIENCE / 2), [3]);
+    assert_eq!(supply(&mut keepers, PATIENCE), [5]);
+    assert!(!keepers.have(stamp, 2));
+    keepers.hear(SessionId(5), true, PATIENCE);
+    assert!(keepers.have(stamp, 2));
+
+    keepers.hear(SessionId(4), true, PATIENCE);
+    keepers.note_commit(RunId(2));
+    assert_eq!(supply(&mut keepers, PATIENCE), [0, 3, 5]);
+}
+
+#[test]
+fn keepers_without_room_for_a_base_count_only_if_no_other_machine_has_room() {
+    let mut keepers = Keepers::default();
+    let stamp = RunId(1);
+    keepers.note_commit(stamp);
+    assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
+    for session in [0, 2, 4].map(SessionId) {
+        keepers.note_lack_of_base(session);
+        keepers.hear(session, true, Duration::ZERO);
+    }
+    assert_eq!(supply(&mut keepers, Duration::ZERO), [6]);
+    assert!(!keepers.have(stamp, 2) && !keepers.have_a_copy(stamp));
+
+    keepers.hear(SessionId(6), false, Duration::ZERO);
+    assert_eq!(supply(&mut keepers, Duration::ZERO), [7]);
+    keepers.note_lack_of_base(SessionId(7));
+    keepers.hear(SessionId(7), true, Duration::ZERO);
+    assert!(supply(&mut keepers, Duration::ZERO).is_empty() && keepers.have(stamp, 2));
+}
+
+fn fail_all(keepers: &mut Keepers) -> usize {
+    let mut failures = 0;
+    while let sessions = supply(keepers, Duration::ZERO)
+        && !sessions.is_empty()
+    {
+        failures += sessions.len();
+        sessions.into_iter().for_each(|session| keepers.hear(SessionId(session), false, Duration::ZERO));
+    }
+    failures
+}
+
+#[test]
+fn a_write_goes_without_a_keeper_only_once_every_node_has_failed_since_its_commit() {
+    let mut keepers = Keepers::default();
+    keepers.note_commit(RunId(1));
+    fail_all(&mut keepers);
+    assert!(keepers.have(RunId(1), 2));
+    keepers.note_commit(RunId(2));
+    assert!(!keepers.have_a_copy(RunId(2)));
+    assert_eq!(fail_all(&mut keepers), 8);
+    assert!(keepers.have(RunId(2), 2));
+}
+
+#[test]
+fn a_stream_of_writes_that_no_disk_takes_holds_up_none_of_them_for_ever() {
+    let mut keepers = Keepers::default();
+    for stamp in 1..10 {
+        keepers.note_commit(RunId(stamp));
+        let sessions = supply(&mut keepers, Duration::ZERO);
+        sessions.into_iter().for_each(|session| keepers.hear(SessionId(session), false, Duration::ZERO));
+    }
+    supply(&mut keepers, Duration::ZERO);
+    assert!(keepers.have(RunId(1), 2) && !keepers.have_a_copy(RunId(9)));
+}
+
+#[test]
+fn a_keeper_that_dies_midway_does_not_hide_that_another_has_had_the_stamp() {
+    let stamp = RunId(1);
+    let whole = Progress { steps: 3, stamp: Some(stamp) };
+    // Writes without a stamp have followed, and this one has been sent some of them too.
+    let midway = Progress { steps: 5, stamp: None };
+    for answers in [[whole, midway], [midway, whole]] {
+        let mut keepers = Keepers::default();
+        keepers.note_commit(stamp);
+        assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
+        for (session, progress) in [0, 2].map(SessionId).into_iter().zip(answers) {
+            keepers.keepers.get_mut(&session).unwrap().unanswered = [(progress, 0)].into();
+            keepers.hear(session, true, Duration::ZERO);
+        }
+        keepers.review(Duration::ZERO, |session| session == SessionId(4), std::iter::empty());
+        assert!(keepers.have_a_copy(stamp));
+        assert_eq!(keepers.kept.steps, 5);
+    }
+}
+
+#[test]
+fn a_keeper_that_has_given_up_its_base_is_sent_another_and_counts_again_if_it_takes_that() {
+    let mut keepers = Keepers::default();
+    let machine = on_machine("a");
+    keepers.note_commit(RunId(1));
+    keepers.review(Duration::ZERO, |_| true, [(SessionId(0), &machine)].into_iter());
+    let mut parts_sent = |now, has_room: bool| {
+        let parts = keepers.supply(&Tail::default(), true, now).len();
+        for _ in 0..parts {
+            if !has_room {
+                keepers.note_lack_of_base(SessionId(0));
+            }
+            keepers.hear(SessionId(0), true, now);
+        }
+        (parts, keepers.keepers[&SessionId(0)].lacks_base)
+    };
+    assert_eq!(parts_sent(Duration::ZERO, false), (2, true));
+    assert_eq!(parts_sent(BASE_RETRY / 2, true), (0, true));
+    assert_eq!(parts_sent(BASE_RETRY, false), (1, true));
+    assert_eq!(parts_sent(2 * BASE_RETRY, true), (1, false));
+    assert_eq!(parts_sent(4 * BASE_RETRY, true), (0, false));
+}
+
+#[test]
+fn a_write_waits_for_a_keeper_in_a_second_rack_which_gets_one_even_if_it_comes_last() {
+    let in_rack = |(machine, rack): (&str, &str)| Process { rack: Some(rack.into()), ..on_machine(machine) };
+    let nodes = [("a", "x"), ("b", "x"), ("c", "x"), ("d", "x"), ("e", "y")].map(in_rack);
+    for first_up in [4, 5] {
+        let mut keepers = Keepers::default();
+        let stamp = RunId(1);
+        keepers.note_commit(stamp);
+        for up in [first_up, 5] {
+            keepers.review(Duration::ZERO, |_| true, (0..).map(SessionId).zip(&nodes[..up]));
+        }
+        assert_eq!(keepers.supply(&Tail::default(), false, Duration::ZERO).len(), 8 - first_up);
+        (0..4).for_each(|session| keepers.hear(SessionId(session), true, Duration::ZERO));
+        assert!(!keepers.have(stamp, 2));
+        keepers.hear(SessionId(4), true, Duration::ZERO);
+        assert!(keepers.have(stamp, 2));
+    }
+}

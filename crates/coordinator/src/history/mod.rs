@@ -1,0 +1,448 @@
+//! How a leader knows that its catalogue lacks no acknowledged write, and keeps that so.
+//!
+//! etcd can forget writes, and the embedded store can be put back from an old copy. So each write that matters draws a
+//! [stamp](crate::tables::Root), which the nodes keep on their disks. A write is *acknowledged* once a majority of the
+//! [`voters`] has its stamp. Until then no client is told of it, and nothing is deleted because of it.
+//!
+//! A leader has one [`Standing`]. It begins unproven, and answers only `status`. It is sound once it has heard so many voters that
+//! one of them would have the stamp of any acknowledged write. A stamp that its catalogue never drew shows that it has gone back.
+//!
+//! - [`quorum`] counts the votes, and [`turnout`] says who should vote;
+//! - [`keepers`] hold the writes themselves, and [`release`] holds back the orders that must wait for them or for the votes;
+//! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue.
+//!
+//! The embedded store forgets nothing under a running leader. With it no answer waits for the nodes, the voters are simply those
+//! that were last up, and half of them are proof enough.
+
+mod keepers;
+mod quorum;
+mod release;
+mod sequel;
+#[cfg(test)]
+mod tests;
+mod turnout;
+mod voters;
+
+use std::cmp::Ordering::{Greater, Less};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use phantom_api::{ErrorKind, Process, Result};
+use phantom_protocol::{NodeHello, Order, RunId, Term};
+use tracing::{info, warn};
+
+pub use self::keepers::{Content, Part};
+use self::quorum::Quorum;
+pub use self::release::{Commit, Release};
+pub use self::sequel::{Descent, Sequel};
+pub use self::turnout::Attendee;
+use self::turnout::Turnout;
+use self::voters::{Testimony, Voters};
+use crate::context::Context;
+use crate::tables::Root;
+use crate::tables::records::{Record, Voter, VotersRecord};
+
+/// A lease lasts this much longer than a failure timeout. It must outlast an election in etcd and then one among the coordinators.
+const LEASE_BEYOND_TIMEOUT: Duration = Duration::from_secs(8);
+/// A new leader takes a lease to end this much sooner, for the time that the greeting took.
+const LEASE_MARGIN: Duration = Duration::from_secs(1);
+/// How long a voter may lack a stamp that another has, if that holds up answers. Otherwise it has a failure timeout.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How many of the nodes that are awaited a message names.
+const MOST_NAMED: usize = 8;
+
+/// What a leader knows of its catalogue.
+enum Standing {
+    /// With what each node that has called has said.
+    Unproven(BTreeMap<String, Testimony>),
+    Sound,
+    GoneBack(Loss),
+}
+
+struct Loss {
+    reason: String,
+    /// The stamps of the last term that had drawn any by that moment. No later one is committed.
+    last_committed: Option<RangeInclusive<RunId>>,
+    /// The stamp of a keeper's write, if that and not a voter has shown it.
+    sought: Option<RunId>,
+}
+
+pub struct History {
+    standing: Standing,
+    quorum: Quorum,
+    turnout: Turnout,
+    /// Whether the store is one that may forget writes under a running leader.
+    is_shared: bool,
+    failure_timeout: Duration,
+    took_over_at: Duration,
+    /// Every machine that could vote when this leader took over.
+    everyone: Voters,
+    /// The latest stamp of a write that clients can see. Those of steps do not hold up reads.
+    visible: Option<RunId>,
+    /// Since when some voters have been away, and what was visible then.
+    absence: Option<(Duration, Option<RunId>)>,
+    /// The latest of the catalogue's stamps that a node has shown.
+    latest_shown: Option<RunId>,
+    /// Why no write can be acknowledged, as of the last review.
+    doubt: Option<String>,
+}
+
+/// Questions.
+impl History {
+    pub fn is_sound(&self) -> bool {
+        matches!(self.standing, Standing::Sound)
+    }
+
+    pub fn is_unproven(&self) -> bool {
+        matches!(self.standing, Standing::Unproven(_))
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// Fails for good once a node has shown that the catalogue has gone back.
+    pub fn check(&self) -> Result<()> {
+        self.loss().map_or(Ok(()), |loss| Err(ErrorKind::Unavailable.because(&loss.reason)))
+    }
+
+    /// The stamp of a keeper's write, if only that has shown that the catalogue has gone back.
+    pub fn sought(&self) -> Option<RunId> {
+        self.loss()?.sought
+    }
+
+    /// Why no write can be acknowledged until more nodes are up, if that is so.
+    pub fn doubt(&self) -> Option<&str> {
+        self.doubt.as_deref()
+    }
+
+    /// What answers wait for, if that is more than the nodes' disks.
+    pub fn waiting(&self) -> Option<String> {
+        let is_halved =
+            self.is_sound() && self.is_shared && !self.quorum.is_majority(|it| self.turnout.is_prompt(it));
+        let seconds = self.lease().as_secs();
+        let halved = || {
+            format!("half of the voters are away, so a write waits up to {seconds} s for their leases to end")
+        };
+        self.doubt.clone().or_else(|| is_halved.then(halved))
+    }
+
+    /// The stamp that must be acknowledged before a client is shown the catalogue as it now is.
+    pub fn visible(&self) -> Option<RunId> {
+        self.visible
+    }
+
+    pub fn acknowledged(&self) -> Option<RunId> {
+        self.quorum.acknowledged()
+    }
+
+    /// The nodes whose votes count.
+    pub fn voters(&self) -> Vec<String> {
+        self.quorum.names().into_iter().map(String::from).collect()
+    }
+
+    fn loss(&self) -> Option<&Loss> {
+        if let Standing::GoneBack(loss) = &self.standing { Some(loss) } else { None }
+    }
+
+    fn lease(&self) -> Duration {
+        self.failure_timeout + LEASE_BEYOND_TIMEOUT
+    }
+
+    fn is_proven(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
+        let sets = self.quorum.sets();
+        if sets.is_empty() {
+            // A catalogue that has been lost altogether looks like this too, until a node of its cluster calls.
+            return !self.turnout.wanted(&self.quorum, false).is_empty();
+        }
+        let vouches = |node: &str| testimonies.get(node) > Some(&Testimony::Blank);
+        let has_half = |set: &Voters| !self.is_shared && set.share_of(vouches) != Less;
+        sets.iter().all(|set| set.rule_out_a_loss(testimonies) || has_half(set))
+            || (!self.is_shared && self.everyone.share_of(vouches) == Greater)
+    }
+
+    fn find_doubt(&self) -> Option<String> {
+        let advice = |is_missing: &dyn Fn(&str) -> bool| {
+            let missing = Vec::from_iter(self.quorum.names().into_iter().filter(|node| is_missing(node)));
+            let unnamed = missing.len().saturating_sub(MOST_NAMED);
+            let others = if unnamed > 0 { format!(" and {unnamed} others") } else { String::new() };
+            format!(
+                "start more of {}{others}; if they are gone for good, see `phantom catalogue accept-loss --help`",
+                missing[..missing.len() - unnamed].join(", ")
+            )
+        };
+        match &self.standing {
+            Standing::GoneBack(loss) => Some(loss.reason.clone()),
+            Standing::Unproven(_) if self.quorum.sets().is_empty() => Some(
+                "no node has joined yet, to show that this catalogue has not taken the place of a lost one; start one".into(),
+            ),
+            Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
+                Some("this leader is new, and is waiting for the nodes to find it".into())
+            }
+            Standing::Unproven(testimonies) => Some(format!(
+                "too few machines have called this leader to show that the catalogue has not gone back: {}",
+                advice(&|node| !testimonies.contains_key(node))
+            )),
+            Standing::Sound if !self.is_shared || self.quorum.can_go_on_with(|it| self.turnout.is_able(it)) => None,
+            Standing::Sound => Some(format!(
+                "too few machines are up to remember a write that etcd might forget: {}",
+                advice(&|node| !self.turnout.is_able(node))
+            )),
+        }
+    }
+}
+
+/// What nodes say.
+impl History {
+    /// A catalogue that lists no voters, as those of earlier formats do, has all its `nodes` for them.
+    pub fn new<'a>(
+        listed: Option<VotersRecord>,
+        nodes: impl Iterator<Item = &'a Process>,
+        root: &Root,
+        failure_timeout: Duration,
+        cx: &mut Context,
+    ) -> Self {
+        let everyone = Vec::from_iter(nodes.filter(|process| !process.spot).map(Voter::of));
+        let listed = listed.unwrap_or_else(|| {
+            let record = VotersRecord { sets: vec![everyone.clone()] };
+            if !everyone.is_empty() {
+                cx.write(record.put());
+            }
+            record
+        });
+        let mut history = Self {
+            standing: Standing::Unproven(BTreeMap::new()),
+            quorum: Quorum::new(listed, root.latest_stamp()),
+            turnout: Turnout::default(),
+            is_shared: false,
+            failure_timeout,
+            took_over_at: cx.now(),
+            everyone: Voters::new(everyone),
+            visible: root.latest_stamp(),
+            absence: None,
+            latest_shown: None,
+            doubt: None,
+        };
+        history.doubt = history.find_doubt();
+        history
+    }
+
+    /// Says where the catalogue is, before the first event.
+    pub fn note_store(&mut self, is_shared: bool) {
+        self.is_shared = is_shared;
+    }
+
+    /// Checks that the stamp which a calling node remembers is one that the catalogue drew, and counts its word if so.
+    pub fn take_testimony(&mut self, hello: &NodeHello, root: &Root, now: Duration) {
+        if hello.cluster.is_some_and(|cluster| cluster != root.cluster()) {
+            return;
+        }
+        let node = &hello.process.id;
+        self.latest_shown =
+            hello.stamp.filter(|&stamp| root.stamps().has_drawn(stamp)).max(self.latest_shown);
+        if let Some(stamp) = hello.stamp.filter(|_| hello.cluster.is_some() && !root.has_all_of(hello)) {
+            let Term(term) = stamp.term().max(Term::of(hello.epoch));
+            let reason = format!(
+                "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; \
+                 restore a backup (docs/backup.md), or give up all that it has forgotten with --abandon-term {term}"
+            );
+            return self.note_loss(reason, None, root);
+        }
+        let longest_age = self.lease() - LEASE_MARGIN + (now - self.took_over_at);
+        let testimony = match hello.leased_at {
+            _ if hello.cluster.is_none() => Testimony::Blank,
+            _ if hello.stamp.is_none() && root.latest_stamp().is_some() => Testimony::Blank,
+            None => Testimony::Restarted,
+            Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
+            Some(_) => Testimony::Current,
+        };
+        if let Standing::Unproven(testimonies) = &mut self.standing {
+            let best = testimonies.entry(node.clone()).or_insert(testimony);
+            *best = testimony.max(*best);
+        }
+    }
+
+    /// Takes the catalogue to have gone back if a node has kept a later write than its last, and says whether it has. Once the leader
+    /// is sound it is too late, since what that write has saved may have been deleted.
+    pub fn seek_kept_write(&mut self, hello: &NodeHello, root: &Root) -> bool {
+        let is_ahead = self.is_unproven()
+            && root.has_all_of(hello)
+            && hello.kept > root.latest_stamp()
+            && hello.kept.is_some_and(|kept| !root.stamps().knows(kept));
+        if is_ahead {
+            self.note_loss(
+                format!("{} has kept a write that the catalogue lacks", hello.process.id),
+                hello.kept,
+                root,
+            );
+        }
+        is_ahead
+    }
+
+    /// Has a node that has been let in catch up.
+    pub fn admit(&mut self, attendee: Attendee, clock: Duration, root: &Root, cx: &mut Context) {
+        self.turnout.admit(attendee, clock);
+        if self.is_sound() {
+            self.bring_up_to_date(|node| node == attendee.process.id, root, cx);
+        }
+    }
+
+    /// Takes a node's word on how long it has run, from which its next lease counts.
+    pub fn note_clock(&mut self, node: &str, clock: Duration) {
+        self.turnout.note_clock(node, clock);
+    }
+
+    /// Takes a node's word that a stamp is on its disk, and says whether that may have let a step begin or end.
+    pub fn hear(&mut self, node: &str, stamp: RunId, now: Duration) -> bool {
+        let before = self.quorum.acknowledged();
+        let is_first = self.turnout.hear(node, stamp);
+        self.quorum.hear(node, stamp, now);
+        is_first || (self.quorum.is_stepping() && self.quorum.acknowledged() > before)
+    }
+
+    fn note_loss(&mut self, reason: String, sought: Option<RunId>, root: &Root) {
+        if self.loss().is_none() {
+            self.doubt = Some(reason.clone());
+            self.standing = Standing::GoneBack(Loss {
+                reason,
+                last_committed: root.stamps().stamps.back().cloned(),
+                sought,
+            });
+        }
+    }
+}
+
+/// What the leader does.
+impl History {
+    /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
+    pub fn stamp(&mut self, root: &mut Root, cx: &mut Context) {
+        self.visible = Some(root.draw_stamp(cx));
+        if self.is_sound() {
+            self.turnout.send_stamp(|_| true, root, cx);
+        }
+    }
+
+    /// Renews the nodes' leases, and has those that are behind try their disks again.
+    pub fn renew(&self, root: &Root, cx: &mut Context) {
+        if self.is_sound() && self.is_shared {
+            self.turnout.send_stamp(|node| !self.turnout.is_prompt(node), root, cx);
+            self.turnout.send_leases(|_| true, cx);
+        }
+    }
+
+    /// Draws the consequences from who is `up`. Nothing is proven until the nodes `are_back`, since a keeper among them may have a write
+    /// that is worth taking back. The embedded store's voters stay as they are unless it `has_room`.
+    pub fn review<'a>(
+        &mut self,
+        up: impl Iterator<Item = Attendee<'a>>,
+        are_back: bool,
+        has_room: bool,
+        root: &mut Root,
+        cx: &mut Context,
+    ) {
+        self.turnout.review(up, cx.now(), PATIENCE, self.failure_timeout);
+        if let Standing::Unproven(testimonies) = &self.standing
+            && are_back
+            && self.is_proven(testimonies)
+        {
+            self.standing = Standing::Sound;
+            self.bring_up_to_date(|_| true, root, cx);
+        }
+        if self.is_sound() && (self.is_shared || has_room) && self.change_voters(cx.now()) {
+            self.list_voters(root, cx);
+        }
+        let doubt = self.find_doubt();
+        if let Some(reason) = doubt.as_ref().filter(|_| are_back && doubt != self.doubt) {
+            warn!(reason, "the leader waits");
+        }
+        self.doubt = doubt;
+    }
+
+    /// Goes on with the nodes that are up, on the operator's word that those which are awaited will not return.
+    pub fn accept_loss(&mut self, root: &mut Root, cx: &mut Context) -> Result<()> {
+        self.check()?;
+        if self.doubt.is_none() {
+            return Ok(());
+        }
+        let voters = self.turnout.eligible();
+        if voters.is_empty() {
+            return Err(
+                ErrorKind::Refused.because("no node is up to go on with; start one, if need be a new one")
+            );
+        }
+        warn!(waited_for = self.doubt, "the operator has accepted that writes may have been lost");
+        if self.is_unproven() {
+            // Clients may hold ids that the catalogue has forgotten.
+            root.skip_ids(cx);
+        }
+        self.standing = Standing::Sound;
+        self.doubt = None;
+        self.quorum.replace(voters);
+        self.list_voters(root, cx);
+        self.stamp(root, cx);
+        Ok(())
+    }
+
+    /// Ends or begins a step if one is due, and says whether it has.
+    fn change_voters(&mut self, now: Duration) -> bool {
+        if self.quorum.try_to_end_step(now, self.lease()) {
+            return true;
+        }
+        let wanted = self.turnout.wanted(&self.quorum, self.is_shared && self.visible.is_some());
+        let last = self.quorum.sets().last();
+        if wanted.is_empty() || last.is_some_and(|last| last.iter().eq(&wanted)) {
+            self.absence = None;
+            return false;
+        }
+        let names = BTreeSet::from_iter(wanted.iter().map(|voter| voter.node.as_str()));
+        let is_due = match last {
+            None => true,
+            Some(last) if self.quorum.is_stepping() => last.share_of(|node| names.contains(node)) != Greater,
+            Some(last) => {
+                // Voters that have only just gone, and have missed nothing, stay. Otherwise a cluster that is shut down would
+                // come to depend on the machine that stops last.
+                let (since, visible) = *self.absence.get_or_insert((now, self.visible));
+                let stays =
+                    |voter: &Voter| names.contains(voter.node.as_str()) || !self.turnout.is_up(&voter.node);
+                let only_lacks_some =
+                    last.iter().all(stays) && wanted.iter().all(|it| last.get(&it.node) == Some(it));
+                !only_lacks_some || self.visible > visible || now >= since + self.failure_timeout
+            }
+        };
+        if !is_due || (self.is_shared && !self.quorum.can_go_on_with(|node| self.turnout.is_able(node))) {
+            return false;
+        }
+        self.absence = None;
+        if self.is_shared {
+            self.quorum.begin_step(wanted)
+        } else {
+            self.quorum.replace(wanted)
+        }
+        true
+    }
+
+    fn list_voters(&mut self, root: &mut Root, cx: &mut Context) {
+        cx.write(self.quorum.record().put());
+        if !self.quorum.is_stepping() {
+            info!(voters = self.quorum.names().len(), "the voters have changed");
+        }
+        if self.is_shared {
+            self.quorum.note_listed(root.draw_stamp(cx));
+            self.turnout.send_stamp(|_| true, root, cx);
+        }
+    }
+
+    /// A lease says that the node has been sent every stamp, so it comes second.
+    fn bring_up_to_date(&self, concerns: impl Fn(&str) -> bool, root: &Root, cx: &mut Context) {
+        self.turnout.send_stamp(&concerns, root, cx);
+        if self.is_shared {
+            self.turnout.send_leases(&concerns, cx);
+        }
+    }
+}
+
+/// Whether an order only tells a node of a write, and so goes out before that is acknowledged.
+fn is_news(order: &Order) -> bool {
+    matches!(order, Order::Stamp(..) | Order::Lease(_))
+}

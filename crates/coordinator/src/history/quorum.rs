@@ -1,0 +1,116 @@
+//! Which stamp is acknowledged, and the steps by which the voters change.
+//!
+//! The catalogue lists the voters. During a *step* it lists the new set after the old, and a stamp needs a majority of each.
+//! So whichever state the store goes back to, the voters that are listed there have the first write that it lacks.
+//!
+//! Exactly half of an old set may also end a step, or the loss of one machine of two would stop all writes. It must first wait until
+//! the leases of the other half have run out, since until then that half may vouch for the catalogue to a new leader.
+
+use std::cmp::Ordering::{Equal, Greater, Less};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use phantom_protocol::RunId;
+
+use super::voters::Voters;
+use crate::tables::records::{Voter, VotersRecord};
+
+pub struct Quorum {
+    /// The oldest first. There are several during a step, and none before the first node has joined.
+    sets: Vec<Voters>,
+    /// Whether this leader made the last set. One that it has inherited may have stood alone in a state that the store forgot.
+    is_last_own: bool,
+    /// The stamp of the write that listed these sets. An earlier one says nothing of them.
+    floor: Option<RunId>,
+    /// When a node first had that stamp, which had by then been sent to all.
+    floor_spread_at: Option<Duration>,
+    acknowledged: Option<RunId>,
+}
+
+impl Quorum {
+    pub fn new(record: VotersRecord, latest_stamp: Option<RunId>) -> Self {
+        let sets = record.sets.into_iter().filter(|set| !set.is_empty()).map(Voters::new).collect();
+        Self { sets, is_last_own: false, floor: latest_stamp, floor_spread_at: None, acknowledged: None }
+    }
+
+    pub fn record(&self) -> VotersRecord {
+        VotersRecord { sets: self.sets.iter().map(|set| set.iter().cloned().collect()).collect() }
+    }
+
+    pub fn sets(&self) -> &[Voters] {
+        &self.sets
+    }
+
+    pub fn acknowledged(&self) -> Option<RunId> {
+        self.acknowledged
+    }
+
+    pub fn is_stepping(&self) -> bool {
+        self.sets.len() > 1
+    }
+
+    /// The nodes of any set.
+    pub fn names(&self) -> BTreeSet<&str> {
+        self.sets.iter().flat_map(Voters::iter).map(|voter| voter.node.as_str()).collect()
+    }
+
+    /// Whether these nodes can acknowledge a write by themselves.
+    pub fn is_majority(&self, counts: impl Fn(&str) -> bool) -> bool {
+        self.sets.iter().all(|set| set.share_of(&counts) == Greater)
+    }
+
+    /// Whether these nodes can do so in the end, if need be after a step.
+    pub fn can_go_on_with(&self, counts: impl Fn(&str) -> bool) -> bool {
+        let replaceable = usize::from(self.is_stepping() && self.is_last_own);
+        self.sets.iter().rev().skip(replaceable).all(|set| set.share_of(&counts) != Less)
+    }
+
+    /// Takes a node's word that a stamp is on its disk.
+    pub fn hear(&mut self, node: &str, stamp: RunId, now: Duration) {
+        if Some(stamp) < self.floor {
+            return;
+        }
+        self.floor_spread_at.get_or_insert(now);
+        self.sets.iter_mut().for_each(|set| set.hear(node, stamp));
+        if Some(stamp) > self.acknowledged {
+            let reached = self.sets.iter().map(Voters::stamp_of_majority).min().flatten();
+            self.acknowledged = self.acknowledged.max(reached);
+        }
+    }
+
+    /// Ends the step if it has its votes, and says whether it has.
+    pub fn try_to_end_step(&mut self, now: Duration, lease: Duration) -> bool {
+        let [old @ .., new] = &self.sets[..] else { return false };
+        let Some(spread_at) = self.floor_spread_at.filter(|_| !old.is_empty()) else { return false };
+        let consents = |set: &Voters| match set.share_with(self.floor) {
+            Greater => true,
+            Equal => now >= spread_at + lease,
+            Less => false,
+        };
+        let has_ended = new.share_with(self.floor) == Greater && old.iter().all(consents);
+        if has_ended {
+            self.sets.drain(..self.sets.len() - 1);
+        }
+        has_ended
+    }
+
+    /// Begins a step, in place of any that this leader has begun and not ended.
+    pub fn begin_step(&mut self, voters: Vec<Voter>) {
+        if self.is_stepping() && self.is_last_own {
+            self.sets.pop();
+        }
+        self.sets.push(Voters::new(voters));
+        self.is_last_own = true;
+    }
+
+    /// Changes the voters without the consent of the present ones.
+    pub fn replace(&mut self, voters: Vec<Voter>) {
+        self.sets = vec![Voters::new(voters)];
+    }
+
+    /// Takes the stamp of the write that lists the sets as they now are.
+    pub fn note_listed(&mut self, stamp: RunId) {
+        self.floor = Some(stamp);
+        self.floor_spread_at = None;
+    }
+}

@@ -1,0 +1,129 @@
+//! A set of voters, and what each one's vote weighs.
+//!
+//! Every machine weighs the same, and its nodes share that weight. No rack weighs more than all the others together. So a
+//! majority is on two machines and in two racks whenever the set is, and either of two racks has exactly half.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
+
+use phantom_protocol::RunId;
+
+use crate::tables::records::Voter;
+
+/// What a machine's nodes share.
+const MACHINE_WEIGHT: u64 = 720_720;
+
+/// What a node's greeting is worth as proof that the catalogue lacks no acknowledged write, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Testimony {
+    /// Its disk is empty, and so agrees with any catalogue.
+    Blank,
+    /// No leader has brought it up to date since it started, so its disk may be an old one.
+    Restarted,
+    /// It has every stamp that it ever answered for.
+    Current,
+    /// Its lease also outlasted the last leader, so no half of the voters has gone on without it.
+    Leased,
+}
+
+struct Ballot {
+    voter: Voter,
+    weight: u64,
+    /// The latest stamp that it has written down since this set was made or read.
+    stamp: Option<RunId>,
+}
+
+/// By the names of their nodes.
+pub struct Voters(BTreeMap<String, Ballot>);
+
+impl Voters {
+    pub fn new(voters: impl IntoIterator<Item = Voter>) -> Self {
+        let mut machines = BTreeMap::<String, Vec<Voter>>::new();
+        voters.into_iter().for_each(|voter| machines.entry(voter.machine.clone()).or_default().push(voter));
+        let mut racks = BTreeMap::<String, u64>::new();
+        for rack in machines.values().filter_map(|nodes| nodes[0].rack.clone()) {
+            *racks.entry(rack).or_default() += 1;
+        }
+        let count = machines.len() as u64;
+        let too_heavy = racks.into_iter().find(|&(_, size)| 2 * size > count && size < count);
+        let mut ballots = BTreeMap::new();
+        for nodes in machines.into_values() {
+            let scale = match &too_heavy {
+                Some((rack, size)) if nodes[0].rack.as_ref() == Some(rack) => count - size,
+                Some((_, size)) => *size,
+                None => 1,
+            };
+            let sharers = nodes.len() as u64;
+            for (index, voter) in (0..).zip(nodes) {
+                let share = MACHINE_WEIGHT / sharers + u64::from(index < MACHINE_WEIGHT % sharers);
+                ballots.insert(voter.node.clone(), Ballot { voter, weight: scale * share, stamp: None });
+            }
+        }
+        Self(ballots)
+    }
+
+    /// In order of name.
+    pub fn iter(&self) -> impl Iterator<Item = &Voter> + Clone {
+        self.0.values().map(|ballot| &ballot.voter)
+    }
+
+    pub fn get(&self, node: &str) -> Option<&Voter> {
+        self.0.get(node).map(|ballot| &ballot.voter)
+    }
+
+    /// How the nodes that `count` compare with half of the votes.
+    pub fn share_of(&self, counts: impl Fn(&str) -> bool) -> Ordering {
+        self.against_half(self.weight_of(|ballot| counts(&ballot.voter.node)))
+    }
+
+    /// How the nodes that have written down this stamp compare with half of the votes.
+    pub fn share_with(&self, stamp: Option<RunId>) -> Ordering {
+        self.against_half(self.weight_of(|ballot| ballot.stamp >= stamp))
+    }
+
+    pub fn hear(&mut self, node: &str, stamp: RunId) {
+        if let Some(ballot) = self.0.get_mut(node) {
+            ballot.stamp = ballot.stamp.max(Some(stamp));
+        }
+    }
+
+    /// The latest stamp that a majority has written down.
+    pub fn stamp_of_majority(&self) -> Option<RunId> {
+        let mut votes = Vec::from_iter(self.0.values().map(|ballot| (ballot.stamp, ballot.weight)));
+        votes.sort_unstable_by_key(|&(stamp, _)| Reverse(stamp));
+        let total = self.weight_of(|_| true);
+        let mut weight = 0;
+        let decisive = votes.into_iter().find(|&(_, more)| {
+            weight += more;
+            2 * weight > total
+        });
+        decisive?.0
+    }
+
+    /// Whether the voters that have not testified are too few to have acknowledged a write, or to have gone on without the
+    /// others, even together with one machine that has come back with an old disk.
+    pub fn rule_out_a_loss(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
+        let testimony = |ballot: &Ballot| testimonies.get(&ballot.voter.node).copied();
+        let mut restarted = BTreeMap::<&str, u64>::new();
+        for ballot in self.0.values().filter(|ballot| testimony(ballot) == Some(Testimony::Restarted)) {
+            *restarted.entry(&ballot.voter.machine).or_default() += ballot.weight;
+        }
+        let suspect = restarted.into_values().max().unwrap_or(0);
+        let vouching = self.weight_of(|ballot| testimony(ballot) > Some(Testimony::Blank));
+        let is_enough = match self.against_half(vouching - suspect) {
+            Ordering::Greater => true,
+            Ordering::Equal => self.0.values().any(|ballot| testimony(ballot) == Some(Testimony::Leased)),
+            Ordering::Less => false,
+        };
+        // Once all have spoken, waiting can bring nothing.
+        is_enough || self.0.values().all(|ballot| testimony(ballot).is_some())
+    }
+
+    fn weight_of(&self, counts: impl Fn(&Ballot) -> bool) -> u64 {
+        self.0.values().filter(|ballot| counts(ballot)).map(|ballot| ballot.weight).sum()
+    }
+
+    fn against_half(&self, weight: u64) -> Ordering {
+        (2 * weight).cmp(&self.weight_of(|_| true))
+    }
+}
