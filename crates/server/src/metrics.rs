@@ -60,8 +60,13 @@ fn finish(mut gauges: Gauges, leads: bool) -> String {
 
 async fn add_cluster(gauges: &mut Gauges, service: &dyn Service) -> Result<()> {
     let status = service.status().await?;
+    gauges.one(
+        "catalogue_waits",
+        "Whether the leader waits for machines before it answers or writes",
+        status.waiting.is_some().into(),
+    );
     let graphs = match service.graphs().await {
-        // A new leader lists nothing until a node is up, and the alert for that must fire.
+        // A new leader lists nothing until enough nodes are up, and the alert for that must fire.
         Err(error) if error.kind == ErrorKind::Unavailable => {
             add_nodes(gauges, &status.nodes);
             return Ok(());

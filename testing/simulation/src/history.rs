@@ -103,7 +103,7 @@ pub(crate) fn submit(client: &mut Client, key: &str) -> Result<()> {
 }
 
 /// Sends a batch to every coordinator, and waits for no answer.
-fn begin_to_submit(world: &World, key: &str) -> Result<()> {
+pub(crate) fn begin_to_submit(world: &World, key: &str) -> Result<()> {
     for process in world.processes.iter().flatten() {
         if let Role::Coordinator(service) = &process.role {
             let service = service.clone();
@@ -196,6 +196,8 @@ pub fn store_keeps_forgetting(seed: u64) -> Result<()> {
             client.world.kill(host);
         }
         let is_away = client.world.random.random::<bool>();
+        // Of under five machines, those that are left cannot show that none of them has an old disk.
+        client.world.operator.set_on_duty(is_away && client.world.shape.machines < 5);
         client
             .world
             .hosts()
@@ -308,6 +310,7 @@ pub fn store_wanders(seed: u64) -> Result<()> {
         // A node that alone has a stamp is the case of `only_witness_is_away`.
         let may_be_away = |&host: &usize| stamps.iter().filter(|&&stamp| stamp >= stamps[host]).count() > 1;
         let away = (0..world.shape.nodes).filter(may_be_away).choose(&mut world.random);
+        world.operator.set_on_duty(away.is_some());
         world.hosts().filter(|&host| Some(host) != away).for_each(|host| world.start(host));
         let names = names_of_jobs(&mut client).with_context(|| format!("round {round}"))?;
         ensure!(acknowledged.iter().all(|name| names.contains(name)), "round {round} left {names:?}");
@@ -315,8 +318,8 @@ pub fn store_wanders(seed: u64) -> Result<()> {
     Ok(())
 }
 
-/// Has the store forget a batch that two of three machines have. One comes back with an old disk, and the other only once the
-/// cluster has gone on. Returns the jobs that are there in the end.
+/// Has the store forget a batch that two of three machines have. One comes back with an old disk, and the other only once a
+/// client has long been trying to go on. Returns the jobs that are there in the end.
 pub fn only_witness_is_away(seed: u64) -> Result<Vec<String>> {
     let mut client = with_a_result(seed, 3, |_| {})?;
     client.world.kill(0);
@@ -330,10 +333,25 @@ pub fn only_witness_is_away(seed: u64) -> Result<Vec<String>> {
     world.hosts().for_each(|host| world.cut_power(host));
     world.disks[1] = old_disk;
     world.hosts().filter(|&host| host != 2).for_each(|host| world.start(host));
-    submit(&mut client, "later")?;
+    check_that_it_waits(&mut client)?;
     client.world.start(2);
-    client.wait(FAILURE_TIMEOUT)?;
+    submit(&mut client, "later")?;
     names_of_jobs(&mut client)
+}
+
+/// Checks that for a long while no job is listed and no batch is taken, and that `status` says why.
+pub(crate) fn check_that_it_waits(client: &mut Client) -> Result<()> {
+    for _ in 0..5 {
+        client.wait(2 * FAILURE_TIMEOUT)?;
+        let answers = client.call(|service| async move {
+            let waiting = service.status().await?.waiting;
+            let page = service.job_page(None, Default::default()).await;
+            let batch = service.submit(submission("later").expect("it is well formed")).await;
+            Ok((waiting, page.is_ok(), batch.is_ok()))
+        })??;
+        ensure!(matches!(answers, (Some(_), false, false)), "the leader has gone on: {answers:?}");
+    }
+    Ok(())
 }
 
 /// Has the store forget a batch in a power cut. The nodes boot long after the coordinators, except perhaps for one with an empty
@@ -435,6 +453,7 @@ pub fn only_witness_of_an_unanswered_batch_is_away(seed: u64) -> Result<Option<V
 
     world.backend.lock().memory = old;
     world.hosts().for_each(|host| world.cut_power(host));
+    world.operator.set_on_duty(world.shape.machines < 5);
     world.hosts().filter(|&host| host != away).for_each(|host| world.start(host));
     submit(&mut client, "later")?;
     client.world.start(away);
@@ -659,7 +678,7 @@ pub fn store_and_a_node_forget_many_leaders(seed: u64) -> Result<usize> {
     Ok(names_of_jobs(&mut client)?.len())
 }
 
-/// Has the store forget a restore, and take a batch from nodes whose disks are as old. The nodes that know of the restore then
+/// Has the store forget a restore, and on the operator's word take a batch from nodes whose disks are as old. The nodes that know of the restore then
 /// return. Both histories have acknowledged writes, so the coordinators must stop, which is an error.
 pub fn cluster_goes_on_without_a_restore(seed: u64) -> Result<Vec<String>> {
     let mut client = with_a_result(seed, 4, |_| {})?;
@@ -676,6 +695,8 @@ pub fn cluster_goes_on_without_a_restore(seed: u64) -> Result<Vec<String>> {
     world.hosts().for_each(|host| world.cut_power(host));
     world.backend.lock().memory = old;
     world.coordinators().chain(0..2).for_each(|host| world.start(host));
+    check_that_it_waits(&mut client)?;
+    client.world.operator.set_on_duty(true);
     submit(&mut client, "without-the-restore")?;
     let present = client.world.backend.lock().memory.copy();
     go_back(&mut client.world, present);

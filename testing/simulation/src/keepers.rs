@@ -96,7 +96,8 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
             *may_lack_base |= is_large && matches!(trouble, Some(Trouble::NearlyFull | Trouble::Full));
             is_one_well |= trouble.is_none() && !*may_lack_base;
         }
-        // A new leader takes none until it has heard two machines.
+        // Unless most machines can vote, it takes the operator's word to go on.
+        world.operator.set_on_duty(2 * able_to_join <= nodes);
         if world.random.random() && able_to_join >= 2 {
             world.kill(client.preferred);
             world.start(client.preferred);
@@ -116,6 +117,7 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         // A disk that has been given up is given twice as long the next time.
         longest_wait = longest_wait.max(3 * wait);
 
+        world.operator.set_on_duty(false);
         pasts.push(world.backend.lock().memory.copy());
         if is_one_well && world.random.random() {
             info!(at = ?world.now(), "THE STORE GOES BACK");

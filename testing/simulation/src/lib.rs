@@ -26,6 +26,7 @@ mod keepers;
 mod links;
 mod loading;
 mod network;
+mod operator;
 mod oracle;
 mod resets;
 mod scenario;
@@ -34,6 +35,7 @@ mod slowness;
 mod starvation;
 mod store;
 mod tally;
+mod voters;
 mod workload;
 mod world;
 
@@ -63,3 +65,4 @@ pub use sickness::{
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
+pub use voters::{half_is_lost, minority_boots_first};

@@ -25,6 +25,7 @@ use tracing::{info, info_span};
 use crate::Tally;
 use crate::host::Host;
 use crate::network::{Endpoint, HostId, Network, NetworkModel};
+use crate::operator::Operator;
 use crate::store::{Backend, Link};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -64,6 +65,7 @@ pub struct World {
     pub clock_error: Duration,
     /// For how long such a coordinator keeps results, if not for ever.
     pub keep_results: Option<Duration>,
+    pub operator: Operator,
 }
 
 pub struct Running {
@@ -97,6 +99,7 @@ impl World {
             tally: Tally::default(),
             clock_error: Duration::ZERO,
             keep_results: None,
+            operator: Operator::default(),
         };
         world.hosts().for_each(|host| world.start(host));
         world
@@ -243,6 +246,7 @@ impl World {
         if let Some(keep) = self.keep_results {
             tokio::spawn(coordinator.clone().expire_results(keep));
         }
+        tokio::spawn(self.operator.clone().watch(coordinator.clone()));
         (Role::Coordinator(coordinator), tokio::spawn(run))
     }
 

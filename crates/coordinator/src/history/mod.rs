@@ -386,10 +386,13 @@ impl History {
 
     /// Ends or begins a step if one is due, and says whether it has.
     fn change_voters(&mut self, now: Duration) -> bool {
-        if self.quorum.try_to_end_step(now, self.lease()) {
+        let wanted = self.turnout.wanted(&self.quorum, self.is_shared && self.visible.is_some());
+        // If a step left out a voter that is back, the cluster would depend on fewer machines until the next.
+        let has_returned =
+            wanted.iter().any(|it| self.turnout.has_caught_up(&it.node) && self.quorum.is_dropping(&it.node));
+        if !has_returned && self.quorum.try_to_end_step(now, self.lease()) {
             return true;
         }
-        let wanted = self.turnout.wanted(&self.quorum, self.is_shared && self.visible.is_some());
         let last = self.quorum.sets().last();
         if wanted.is_empty() || last.is_some_and(|last| last.iter().eq(&wanted)) {
             self.absence = None;
@@ -398,6 +401,7 @@ impl History {
         let names = BTreeSet::from_iter(wanted.iter().map(|voter| voter.node.as_str()));
         let is_due = match last {
             None => true,
+            Some(_) if has_returned => true,
             Some(last) if self.quorum.is_stepping() => last.share_of(|node| names.contains(node)) != Greater,
             Some(last) => {
                 // Voters that have only just gone, and have missed nothing, stay. Otherwise a cluster that is shut down would

@@ -49,6 +49,12 @@ impl Quorum {
         self.sets.len() > 1
     }
 
+    /// Whether a step is taking this node's vote away.
+    pub fn is_dropping(&self, node: &str) -> bool {
+        let [old @ .., new] = &self.sets[..] else { return false };
+        new.get(node).is_none() && old.iter().any(|set| set.get(node).is_some())
+    }
+
     /// The nodes of any set.
     pub fn names(&self) -> BTreeSet<&str> {
         self.sets.iter().flat_map(Voters::iter).map(|voter| voter.node.as_str()).collect()

@@ -115,6 +115,11 @@ impl Turnout {
         self.nodes.get(name).is_some_and(|node| node.pace == Pace::Prompt)
     }
 
+    /// Whether a node has written down a stamp since it joined.
+    pub fn has_caught_up(&self, name: &str) -> bool {
+        self.nodes.get(name).is_some_and(|node| node.stamp.is_some())
+    }
+
     /// The nodes that may vote, in order of name.
     pub fn eligible(&self) -> Vec<Voter> {
         self.eligible_where(|_| true)

@@ -7,14 +7,15 @@ use phantom_simulation::{
     Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short,
     cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, failover_beside_a_hung_keeper,
-    grouped_storm, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
-    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, node_that_missed_a_batch_boots_first,
-    nodes_boot_late, only_witness_is_away, only_witness_of_an_unanswered_batch_is_away, restless_storm,
-    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
-    store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
-    store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
-    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    storm, structure_storm, tails_are_slow_to_fetch, wrong_clocks,
+    grouped_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
+    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, minority_boots_first,
+    node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
+    only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
+    sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
+    store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
+    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
+    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
+    tails_are_slow_to_fetch, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -161,11 +162,6 @@ fn a_keeper_that_hangs_midway_through_its_base_holds_up_no_answer_for_long() {
     assert!(wait < Duration::from_secs(16), "{wait:?}");
 }
 
-/// A panic fails the next simulation on its thread too, so a check that is expected to fail has a thread of its own.
-fn apart(check: fn()) {
-    std::thread::spawn(check).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-}
-
 #[test]
 fn more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost() {
     assert_eq!(store_forgets_large_batches(0, 72).unwrap(), 73);
@@ -190,11 +186,27 @@ fn a_write_that_a_keeper_names_and_no_tail_has_stops_nobody() {
     (0..8).into_par_iter().for_each(run);
 }
 
-/// An open bug: see `journal/bugs/only-witness-is-away.md`.
 #[test]
-#[should_panic = "the catalogue has gone back"]
 fn a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away() {
-    apart(|| assert_eq!(only_witness_is_away(0).unwrap(), ["job", "forgotten", "later"]));
+    assert_eq!(only_witness_is_away(0).unwrap(), ["job", "forgotten", "later"]);
+}
+
+#[test]
+fn a_forgotten_batch_survives_though_the_machines_that_missed_it_boot_long_before_the_rest() {
+    (0..56).into_par_iter().for_each(|seed| {
+        let names = minority_boots_first(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert_eq!(names, ["job", "forgotten", "later"], "seed {seed}");
+    });
+}
+
+#[test]
+fn the_loss_of_half_of_the_machines_stops_no_leader_and_delays_only_the_reads_of_a_new_one() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let with_leader = seed % 2 == 1;
+        let times = half_is_lost(seed, with_leader).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        let limits = if with_leader { [40, 40] } else { [1, 25] }.map(Duration::from_secs);
+        assert!(times[0] < limits[0] && times[1] < limits[1], "seed {seed}: {times:?}");
+    });
 }
 
 #[test]

@@ -212,11 +212,9 @@ fn a_result_keeps_its_snapshots_ids_until_it_is_removed() {
     );
     rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
     assert!(rig.disks.iter().all(Disk::is_empty));
-    assert!(
-        rig.catalogue
-            .keys()
-            .all(|name| ["cluster/", "coordinator/", "node/"].iter().any(|kept| name.starts_with(kept)))
-    );
+    assert!(rig.catalogue.keys().all(|name| {
+        ["cluster/", "coordinator/", "node/", "voters/"].iter().any(|kept| name.starts_with(kept))
+    }));
 }
 
 #[test]

@@ -259,7 +259,7 @@ fn a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_
 }
 
 #[test]
-fn a_new_leader_takes_no_write_until_a_node_that_knew_the_catalogue_is_back() {
+fn a_new_leader_takes_no_write_until_half_of_the_machines_that_knew_the_catalogue_are_back() {
     let (mut rig, _) = job_done_since_backup();
     rig.change_leader();
     rig.stamps[0] = None;
@@ -269,18 +269,20 @@ fn a_new_leader_takes_no_write_until_a_node_that_knew_the_catalogue_is_back() {
     rig.rejoin(0..1);
     assert!(rig.cluster.check(Access::Write).is_err());
     rig.rejoin(1..2);
+    assert!(rig.cluster.check(Access::Write).is_err());
+    rig.rejoin(2..3);
     assert!(rig.cluster.check(Access::Write).is_ok());
 }
 
 #[test]
-fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_the_other_nodes_have_had_their_time() {
+fn a_cluster_of_nothing_but_empty_disks_takes_writes_once_all_have_called() {
     let (mut rig, _) = job_done_since_backup();
     rig.change_leader();
     rig.stamps.fill(None);
     (0..2).for_each(|node| rig.start(node));
-    rig.wait(20);
+    rig.wait(200);
     assert!(rig.cluster.check(Access::Write).is_err());
-    rig.wait(60);
+    (2..4).for_each(|node| rig.start(node));
     assert!(rig.cluster.check(Access::Write).is_ok());
 }
 
@@ -289,13 +291,13 @@ fn no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it(
     let (mut rig, _) = job_done_since_backup();
     rig.change_leader();
     rig.cluster.note_store(true);
-    for machines in [0..0, 0..1] {
+    for machines in [0..0, 0..1, 1..3] {
         rig.rejoin(machines);
         assert!(rig.cluster.check(Access::Read).is_err());
         rig.wait(100);
         assert!(rig.cluster.check(Access::Read).is_err());
     }
-    rig.rejoin(1..3);
+    rig.rejoin(3..4);
     assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
@@ -307,15 +309,13 @@ fn no_token_is_called_wrong_while_the_machines_that_have_it_may_still_follow_the
     rig.change_leader();
     rig.cluster.note_store(true);
     (0..2).for_each(|node| rig.start(node));
-    rig.wait(12);
+    rig.wait(100);
     assert!(rig.cluster.check(Access::Read).is_err());
-    rig.wait(5);
+    (2..4).for_each(|node| rig.start(node));
     assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
-/// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
 #[test]
-#[should_panic = "it is listed"]
 fn an_old_catalogue_is_not_listed_while_the_only_machine_that_is_up_has_missed_the_same_writes() {
     let (mut rig, backup) = job_done_since_backup();
     rig.lead_on(backup, 2, config());

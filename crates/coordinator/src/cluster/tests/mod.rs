@@ -4,7 +4,6 @@
 mod absences;
 mod activity;
 mod answers;
-mod attestation;
 mod backfill;
 mod bounds;
 mod calls;
@@ -17,6 +16,7 @@ mod crowd;
 mod cut_off;
 mod dealing;
 mod dividing;
+mod doubt;
 mod early_jobs;
 mod errands;
 mod estimates;
@@ -46,6 +46,7 @@ mod tally;
 mod turns;
 mod upgrades;
 mod uses;
+mod voters;
 mod waits;
 mod widths;
 mod working;
@@ -128,6 +129,9 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    leases: BTreeMap<usize, Duration>,
+    /// Changes what a node says of itself.
+    describe: fn(usize, &mut Process),
     /// Every task that was ordered.
     tasks: Vec<RepairTask>,
     /// What nodes say of the layouts that they build from now on.
@@ -187,6 +191,8 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            leases: BTreeMap::new(),
+            describe: |_, _| {},
             tasks: Vec::new(),
             census: census(),
             edges: 0,

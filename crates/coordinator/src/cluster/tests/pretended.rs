@@ -39,6 +39,7 @@ impl Rig {
                 self.stamps[node] = self.stamps[node].max(Some(stamp));
                 return Some(Report::Witnessed(stamp));
             }
+            Order::Lease(clock) => drop(self.leases.insert(node, clock)),
             Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
             Order::Checkpoint(run) => self.asked_to_save.push(run),
             Order::Epoch(_) => {
@@ -107,7 +108,7 @@ impl Rig {
 
     pub(super) fn vitals(&self, node: usize) -> Vitals {
         let disk = if self.hung.contains(&node) { DiskState::Hung } else { DiskState::Answering };
-        Vitals { cores: self.cores_of(node), disk, ..Vitals::default() }
+        Vitals { cores: self.cores_of(node), disk, clock: self.now, ..Vitals::default() }
     }
 
     pub(super) fn cores_of(&self, node: usize) -> usize {
@@ -125,12 +126,13 @@ impl Rig {
     }
 
     pub(super) fn hello(&self, node: usize) -> NodeHello {
-        let process = Process {
+        let mut process = Process {
             id: format!("n{node}"),
             machine: format!("m{node}"),
             url: format!("url{node}"),
             ..Process::default()
         };
+        (self.describe)(node, &mut process);
         let address = address(node);
         let stock = self.stock(node);
         NodeHello {
@@ -144,7 +146,7 @@ impl Rig {
             stamp: self.stamps[node],
             kept: None,
             clock: self.now,
-            leased_at: None,
+            leased_at: self.leases.get(&node).copied(),
             revocation: None,
             crash: None,
             is_disk_hung: false,

@@ -48,7 +48,7 @@ impl Rig {
 }
 
 #[test]
-fn a_load_on_empty_disks_waits_until_the_other_nodes_have_had_their_time() {
+fn a_load_on_empty_disks_waits_for_the_other_nodes_or_the_operator() {
     let mut rig = on_old_catalogue();
     let stamp = rig.latest_stamp();
     (0..2).for_each(|node| rig.start_with_empty_disk(node));
@@ -57,7 +57,9 @@ fn a_load_on_empty_disks_waits_until_the_other_nodes_have_had_their_time() {
     assert_eq!((rig.latest_stamp(), &rig.stamps[..2]), (stamp, &[None, None][..]));
     let loads = crate::queries::snapshots::loads(rig.cluster.view(), rig.cluster.scheduler());
     assert!(loads[0].waiting.as_ref().unwrap().contains("has not gone back"));
-    rig.wait(20);
+    rig.wait(200);
+    assert!(rig.cluster.tables.snapshots.named("h").is_err());
+    rig.act(Cluster::accept_loss).unwrap();
     assert!(rig.cluster.tables.snapshots.named("h").is_ok());
 }
 
@@ -108,17 +110,28 @@ fn no_export_withdraws_a_table_while_no_node_is_up() {
     assert!(rig.begin_export_of(2).is_err());
 }
 
-/// The last machine of a sound cluster looks the same, and its results must stay readable.
 #[test]
-fn one_machine_of_many_exports_its_results_and_says_what_writes_wait_for() {
-    let mut rig = on_old_catalogue();
+fn the_last_machine_of_many_exports_its_results_and_takes_writes_under_a_new_leader() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
     rig.disks[0] = rig.disks.iter().flat_map(Disk::clone).collect();
+    (1..4).for_each(|node| rig.kill(node));
+    rig.wait(10);
+    rig.change_leader();
     rig.rejoin(0..1);
     rig.wait(100);
     assert_eq!(rig.begin_export_of(1), Ok(true));
-    assert!(rig.cluster.check(Access::Write).unwrap_err().message.contains("start another"));
-    rig.start_with_empty_disk(1);
     assert!(rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
+fn one_machine_that_missed_the_same_writes_and_a_new_one_do_not_end_the_wait() {
+    let mut rig = on_old_catalogue();
+    rig.rejoin(0..1);
+    rig.start_with_empty_disk(1);
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start more of n2, n3;"));
 }
 
 /// A leader on a blank catalogue, in the place of one that these machines knew.
@@ -138,7 +151,7 @@ impl Rig {
 #[test]
 fn a_blank_catalogue_answers_nobody_while_most_nodes_belong_to_another() {
     let mut rig = on_blank_catalogue(5);
-    assert!(rig.cluster.check(Access::Read).is_ok(), "a new cluster answers before it has nodes");
+    assert!(rig.cluster.check(Access::Status).is_ok(), "a new cluster answers before it has nodes");
     rig.start_as_stranger(0);
     assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("restore a backup"));
     assert!(rig.cluster.check(Access::Read).is_err());
@@ -226,9 +239,7 @@ fn a_new_cluster_goes_on_once_the_strays_that_outnumbered_it_have_been_stopped()
     assert!(rig.cluster.check(Access::Read).is_ok());
 }
 
-/// An open bug: see `journal/bugs/old-catalogue-is-listed.md`.
 #[test]
-#[should_panic = "it is listed"]
 fn a_blank_catalogue_is_not_listed_before_any_node_has_called() {
     let mut rig = on_blank_catalogue(4);
     rig.wait(100);

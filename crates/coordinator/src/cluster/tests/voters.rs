@@ -1,0 +1,174 @@
+//! When a leader with a shared store answers and writes, as machines come and go.
+
+use super::*;
+
+/// A leader with a shared store, which has had these nodes for a while.
+fn shared(nodes: usize, describe: fn(usize, &mut Process)) -> Rig {
+    let mut rig = Rig::new(nodes, None);
+    rig.describe = describe;
+    rig.fail_over(0..nodes);
+    rig.wait(3);
+    rig
+}
+
+fn in_two_racks(node: usize, process: &mut Process) {
+    process.rack = Some(if node < 2 { "small" } else { "large" }.into());
+}
+
+impl Rig {
+    fn fail_over(&mut self, survivors: Range<usize>) {
+        self.sessions.fill(SessionId(0));
+        self.change_leader();
+        self.cluster.note_store(true);
+        self.rejoin(survivors);
+    }
+
+    fn is_acknowledged(&self) -> bool {
+        self.cluster.history.visible() <= self.cluster.history.acknowledged()
+    }
+
+    fn write(&mut self) {
+        self.cluster.check(Access::Write).unwrap();
+        self.act(Cluster::stamp);
+    }
+}
+
+#[test]
+fn a_write_is_acknowledged_once_most_machines_have_its_stamp() {
+    let mut rig = shared(8, |_, _| {});
+    rig.silent = 0..4;
+    rig.write();
+    assert!(!rig.is_acknowledged());
+    rig.tell(0, Report::Witnessed(rig.cluster.tables.root.latest_stamp().unwrap()));
+    assert!(rig.is_acknowledged());
+}
+
+#[test]
+fn spot_machines_never_vote() {
+    let mut rig = shared(7, |node, process| process.spot = node >= 2);
+    assert_eq!(rig.cluster.status().voters, ["n0", "n1"]);
+    rig.silent = 2..7;
+    rig.write();
+    assert!(rig.is_acknowledged());
+    rig.silent = 0..0;
+    rig.leases.clear();
+    rig.fail_over(1..7);
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_err());
+}
+
+#[test]
+fn a_leader_that_loses_either_of_two_racks_reads_on_and_writes_once_the_leases_have_ended() {
+    for lost in [0..2, 2..7] {
+        let mut rig = shared(7, in_two_racks);
+        lost.clone().for_each(|node| rig.kill(node));
+        rig.wait(10);
+        assert!(rig.cluster.check(Access::Read).is_ok() && rig.is_acknowledged());
+        rig.write();
+        rig.wait(5);
+        assert!(!rig.is_acknowledged() && rig.cluster.status().waiting.unwrap().contains("leases"));
+        rig.wait(10);
+        assert!(rig.is_acknowledged());
+        assert_eq!((rig.cluster.status().voters.len(), rig.cluster.status().waiting), (7 - lost.len(), None));
+
+        lost.for_each(|node| rig.start(node));
+        assert_eq!(rig.cluster.status().voters.len(), 7);
+    }
+}
+
+#[test]
+fn a_successor_goes_on_with_one_of_two_racks_only_if_it_took_over_while_their_leases_ran() {
+    for (survivors, delay, goes_on) in [(0..2, 5, true), (2..7, 5, true), (2..7, 16, false)] {
+        let mut rig = shared(7, in_two_racks);
+        rig.now += Duration::from_secs(delay);
+        rig.fail_over(0..0);
+        rig.wait(30);
+        rig.rejoin(survivors);
+        rig.wait(30);
+        assert_eq!(rig.cluster.check(Access::Write).is_ok() && rig.is_acknowledged(), goes_on);
+    }
+}
+
+#[test]
+fn the_voters_shrink_as_machines_fail_one_by_one_but_not_as_the_cluster_is_shut_down() {
+    for (pause, voters) in [(30, 1), (1, 5)] {
+        let mut rig = shared(5, |_, _| {});
+        for node in 1..5 {
+            rig.kill(node);
+            rig.wait(pause);
+        }
+        assert_eq!(
+            (rig.cluster.status().voters.len(), rig.cluster.check(Access::Write).is_ok()),
+            (voters, voters == 1)
+        );
+    }
+}
+
+#[test]
+fn a_leader_that_loses_most_machines_at_once_reads_on_and_says_which_its_writes_wait_for() {
+    let mut rig = shared(5, |_, _| {});
+    (2..5).for_each(|node| rig.kill(node));
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_ok() && rig.is_acknowledged());
+    let refusal = rig.cluster.check(Access::Write).unwrap_err().message;
+    assert!(refusal.contains("n2, n3, n4") && Some(refusal) == rig.cluster.status().waiting);
+    rig.start(2);
+    rig.write();
+    assert!(rig.is_acknowledged());
+}
+
+#[test]
+fn on_the_operators_word_a_leader_goes_on_with_the_nodes_that_it_has_and_gives_out_no_id_again() {
+    let mut rig = shared(5, |_, _| {});
+    let old = rig.catalogue.clone();
+    (0..2).for_each(|node| rig.kill(node));
+    rig.submit(vec![lone(0, "a")]);
+    rig.sessions.fill(SessionId(0));
+    rig.lead_on(old, 3, Config { started_at: 1_800_000_000_000, ..config() });
+    rig.cluster.note_store(true);
+    assert_eq!(rig.act(Cluster::accept_loss).unwrap_err().kind, api::ErrorKind::Refused);
+    rig.rejoin(0..2);
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("accept-loss"));
+
+    rig.act(Cluster::accept_loss).unwrap();
+    rig.submit(vec![lone(1, "a")]);
+    assert!(rig.is_acknowledged() && rig.cluster.job_statuses()[0].id > JobId(1));
+    rig.rejoin(2..3);
+    assert!(rig.cluster.check_history().unwrap_err().message.contains("--abandon-term"));
+}
+
+#[test]
+fn a_catalogue_that_lists_no_voters_has_all_its_nodes_for_them() {
+    let mut rig = shared(5, |_, _| {});
+    rig.catalogue.remove("voters/all").unwrap();
+    rig.fail_over(0..2);
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_err());
+    rig.rejoin(2..3);
+    assert!(rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
+fn with_the_embedded_store_one_machine_of_two_is_enough_even_after_a_power_cut() {
+    let mut rig = Rig::new(2, None);
+    rig.sessions.fill(SessionId(0));
+    rig.change_leader();
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_err());
+    rig.rejoin(0..1);
+    assert!(rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
+fn a_voter_that_is_back_before_a_step_has_ended_never_loses_its_vote() {
+    let mut rig = shared(2, |_, _| {});
+    rig.kill(0);
+    rig.write();
+    rig.wait(3);
+    rig.silent = 0..1;
+    rig.start(0);
+    rig.tell(0, Report::Witnessed(rig.cluster.tables.root.latest_stamp().unwrap()));
+    rig.kill(1);
+    assert!(rig.is_acknowledged() && rig.cluster.check(Access::Write).is_ok());
+}

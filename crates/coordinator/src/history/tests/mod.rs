@@ -1,0 +1,67 @@
+mod model;
+
+use std::cmp::Ordering::{Equal, Greater, Less};
+
+use self::model::World;
+use super::*;
+
+#[test]
+fn no_confirmed_write_is_forgotten_whatever_the_store_the_leaders_the_links_and_one_disk_do() {
+    let seeds = std::env::var("SEEDS").map_or(3000, |seeds| seeds.parse().expect("SEEDS is a number"));
+    let mut writes = 0;
+    let mut despite_absences = 0;
+    for seed in 0..seeds {
+        let run = || {
+            let mut world = World::new(seed);
+            (0..80).for_each(|_| world.step());
+            world
+        };
+        let world = std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed}"));
+        writes += world.confirmed.len() as u64;
+        despite_absences += world.answers_despite_absences as u64;
+    }
+    println!("{writes} writes were confirmed, and {despite_absences} answers given while a node was away");
+    assert!(writes > 2 * seeds && despite_absences > seeds, "a leader that only waits would pass too");
+}
+
+/// Each word is a node: its rack, its machine and a digit. The rack `-` is none.
+fn voters(nodes: &str) -> Voters {
+    let voter = |node: &str| Voter {
+        node: node.into(),
+        machine: node[..2].into(),
+        rack: Some(node[..1].to_owned()).filter(|rack| rack != "-"),
+    };
+    Voters::new(nodes.split(' ').map(voter))
+}
+
+#[test]
+fn a_machine_has_one_vote_however_many_nodes_it_runs() {
+    let set = voters("-a0 -a1 -a2 -a3 -a4 -a5 -a6 -b0");
+    assert_eq!(set.share_of(|node| node.starts_with("-a")), Equal);
+    assert_eq!(set.share_of(|node| node == "-a0" || node == "-b0"), Greater);
+}
+
+#[test]
+fn no_rack_has_a_majority_and_either_of_two_has_half() {
+    let two = voters("xa0 xb0 xc0 xd0 xe0 yf0 yg0");
+    assert_eq!(two.share_of(|node| node.starts_with('x')), Equal);
+    let three = voters("xa0 xb0 xc0 xd0 xe0 yf0 zg0");
+    assert_eq!(three.share_of(|node| node.starts_with('x')), Equal);
+    assert_eq!(three.share_of(|node| node.starts_with('y')), Less);
+    assert_eq!(voters("xa0 xb0 xc0").share_of(|node| node != "xa0"), Greater);
+}
+
+#[test]
+fn a_new_leader_needs_a_majority_and_one_more_after_a_power_cut_or_half_with_a_lease() {
+    let fewest = |machines: u8, testimony| {
+        let nodes = Vec::from_iter((0..machines).map(|machine| format!("-{}0", char::from(b'a' + machine))));
+        let set = voters(&nodes.join(" "));
+        let heard = |count| nodes[..count].iter().map(|node: &String| (node.clone(), testimony)).collect();
+        (0..=nodes.len()).find(|&count| set.rule_out_a_loss(&heard(count))).unwrap()
+    };
+    let sizes = [1, 2, 3, 4, 5, 8];
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Leased)), [1, 1, 2, 2, 3, 4]);
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Current)), [1, 2, 2, 3, 3, 5]);
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Restarted)), [1, 2, 3, 4, 4, 6]);
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Blank)), [1, 2, 3, 4, 5, 8]);
+}

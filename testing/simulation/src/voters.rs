@@ -1,0 +1,57 @@
+//! Clusters that lose many machines at once, with or without the leader and the store's last writes.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::history::{check_that_it_waits, names_of_jobs, submit, with_a_result};
+use crate::world::FAILURE_TIMEOUT;
+
+/// Has the store forget a batch that up to half of the machines were down for. After a power cut those boot long before the others.
+/// Returns the jobs that are there in the end.
+pub fn minority_boots_first(seed: u64) -> Result<Vec<String>> {
+    let machines = 2 + seed as usize % 7;
+    let mut client = with_a_result(seed, machines, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let world = &mut client.world;
+    let mut early = Vec::from_iter(0..machines);
+    early.shuffle(&mut world.random);
+    early.truncate(world.random.random_range(1..=machines / 2));
+    let mut pasts = vec![world.backend.lock().memory.copy()];
+    early.iter().for_each(|&host| world.kill(host));
+    for pause in [1, 10, 20] {
+        client.wait(Duration::from_secs(pause) * u32::from(seed.is_multiple_of(2)))?;
+        pasts.push(client.world.backend.lock().memory.copy());
+    }
+    submit(&mut client, "forgotten")?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = pasts.swap_remove(world.random.random_range(0..pasts.len()));
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.coordinators().chain(early).for_each(|host| world.start(host));
+    check_that_it_waits(&mut client)?;
+    client.world.hosts().for_each(|host| client.world.start(host));
+    submit(&mut client, "later")?;
+    names_of_jobs(&mut client)
+}
+
+/// Has half of the machines lose power for good, perhaps with the leader. No operator helps. Returns how long it takes until the jobs
+/// are listed, and until a batch has been taken.
+pub fn half_is_lost(seed: u64, with_leader: bool) -> Result<[Duration; 2]> {
+    let half = 1 + seed as usize % 3;
+    let mut client = with_a_result(seed, 2 * half, |_| {})?;
+    let pause = client.world.random.random_range(Duration::ZERO..FAILURE_TIMEOUT);
+    client.wait(pause)?;
+    names_of_jobs(&mut client)?;
+    let start = client.world.now();
+    let first = half * usize::from(client.world.random.random::<bool>());
+    (first..first + half)
+        .chain(with_leader.then_some(client.preferred))
+        .for_each(|host| client.world.cut_power(host));
+    ensure!(names_of_jobs(&mut client)? == ["job"], "the job is gone");
+    let listed_after = client.world.now() - start;
+    submit(&mut client, "later")?;
+    Ok([listed_after, client.world.now() - start])
+}
