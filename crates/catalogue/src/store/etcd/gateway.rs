@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::redirect::Policy;
-use reqwest::{Client, Url};
+use reqwest::{Client, StatusCode, Url};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore, crypto};
@@ -164,6 +164,9 @@ impl Member {
         let response = self.client.post(self.base.join(path)?).body(body).send().await.map_err(root_cause)?;
         let status = response.status();
         let body = response.bytes().await.map_err(root_cause)?;
+        if status == StatusCode::NOT_FOUND {
+            return Err("it has no JSON gateway; give etcd `enable-grpc-gateway: true`, which version 3.4 needs in a --config-file".into());
+        }
         if !status.is_success() {
             return Err(format!("{status} {}", String::from_utf8_lossy(&body).trim()).into());
         }

@@ -163,6 +163,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_member_whose_gateway_is_off_is_reported_with_the_setting_that_turns_it_on() {
+        let member = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = Etcd::new(&[format!("http://{}", member.local_addr().unwrap())], "test", None).unwrap();
+        let refuse = async {
+            let mut caller = accept(&member, "/v3/kv/range").await;
+            caller.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+            caller
+        };
+        let (head, _caller) = tokio::join!(store.head(), refuse);
+        assert!(head.unwrap_err().to_string().contains("enable-grpc-gateway"));
+    }
+
+    #[tokio::test]
     async fn a_heartbeat_does_not_wait_for_the_compaction_of_history_that_it_sets_off() {
         let member = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let store = Etcd::new(&[format!("http://{}", member.local_addr().unwrap())], "test", None).unwrap();
