@@ -16,6 +16,8 @@ EVERY_OPTION = {
     "imagePullSecrets": [{"name": "registry"}],
     "s3Secret": "aws",
     "inputClaim": "graphs",
+    "outputClaim": "results",
+    "etcd": {"clusterState": "existing"},
     "storageClass": "local",
     "nodes": {"nodeSelector": {"pool": "big"}, "tolerations": [{"key": "big", "operator": "Exists"}]},
     "coordinators": {"flags": ["--keep-results=7d"]},
@@ -43,6 +45,16 @@ def test_every_manifest_fits_kubernetes_schemas(values):
     assert len(manifests) == 9
     for manifest in manifests:
         kubernetes_validate.validate(manifest, "1.34", strict=True)
+
+
+def test_pods_keep_what_they_save_and_are_ready_only_once_they_serve() -> None:
+    sets = [manifest["spec"] for manifest in render(EVERY_OPTION) if manifest["kind"] == "StatefulSet"]
+    assert all(spec["volumeClaimTemplates"][0]["metadata"]["name"] == "data" for spec in sets)
+    pods = {spec["serviceName"]: spec["template"]["spec"]["containers"][0] for spec in sets}
+    assert pods["night-node"]["readinessProbe"]["httpGet"]["path"] == "/readyz"
+    assert "--initial-cluster-state=existing" in pods["night-etcd"]["args"]
+    for name in ["night-node", "night-coordinator"]:
+        assert {"name": "output", "mountPath": "/output"} in pods[name]["volumeMounts"]
 
 
 def test_pods_of_one_kind_never_share_a_host():

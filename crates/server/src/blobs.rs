@@ -46,8 +46,8 @@ const SLICE: usize = 256 << 10;
 #[derive(Clone)]
 pub struct Signer {
     key: [u8; 32],
-    /// The time since 1970.
-    clock: Arc<dyn Fn() -> Duration + Send + Sync>,
+    /// The leader's time since 1970, if that is known.
+    clock: Arc<dyn Fn() -> Option<Duration> + Send + Sync>,
 }
 
 /// What a signed name allows.
@@ -60,16 +60,20 @@ struct Permission<'a> {
 impl Signer {
     /// All processes with the same cluster secret agree.
     pub fn new(secret: &[u8]) -> Self {
-        Self { key: blake3::derive_key("phantom blob names v2", secret), clock: Arc::new(since_1970) }
+        Self { key: blake3::derive_key("phantom blob names v2", secret), clock: Arc::new(|| None) }
     }
 
     /// Goes by the leader's time since 1970, whenever `clock` knows it. Machines' own clocks may differ by any amount.
     pub fn with_clock(self, clock: impl Fn() -> Option<Duration> + Send + Sync + 'static) -> Self {
-        Self { clock: Arc::new(move || clock().unwrap_or_else(since_1970)), ..self }
+        Self { clock: Arc::new(clock), ..self }
+    }
+
+    fn now(&self) -> Duration {
+        (self.clock)().unwrap_or_else(since_1970)
     }
 
     pub(crate) fn sign(&self, blob: &str, caller: &Caller) -> String {
-        self.sign_until(blob, caller, (self.clock)() + VALID_FOR)
+        self.sign_until(blob, caller, self.now() + VALID_FOR)
     }
 
     fn sign_until(&self, blob: &str, caller: &Caller, expiry: Duration) -> String {
@@ -86,7 +90,7 @@ impl Signer {
             let is_genuine =
                 blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.key, claim.as_bytes());
             // A name from a leader whose clock was far ahead must not be good for that much longer.
-            let now = (self.clock)();
+            let now = self.now();
             let is_fresh = (now..now + 2 * VALID_FOR).contains(&Duration::from_secs(expiry.parse().ok()?));
             (is_genuine && is_fresh).then_some(Permission { blob, reader })
         };
@@ -127,8 +131,15 @@ pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> 
     Router::new()
         .route("/v1/blobs/{name}", get(blob))
         .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(ready))
         .layer(map_response(failure::as_json))
         .with_state(Arc::new(server))
+}
+
+/// A node is told the leader's time as it joins.
+async fn ready(State(server): State<Arc<BlobServer>>) -> Result<&'static str, Failure> {
+    let never_joined = || ErrorKind::Unavailable.because("this node has yet to join a leader");
+    Ok((server.signer.clock)().map(|_| "ok\n").ok_or_else(never_joined)?)
 }
 
 async fn blob(
@@ -264,6 +275,21 @@ mod tests {
 
         async fn size(&self, _: &str) -> Result<u64> {
             Ok(SIZE as u64)
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_is_ready_only_once_a_leader_has_told_it_the_time() {
+        for (time, status) in [(None, "HTTP/1.1 503"), (Some(since_1970()), "HTTP/1.1 200")] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let routes =
+                node_routes(Arc::new(Sevens::default()), Signer::new(b"secret").with_clock(move || time), 0);
+            tokio::spawn(crate::serve(listener, None, routes, 16));
+            socket.write_all(b"GET /readyz HTTP/1.1\r\nconnection: close\r\n\r\n").await.unwrap();
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with(status), "{answer}");
         }
     }
 

@@ -11,6 +11,8 @@ serviceAccountName: default
 
 # For loading from a shared file system. Nodes and coordinators all mount it at /input.
 inputClaim: ""
+# For exporting to one. They all mount it at /output, and can write there.
+outputClaim: ""
 
 # Empty for the cluster's default.
 storageClass: ""
@@ -29,6 +31,7 @@ nodes:
 coordinators:
   replicas: 2
   memory: 4Gi
+  storage: 4Gi
   # More flags of `phantom coordinator`, such as --keep-results=7d or --load-root=s3://bucket/graphs.
   flags: []
 
@@ -36,5 +39,7 @@ etcd:
   image: gcr.io/etcd-development/etcd:v3.5.21
   # Fixed at installation: etcd's members do not follow a change.
   replicas: 3
+  # Empty for `new` at installation and `existing` from the first upgrade on. Set it if you only render the chart, as Argo CD does.
+  clusterState: ""
   memory: 1Gi
   storage: 8Gi

@@ -60,6 +60,9 @@ volumeMounts:
   {{- if and (first .).Values.inputClaim (ne (last .) "etcd") }}
   - {name: input, mountPath: /input, readOnly: true}
   {{- end }}
+  {{- if and (first .).Values.outputClaim (ne (last .) "etcd") }}
+  - {name: output, mountPath: /output}
+  {{- end }}
 {{- end }}
 
 {{/* A node's or a coordinator's container, down to the flags that they share. */}}
@@ -72,9 +75,9 @@ envFrom: [{secretRef: {name: {{ . | quote }}}}]
 ports:
   - {name: clients, containerPort: 7400}
   - {name: peers, containerPort: 7401}
-# Not /readyz, which a standby fails: a rolling update would wait for it for ever.
+# A node is ready once it has joined. A standby fails /readyz, and a rolling update would wait for it for ever.
 readinessProbe:
-  httpGet: {scheme: HTTPS, port: clients, path: /healthz}
+  httpGet: {scheme: HTTPS, port: clients, path: {{ eq (last .) "node" | ternary "/readyz" "/healthz" }}}
 args:
   - {{ last . }}
   - --dir=/data
@@ -102,6 +105,10 @@ args:
 {{- if and (first .).Values.inputClaim (ne (last .) "etcd") }}
 - name: input
   persistentVolumeClaim: {claimName: {{ (first .).Values.inputClaim }}, readOnly: true}
+{{- end }}
+{{- if and (first .).Values.outputClaim (ne (last .) "etcd") }}
+- name: output
+  persistentVolumeClaim: {claimName: {{ (first .).Values.outputClaim }}}
 {{- end }}
 {{- end }}
 

@@ -6,11 +6,10 @@ metadata:
   labels: {{- include "phantom.labels" $role | nindent 4 }}
 spec:
   replicas: {{ .Values.coordinators.replicas }}
+  # A catalogue that etcd has lost is saved here, and may be the last copy.
+  volumeClaimTemplates: {{- include "phantom.claim" (list $ .Values.coordinators.storage) | nindent 4 }}
   {{- include "phantom.pods" $role | nindent 2 }}
-      volumes:
-        # Everything that a coordinator must remember is in etcd.
-        - {name: data, emptyDir: {}}
-        {{- include "phantom.volumes" $role | nindent 8 }}
+      volumes: {{- include "phantom.volumes" $role | nindent 8 }}
       containers:
         - resources:
             requests: {cpu: "1"}

@@ -26,6 +26,7 @@ spec:
             - --name=$(POD)
             - --data-dir=/data/etcd
             - --initial-cluster={{ include "phantom.each" (list $ .Values.etcd.replicas "POD=https://ADDRESS:2380" "etcd") }}
+            - --initial-cluster-state={{ .Values.etcd.clusterState | default (ternary "new" "existing" .Release.IsInstall) }}
             - --initial-advertise-peer-urls=https://$(POD).{{ include "phantom.domain" $role }}:2380
             - --advertise-client-urls=https://$(POD).{{ include "phantom.domain" $role }}:2379
             - --listen-peer-urls=https://0.0.0.0:2380
