@@ -12,6 +12,7 @@ mod disks;
 mod downloads;
 mod early_batches;
 mod estimate;
+mod etcd;
 mod exports;
 mod fixture;
 mod groups;

@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use phantom_runtime::version::CATALOGUE;
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use crate::change::{Change, Contents, apply, decode_frame, frames};
 
@@ -27,6 +29,9 @@ const STEP_BYTES: usize = 1 << 20;
 /// How many of the latest ends of a kept tail are tried. It gains one with each gap, and whenever a leader goes on from a store that
 /// has gone back.
 const ENDS: usize = 8;
+/// An encoded stretch begins with this, and then has the catalogue's format. Up to format 6 it began with its number of steps, and
+/// ended there if that was none.
+const VERSIONED: u8 = 0;
 /// What a change takes in memory besides its name and its value.
 const CHANGE_OVERHEAD: usize = 64;
 
@@ -150,8 +155,24 @@ impl Stretch {
             is_last: step.is_last,
             frames: Vec::from_iter(frames(step.changes.iter().cloned())).concat().into(),
         };
-        postcard::to_stdvec(&Vec::from_iter(self.0.iter().map(pack))).expect("steps can be encoded").into()
+        let steps = Vec::from_iter(self.0.iter().map(pack));
+        postcard::to_stdvec(&(VERSIONED, CATALOGUE.current, steps)).expect("steps can be encoded").into()
     }
+}
+
+/// The steps of an encoded stretch. One that this build cannot read has none, and so leads nowhere.
+fn decode(stretch: &[u8]) -> Vec<Packed> {
+    let steps = match postcard::take_from_bytes::<(u8, u32)>(stretch) {
+        Ok(((VERSIONED, format), steps)) => match CATALOGUE.check(format) {
+            Ok(()) => steps,
+            Err(error) => {
+                warn!(%error, "a part of a node's tail is passed over");
+                return Vec::new();
+            }
+        },
+        _ => stretch,
+    };
+    postcard::from_bytes(steps).unwrap_or_default()
 }
 
 /// One state of the catalogue, which is handed out a part at a time.
@@ -254,8 +275,7 @@ impl Tail {
     /// contents into exactly that. A state is left out unless the stretches lead there from one that is remembered, or hold a base.
     /// The changes undo all that was committed since then, so the caller must know that no client was told of it.
     pub fn changes_towards(&self, stretches: &[Bytes]) -> Vec<Vec<Change>> {
-        let decode = |stretch: &Bytes| postcard::from_bytes::<Vec<Packed>>(stretch).unwrap_or_default();
-        let offered = Vec::from_iter(stretches.iter().flat_map(decode));
+        let offered = Vec::from_iter(stretches.iter().flat_map(|stretch| decode(stretch)));
         let mut passed = BTreeSet::new();
         let mut ends = Vec::new();
         for step in offered.iter().rev() {

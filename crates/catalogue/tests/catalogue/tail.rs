@@ -154,3 +154,17 @@ async fn a_base_is_found_however_many_gaps_the_writes_before_it_have() {
     }
     assert!(lead(&past).await.0.tail().changes_towards(&kept).contains(&vec![put("name", vec![19])]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_is_read_with_or_without_its_format_but_not_in_a_newer_one() {
+    let store = Memory::default();
+    let past = store.copy();
+    let (leader, _) = lead(&store).await;
+    leader.write(vec![put("name", "value")]).await.unwrap();
+    let kept = leader.tail().since(&mut 0, usize::MAX).encode();
+    assert_eq!(kept[..2], [0, phantom_runtime::version::CATALOGUE.current as u8]);
+    let newer = [&[0, kept[1] + 1], &kept[2..]].concat().into();
+    let (successor, _) = lead(&past).await;
+    let ways = [kept.slice(2..), kept, newer].map(|kept| successor.tail().changes_towards(&[kept]).len());
+    assert_eq!(ways, [1, 1, 0]);
+}
