@@ -52,6 +52,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The catalogue](catalogue.md)
 - [Reading the recovery code against its promises](review-of-recovery.md)
 - [A catalogue that has gone back, or was never written](old-catalogue.md)
+- [Voters: no confirmed write is forgotten](voters.md)
 - [Versions, a catalogue that heals, and backups](versions-and-backups.md)
 - [A job that crashes its nodes](crashes.md)
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
@@ -100,12 +101,9 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
-- [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
-- [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
 - [A load's scratch files may pass a quota that is near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
-- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
 **Mended**
@@ -252,12 +250,14 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that had no file descriptors for a moment failed a load](bugs/no-descriptors-fail-survey.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
 - [A machine that stayed cut off from S3 failed loads that the others could do](bugs/node-cut-from-s3-for-good.md)
+- [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [A node from before a restore stopped the recovery from an etcd that had forgotten the restore](bugs/old-node-stops-recovery.md)
 - [A download took a very small node past its limit, if one blob did not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
 - [One falsely good measurement kept a node that was stopped most of the time from suspicion for 5 s](bugs/one-good-measurement-buys-respite.md)
 - [On a busy host one good measurement cleared a node that was stopped most of the time](bugs/one-good-measurement-clears-stutter.md)
 - [A machine that had missed a forgotten write let a new leader go on without it](bugs/one-machine-attests-old-catalogue.md)
+- [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
 - [Other words for NULL were read as ids or as text, with no warning](bugs/other-null-spellings-join-all.md)
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
@@ -351,6 +351,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Many mounts that hang held up exports and loads elsewhere](bugs/two-hung-mounts-stall-exports.md)
 - [Two literals were compared as floats](bugs/two-literals-rounded.md)
 - [Two `submit --out --await-load` for one folder could lose the earlier table](bugs/two-waits-lose-earlier-table.md)
+- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
 - [One user's short jobs made the nightly load, or a long job, take many times as long](bugs/users-delay-nightly-load.md)

@@ -1,6 +1,6 @@
 # A catalogue that has gone back is listed as it is, until a node that knows better is up
 
-**State:** open.
+**State:** mended, by [voters](../voters.md): reads now wait for the same proof as writes. What follows is the record from before.
 
 **How it showed.** In the check of the promises (P15). After a power cut etcd had forgotten two jobs, and the first machine to boot had been down while they ran. `jobs` left them out
 until the others came. An old copy of the embedded catalogue is listed in the same way while no node is up. No write is taken meanwhile, and nothing is deleted.
@@ -14,6 +14,6 @@ The embedded catalogue forgets only if somebody puts an old copy back. Refusing 
 A blank catalogue [answers nothing once the nodes have called](backup-of-blank-catalogue.md). Before that it is exactly a new cluster's, which must answer while it waits for its first node.
 
 **Test.** `an_old_catalogue_is_not_listed_while_the_only_machine_that_is_up_has_missed_the_same_writes` in `crates/coordinator/src/cluster/tests/history.rs`, and
-`a_blank_catalogue_is_not_listed_before_any_node_has_called` in `attestation.rs` beside it. Both are expected to fail.
+`a_blank_catalogue_is_not_listed_before_any_node_has_called` in `doubt.rs` beside it. Both were expected to fail, and now pass.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # The cluster can go on without a forgotten write, while the only machine that knows of it is away
 
-**State:** open.
+**State:** mended, by [voters](../voters.md). What follows is the record from before, whose claim that no mend is possible was wrong: the cluster may wait.
 
 **How it showed.** In the simulation. Of three machines one is down while a batch is acknowledged. The second comes back with an old disk, etcd forgets the
 batch, the leader dies, and the third machine is away. The first two go on, and take other batches. When the third returns, the coordinators exit
@@ -20,6 +20,6 @@ Waiting for three machines at each write would end it, but stops the cluster whe
 
 If a keeper that is up has the write, though not its stamp, the leader now takes it from there. Nothing else is left to try.
 
-**Test.** `testing/simulation/tests/simulation.rs`, `a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away`, which is expected to fail.
+**Test.** `testing/simulation/tests/simulation/seeds.rs`, `a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away`, which was expected to fail and now passes.
 
 **Cost.** None.

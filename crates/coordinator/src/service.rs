@@ -22,8 +22,8 @@ use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, exporter, rows, sizing, source};
 
-/// How long a revocation waits for the nodes to write it down, if the store is embedded.
-const WITNESSING: Duration = Duration::from_secs(2);
+/// How long one try of a revocation waits for the nodes to write it down, if the store is embedded.
+const WITNESSING: Duration = Duration::from_secs(10);
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
@@ -160,7 +160,10 @@ impl Coordinator {
         let ticket = self.ticket(Subject::Administration, &());
         let answer = leadership.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await?;
         let revocation = leadership.peek(|view| view.tables.root.latest_revocation());
-        let _ = tokio::time::timeout(WITNESSING, leadership.await_acknowledgement(revocation)).await;
+        let reason =
+            "too few nodes have noted the last revocation of a token, which a restore could therefore undo";
+        let noted = tokio::time::timeout(WITNESSING, leadership.await_acknowledgement(revocation)).await;
+        noted.map_err(|_| ErrorKind::Unavailable.because(reason))??;
         Ok(answer)
     }
 }

@@ -196,8 +196,8 @@ pub fn store_keeps_forgetting(seed: u64) -> Result<()> {
             client.world.kill(host);
         }
         let is_away = client.world.random.random::<bool>();
-        // Of under five machines, those that are left cannot show that none of them has an old disk.
-        client.world.operator.set_on_duty(is_away && client.world.shape.machines < 5);
+        // Of under five voters, those that are left cannot show that none of them has an old disk.
+        client.world.operator.set_on_duty(is_away);
         client
             .world
             .hosts()

@@ -11,7 +11,9 @@ use serde_json::json;
 use tracing::info;
 
 use crate::client::Client;
-use crate::history::{go_back, names_of_jobs, submit_large, with_a_result};
+use crate::history::{
+    begin_to_submit, check_that_it_waits, go_back, names_of_jobs, submit, submit_large, with_a_result,
+};
 use crate::network::HostId;
 use crate::world::{FAILURE_TIMEOUT, World};
 
@@ -62,7 +64,7 @@ fn remove(client: &mut Client, name: &str) -> Result<()> {
     }
 }
 
-/// Submits and removes jobs while all but one of the nodes may be killed, all may have disks that hang or lack room, and leaders die. Each
+/// Submits and removes jobs while all but one of the nodes may be killed or have disks that hang, all may lack room, and leaders die. Each
 /// request must be answered. If one node was well, the store may then go back as every process loses power, and nothing may be
 /// undone. A catalogue that `is_large` is more than a leader remembers, so a new keeper needs a base.
 pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
@@ -87,8 +89,11 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         for (node, may_lack_base) in may_lack_base.iter_mut().enumerate() {
             let choices = [None, Some(common), Some(common), kinds.choose(&mut world.random).copied()];
             let mut trouble = *choices.choose(&mut world.random).expect("there are some");
-            // No write is taken while no node is up.
-            if trouble == Some(Trouble::Killed) && node + 1 == nodes && able_to_join == 0 {
+            // No write is taken while no node is up, or every disk hangs.
+            if matches!(trouble, Some(Trouble::Killed | Trouble::Hung))
+                && node + 1 == nodes
+                && able_to_join == 0
+            {
                 trouble = Some(Trouble::Full);
             }
             able_to_join += usize::from(!matches!(trouble, Some(Trouble::Killed | Trouble::Hung)));
@@ -135,4 +140,19 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         client.wait(FAILURE_TIMEOUT)?;
     }
     Ok(())
+}
+
+/// Submits a batch while every disk hangs, which must wait for them. The store then forgets it. Returns the jobs that are there in the end.
+pub fn every_keeper_hangs(seed: u64) -> Result<Vec<String>> {
+    let nodes = 3 + seed as usize % 3;
+    let mut client = with_a_result(seed, nodes, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    (0..nodes).for_each(|node| afflict(&mut client.world, node, Trouble::Hung));
+    begin_to_submit(&client.world, "later")?;
+    client.wait(LONGEST_WAIT)?;
+    check_that_it_waits(&mut client)?;
+    heal_disks(&client.world);
+    submit(&mut client, "later")?;
+    go_back(&mut client.world, old);
+    names_of_jobs(&mut client)
 }

@@ -50,7 +50,7 @@ pub use history::{
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
     tails_are_slow_to_fetch, wrong_clocks,
 };
-pub use keepers::keepers_on_bad_disks;
+pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use resets::{Resets, changes_of_leader};

@@ -5,11 +5,11 @@
 
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{NodeHello, RunId};
+use phantom_protocol::{NodeHello, Order, RunId};
 
 use super::Cluster;
 use crate::history::{Attendee, History};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, SessionId};
 use crate::membership::Roster;
 
 /// With a shared store, a write draws a stamp once so much has been written without one.
@@ -53,6 +53,11 @@ impl Cluster {
     /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
     pub fn stamp(&mut self) {
         self.history.stamp(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// See [`History::note_sent`].
+    pub fn note_sent(&mut self, orders: &[(SessionId, Order)]) {
+        self.history.note_sent(orders.iter().map(|(_, order)| order));
     }
 
     /// Notes how far a node has seen the catalogue come, whether or not it can be let in.

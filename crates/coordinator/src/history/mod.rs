@@ -47,7 +47,7 @@ use crate::tables::records::{Record, Voter, VotersRecord};
 const LEASE_BEYOND_TIMEOUT: Duration = Duration::from_secs(8);
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
-/// How long a voter may lack a stamp that another has, if that holds up answers. Otherwise it has a failure timeout.
+/// How long a voter may lack a stamp that it has been sent, if that holds up answers. Otherwise it has a failure timeout.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How many of the nodes that are awaited a message names.
 const MOST_NAMED: usize = 8;
@@ -186,7 +186,7 @@ impl History {
             )),
             Standing::Sound if !self.is_shared || self.quorum.can_go_on_with(|it| self.turnout.is_able(it)) => None,
             Standing::Sound => Some(format!(
-                "too few machines are up to remember a write that etcd might forget: {}",
+                "too few machines are up, with disks that work, to remember a write that etcd might forget: {}",
                 advice(&|node| !self.turnout.is_able(node))
             )),
         }
@@ -291,6 +291,15 @@ impl History {
     /// Takes a node's word on how long it has run, from which its next lease counts.
     pub fn note_clock(&mut self, node: &str, clock: Duration) {
         self.turnout.note_clock(node, clock);
+    }
+
+    /// Notes that these orders are going out. From then on a node that lacks a stamp among them is behind.
+    pub fn note_sent<'a>(&mut self, orders: impl Iterator<Item = &'a Order>) {
+        for order in orders {
+            if let Order::Stamp(stamp, _) = order {
+                self.turnout.note_sent(*stamp);
+            }
+        }
     }
 
     /// Takes a node's word that a stamp is on its disk, and says whether that may have let a step begin or end.
@@ -433,6 +442,8 @@ impl History {
         }
         if self.is_shared {
             self.quorum.note_listed(root.draw_stamp(cx));
+        }
+        if self.quorum.acknowledged() < root.latest_stamp() {
             self.turnout.send_stamp(|_| true, root, cx);
         }
     }

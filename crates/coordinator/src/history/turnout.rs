@@ -23,7 +23,7 @@ pub struct Attendee<'a> {
 #[derive(Default)]
 pub struct Turnout {
     nodes: BTreeMap<String, Node>,
-    /// The latest stamp that any node has written down.
+    /// The latest stamp that has gone out to the nodes.
     furthest: Option<RunId>,
 }
 
@@ -36,7 +36,7 @@ struct Node {
     clock: Duration,
     /// The latest stamp that it has written down in this session.
     stamp: Option<RunId>,
-    /// Since when it has lacked a stamp that another has, and has written down none.
+    /// Since when it has lacked a stamp that has gone out, and has written down none.
     behind_since: Option<Duration>,
     pace: Pace,
 }
@@ -71,9 +71,13 @@ impl Turnout {
         }
     }
 
+    pub fn note_sent(&mut self, stamp: RunId) {
+        self.furthest = self.furthest.max(Some(stamp));
+    }
+
     /// Says whether this is the first stamp that the node has written down in its session.
     pub fn hear(&mut self, name: &str, stamp: RunId) -> bool {
-        self.furthest = self.furthest.max(Some(stamp));
+        self.note_sent(stamp);
         let Some(node) = self.nodes.get_mut(name).filter(|node| node.stamp < Some(stamp)) else {
             return false;
         };

@@ -72,6 +72,7 @@ impl Leadership {
             }
         }
         let orders = state.release.take_kept(members.copies(), now);
+        state.cluster.note_sent(&orders);
         state.send(orders);
         state.send_acknowledged();
     }

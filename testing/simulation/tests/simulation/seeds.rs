@@ -6,10 +6,10 @@ use std::time::Duration;
 use phantom_simulation::{
     Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short,
     cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
-    crash_during_load, crash_during_split_jobs, dependent_storm, failover_beside_a_hung_keeper,
-    grouped_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,
-    keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped, minority_boots_first,
-    node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
+    crash_during_load, crash_during_split_jobs, dependent_storm, every_keeper_hangs,
+    failover_beside_a_hung_keeper, grouped_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give,
+    keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped,
+    minority_boots_first, node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
     only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
     sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
@@ -154,6 +154,11 @@ fn requests_are_answered_whatever_ails_the_keepers_and_none_is_undone_if_one_nod
     (0..200).into_par_iter().for_each(|seed| {
         keepers_on_bad_disks(seed, seed < 3).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
     });
+}
+
+#[test]
+fn a_batch_that_no_disk_can_note_waits_and_says_so() {
+    (0..6).into_par_iter().for_each(|seed| assert_eq!(every_keeper_hangs(seed).unwrap(), ["job", "later"]));
 }
 
 #[test]
