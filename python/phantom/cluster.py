@@ -152,7 +152,7 @@ class Cluster:
         self._command("catalogue backup", file)
 
     def accept_catalogue_loss(self) -> None:
-        """Has a leader that waits for machines go on without them, although they may know of writes that it lacks.
+        """Has a leader that waits for machines go on without them, though they may know of writes it lacks.
 
         `status()` says under `waiting` which those are. Only the operator may.
         """

@@ -233,7 +233,8 @@ impl Keepers {
     fn appoint<'a>(&mut self, candidates: impl Iterator<Item = Candidate<'a>> + Clone, now: Duration) {
         for needs_new_rack in [true, false] {
             for (session, process) in candidates.clone() {
-                if !self.has_place() && !(needs_new_rack && self.is_in_one_rack()) {
+                let may_need_more = self.has_place() || (needs_new_rack && self.is_in_one_rack());
+                if !may_need_more {
                     break;
                 }
                 let is_suited = !needs_new_rack || self.active().all(|keeper| keeper.rack != process.rack);

@@ -7,7 +7,7 @@
 //! A leader has one [`Standing`]. It begins unproven, and answers only `status`. It is sound once it has heard so many voters that
 //! one of them would have the stamp of any acknowledged write. A stamp that its catalogue never drew shows that it has gone back.
 //!
-//! - [`quorum`] counts the votes, and [`turnout`] says who should vote;
+//! - [`proof`] weighs what nodes tell a new leader, [`quorum`] counts the votes, and [`turnout`] says who should vote;
 //! - [`keepers`] hold the writes themselves, and [`release`] holds back the orders that must wait for them or for the votes;
 //! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue.
 //!
@@ -15,6 +15,7 @@
 //! that were last up, and half of them are proof enough.
 
 mod keepers;
+mod proof;
 mod quorum;
 mod release;
 mod sequel;
@@ -23,13 +24,13 @@ mod tests;
 mod turnout;
 mod voters;
 
-use std::cmp::Ordering::{Greater, Less};
+use std::cmp::Ordering::Greater;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use phantom_api::{ErrorKind, Process, Result};
-use phantom_protocol::{NodeHello, Order, RunId, Term};
+use phantom_protocol::{Order, RunId};
 use tracing::{info, warn};
 
 pub use self::keepers::{Content, Part};
@@ -45,12 +46,8 @@ use crate::tables::records::{Record, Voter, VotersRecord};
 
 /// A lease lasts this much longer than a failure timeout. It must outlast an election in etcd and then one among the coordinators.
 const LEASE_BEYOND_TIMEOUT: Duration = Duration::from_secs(8);
-/// A new leader takes a lease to end this much sooner, for the time that the greeting took.
-const LEASE_MARGIN: Duration = Duration::from_secs(1);
 /// How long a voter may lack a stamp that it has been sent, if that holds up answers. Otherwise it has a failure timeout.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How many of the nodes that are awaited a message names.
-const MOST_NAMED: usize = 8;
 
 /// What a leader knows of its catalogue.
 enum Standing {
@@ -149,48 +146,6 @@ impl History {
     fn lease(&self) -> Duration {
         self.failure_timeout + LEASE_BEYOND_TIMEOUT
     }
-
-    fn is_proven(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
-        let sets = self.quorum.sets();
-        if sets.is_empty() {
-            // A catalogue that has been lost altogether looks like this too, until a node of its cluster calls.
-            return !self.turnout.wanted(&self.quorum, false).is_empty();
-        }
-        let vouches = |node: &str| testimonies.get(node) > Some(&Testimony::Blank);
-        let has_half = |set: &Voters| !self.is_shared && set.share_of(vouches) != Less;
-        sets.iter().all(|set| set.rule_out_a_loss(testimonies) || has_half(set))
-            || (!self.is_shared && self.everyone.share_of(vouches) == Greater)
-    }
-
-    fn find_doubt(&self) -> Option<String> {
-        let advice = |is_missing: &dyn Fn(&str) -> bool| {
-            let missing = Vec::from_iter(self.quorum.names().into_iter().filter(|node| is_missing(node)));
-            let unnamed = missing.len().saturating_sub(MOST_NAMED);
-            let others = if unnamed > 0 { format!(" and {unnamed} others") } else { String::new() };
-            format!(
-                "start more of {}{others}; if they are gone for good, see `phantom catalogue accept-loss --help`",
-                missing[..missing.len() - unnamed].join(", ")
-            )
-        };
-        match &self.standing {
-            Standing::GoneBack(loss) => Some(loss.reason.clone()),
-            Standing::Unproven(_) if self.quorum.sets().is_empty() => Some(
-                "no node has joined yet, to show that this catalogue has not taken the place of a lost one; start one".into(),
-            ),
-            Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
-                Some("this leader is new, and is waiting for the nodes to find it".into())
-            }
-            Standing::Unproven(testimonies) => Some(format!(
-                "too few machines have called this leader to show that the catalogue has not gone back: {}",
-                advice(&|node| !testimonies.contains_key(node))
-            )),
-            Standing::Sound if !self.is_shared || self.quorum.can_go_on_with(|it| self.turnout.is_able(it)) => None,
-            Standing::Sound => Some(format!(
-                "too few machines are up, with disks that work, to remember a write that etcd might forget: {}",
-                advice(&|node| !self.turnout.is_able(node))
-            )),
-        }
-    }
 }
 
 /// What nodes say.
@@ -233,53 +188,6 @@ impl History {
         self.is_shared = is_shared;
     }
 
-    /// Checks that the stamp which a calling node remembers is one that the catalogue drew, and counts its word if so.
-    pub fn take_testimony(&mut self, hello: &NodeHello, root: &Root, now: Duration) {
-        if hello.cluster.is_some_and(|cluster| cluster != root.cluster()) {
-            return;
-        }
-        let node = &hello.process.id;
-        self.latest_shown =
-            hello.stamp.filter(|&stamp| root.stamps().has_drawn(stamp)).max(self.latest_shown);
-        if let Some(stamp) = hello.stamp.filter(|_| hello.cluster.is_some() && !root.has_all_of(hello)) {
-            let Term(term) = stamp.term().max(Term::of(hello.epoch));
-            let reason = format!(
-                "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; \
-                 restore a backup (docs/backup.md), or give up all that it has forgotten with --abandon-term {term}"
-            );
-            return self.note_loss(reason, None, root);
-        }
-        let longest_age = self.lease() - LEASE_MARGIN + (now - self.took_over_at);
-        let testimony = match hello.leased_at {
-            _ if hello.cluster.is_none() => Testimony::Blank,
-            _ if hello.stamp.is_none() && root.latest_stamp().is_some() => Testimony::Blank,
-            None => Testimony::Restarted,
-            Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
-            Some(_) => Testimony::Current,
-        };
-        if let Standing::Unproven(testimonies) = &mut self.standing {
-            let best = testimonies.entry(node.clone()).or_insert(testimony);
-            *best = testimony.max(*best);
-        }
-    }
-
-    /// Takes the catalogue to have gone back if a node has kept a later write than its last, and says whether it has. Once the leader
-    /// is sound it is too late, since what that write has saved may have been deleted.
-    pub fn seek_kept_write(&mut self, hello: &NodeHello, root: &Root) -> bool {
-        let is_ahead = self.is_unproven()
-            && root.has_all_of(hello)
-            && hello.kept > root.latest_stamp()
-            && hello.kept.is_some_and(|kept| !root.stamps().knows(kept));
-        if is_ahead {
-            self.note_loss(
-                format!("{} has kept a write that the catalogue lacks", hello.process.id),
-                hello.kept,
-                root,
-            );
-        }
-        is_ahead
-    }
-
     /// Has a node that has been let in catch up.
     pub fn admit(&mut self, attendee: Attendee, clock: Duration, root: &Root, cx: &mut Context) {
         self.turnout.admit(attendee, clock);
@@ -308,17 +216,6 @@ impl History {
         let is_first = self.turnout.hear(node, stamp);
         self.quorum.hear(node, stamp, now);
         is_first || (self.quorum.is_stepping() && self.quorum.acknowledged() > before)
-    }
-
-    fn note_loss(&mut self, reason: String, sought: Option<RunId>, root: &Root) {
-        if self.loss().is_none() {
-            self.doubt = Some(reason.clone());
-            self.standing = Standing::GoneBack(Loss {
-                reason,
-                last_committed: root.stamps().stamps.back().cloned(),
-                sought,
-            });
-        }
     }
 }
 
