@@ -7,7 +7,7 @@ use super::*;
 
 #[test]
 fn no_confirmed_write_is_forgotten_whatever_the_store_the_leaders_the_links_and_one_disk_do() {
-    let seeds = std::env::var("SEEDS").map_or(3000, |seeds| seeds.parse().expect("SEEDS is a number"));
+    let seeds = std::env::var("SEEDS").map_or(6000, |seeds| seeds.parse().expect("SEEDS is a number"));
     let mut writes = 0;
     let mut despite_absences = 0;
     for seed in 0..seeds {
@@ -64,4 +64,30 @@ fn a_new_leader_needs_a_majority_and_one_more_after_a_power_cut_or_half_with_a_l
     assert_eq!(sizes.map(|size| fewest(size, Testimony::Current)), [1, 2, 2, 3, 3, 5]);
     assert_eq!(sizes.map(|size| fewest(size, Testimony::Restarted)), [1, 2, 3, 4, 4, 6]);
     assert_eq!(sizes.map(|size| fewest(size, Testimony::Blank)), [1, 2, 3, 4, 5, 8]);
+}
+
+fn listed(nodes: &str) -> Vec<Voter> {
+    voters(nodes).iter().cloned().collect()
+}
+
+#[test]
+fn half_that_has_ended_a_step_acknowledges_nothing_until_that_is_committed() {
+    let lease = Duration::from_secs(16);
+    let mut quorum =
+        Quorum::new(VotersRecord { sets: vec![listed("-a0 -b0"), listed("-a0")] }, Some(RunId(1)));
+    quorum.hear("-a0", RunId(1), Duration::ZERO);
+    assert!(!quorum.try_to_end_step(lease / 2, lease) && quorum.try_to_end_step(lease, lease));
+    quorum.note_listed(RunId(3));
+    quorum.hear("-a0", RunId(2), lease);
+    assert_eq!(quorum.acknowledged(), None);
+    quorum.hear("-a0", RunId(3), lease);
+    assert_eq!(quorum.acknowledged(), Some(RunId(3)));
+}
+
+#[test]
+fn a_leader_replaces_a_set_that_it_has_proposed_but_not_one_that_it_has_inherited() {
+    let mut quorum = Quorum::new(VotersRecord { sets: vec![listed("-a0 -b0"), listed("-b0 -c0")] }, None);
+    quorum.begin_step(listed("-b0 -d0"));
+    quorum.begin_step(listed("-b0"));
+    assert_eq!(quorum.record().sets, ["-a0 -b0", "-b0 -c0", "-b0"].map(listed));
 }

@@ -1,0 +1,93 @@
+# Voters: no confirmed write is forgotten
+
+**Problem.** A write was acknowledged once two machines had its stamp, and a new leader went on once it had heard two. Two and two need not meet. On real etcd
+with one old disk, two machines of eight booted first after a power cut. A job that was `done` was forgotten and its id given out again, and every coordinator exited when the other six came.
+[The earlier record](bugs/only-witness-is-away.md) said that no mend was possible. That assumed that the cluster must never wait.
+
+Three things were wanted at once:
+
+1. Nothing confirmed is forgotten, whatever state etcd goes back to, whichever machines are away, and with one node's machine on an old disk.
+2. A leader that loses one machine of two, or one rack of two, goes on.
+3. If the leader was in that rack, its successor should go on too.
+
+## Options
+
+| option | outcome |
+|---|---|
+| A majority of all machines that were ever known | Safe. But it stops for good on one machine of two, and a cluster that loses machines one by one stops at half |
+| A majority of voters, which change by steps that a majority of the old set agrees to | Safe, and shrinks to two. Half can never agree, so 2 fails |
+| Half may agree to a step, and a new leader needs more than half | Safe, with no clock. But 3 fails: half of all losses of a rack take the leader, and need an operator at night |
+| Half may agree to a step, and half may vouch to a new leader | Forks. Each half does one of the two. The model finds it |
+| Ask etcd whether a member has restarted, or have standbys watch it | A member that is down cannot be asked. A standby cannot tell what was written and forgotten between two looks, and a coordinator that restarts has watched nothing |
+| Five or seven voters, and not every machine | A commit would wait for fewer disks. But three particular machines of 300 could then stop a successor, and every node needs the stamp anyway, to keep an old catalogue off its disk |
+| **Half may do either, but never at the same time: leases** | Chosen. It costs the first write after such a loss 16 s |
+
+Only the last was built. The others were rejected by argument.
+
+## The rules
+
+- The catalogue lists sets of voters: one, or during a step the old and the new. Every write that changes the list draws a stamp.
+- A stamp is **acknowledged** once it is at least as late as the list's, and a majority of every set has it on its disks.
+- A step **ends** once the new set's majority has the list's stamp, and so has each old set's majority. Exactly half of an old set will do once a lease's length has passed since the stamp went out.
+- A node has a **lease** from a reading of its own clock, which the leader returns after a commit, behind all earlier stamps. It is kept in memory only.
+- A new leader is **sound** once, in every set, those that have called with no stamp that it lacks weigh more than half. Blank disks do not count, and neither does the heaviest machine that has had no lease since it started.
+  Exactly half will do if one of them had a running lease when this leader took over. So will all of a set, whatever they say.
+
+## Why that is safe
+
+A leader lets a node in only if its catalogue has drawn the node's stamp. So the stamps on one disk lie on one line of history, and a catalogue that has the latest has them all.
+
+Let a new leader find the state S, and let some acknowledged write be missing from it. Take the first acknowledgement, or end of a step, that S lacks. Sets are dropped only by the end of a
+step, so it was made under a list that shares a set with S's. Either a majority of that set has a stamp that S lacks, or exactly half has one and has waited out the leases.
+
+The voters that the leader counts weigh at least half, after the one machine that may have an old disk is taken away. They meet every majority, and the node in both shows the stamp. They miss a half only if they are exactly the
+other half, and then one of them had a running lease at the takeover. That node has not seen the step's stamp, so its lease began before the stamp was drawn. The step could therefore end only after the takeover. But its
+end is a write, which the takeover has fenced off.
+
+A leader may replace a new set that it has proposed itself, since it knows that it never let that set stand alone. One that it has inherited stays in the list as an old set.
+
+**What this assumes.** Clocks run at about the same rate, which matters only when the voters split exactly in half. At most one machine has an old disk that has not yet caught up. That machine did not have half of the votes or more in the time that etcd
+has forgotten: one of two machines is then the only one with a write, and no rule can help. Beyond that the coordinators still stop when they meet a stamp that they lack, and delete nothing.
+
+The embedded store goes back only if someone puts an old copy in its place, and no node could give the writes back. So its leader waits for no vote, and a successor is content with half. Otherwise the default cluster of two machines could not be read after a power cut that killed one.
+
+## How it is checked
+
+`history/tests/model.rs` runs the real rules among modelled nodes. The store returns to any state that it has had, deposed leaders linger, messages are late by any time, disks stick, and one machine at a time gets an old disk. Every answer must
+contain all that was confirmed before it was asked for.
+
+20,000 seeds hold, and the test runs 6,000. With one rule broken at a time, it fails at these seeds:
+
+| broken | seed |
+|---|---|
+| any two machines vouch, as before | 4 |
+| half vouches without a lease, or with one that has ended | 13 |
+| only the new set acknowledges during a step | 164 |
+| half acknowledges | 177 |
+| half ends a step without waiting | 428 |
+| a minority ends a step | 509 |
+| a machine that has restarted is believed | 3,108 |
+| only the last set is asked by a new leader | 4,565 |
+| a stamp from before the list counts; an inherited set is replaced | none of 20,000, so each has a test of its own |
+
+The simulation has the whole cluster: `minority_boots_first` on two to eight machines, `half_is_lost` with and without the leader, and `every_keeper_hangs`. Its older scenarios in which too few machines are left now have an operator who accepts the loss, and
+still demand that nothing is lost.
+
+## What a commit costs
+
+It has yet to be measured.
+
+## Wrong guesses
+
+- **Drop a voter as soon as it is down.** A cluster that is shut down one machine after another then depends on the last. A voter now stays for a failure timeout, unless it misses a write.
+- **Any heartbeat renews a lease.** A leader that is cut off from etcd keeps its nodes for 15 s, and would have renewed their leases while its successor's step ran out. A lease now needs a commit.
+- **Reads wait for the latest stamp.** A step draws stamps too, so reads would have stopped for 16 s whenever one machine of two went. They wait only for writes that clients can see.
+- **A step ends as soon as it has its votes.** In a storm of the simulation, one disk of two failed its syncs for 10 s. Its first vote on healing ended the step that dropped it, and the other machine then died. A step no longer drops a voter that is back.
+- **A node is late if another is ahead of it.** When every disk hung, none was, and `status` said nothing while writes waited. It is now late by the time at which the stamp went out.
+
+## What is left
+
+- A write that was never acknowledged can still stop the coordinators, if etcd forgets it and both of its keepers are away until the cluster has gone on. It could be ignored, by the argument above. But with two old disks it may have been acknowledged after all, so the operator is asked.
+- If the last voter dies, machines that return cannot take its place without the operator.
+- A blank catalogue whose first caller is a new node is a new cluster for all that anyone can tell, until the old nodes outnumber it.
+- The two `tail.rs` stay where they were. One is a file format of the node's disk and the other the catalogue's digests, and neither crate may know the other.
