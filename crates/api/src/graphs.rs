@@ -50,6 +50,12 @@ pub struct Files {
     pub id_column: Option<String>,
     /// A SQL boolean over edge columns; only edges for which it is true are loaded.
     pub edge_where: Option<String>,
+    /// The edge columns to keep. With any, every row is kept, so two vertices may be joined by many.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub edge_columns: Vec<String>,
+    /// Loads every row a second time, with its ends swapped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undirected: bool,
     /// Reads a CSV table's ids as strings even if they look like numbers.
     #[serde(default)]
     pub string_ids: bool,
@@ -153,12 +159,18 @@ pub struct Graph {
     pub vertices: u64,
     /// How many distinct edges it has.
     pub edges: u64,
-    /// How many edges of the input repeated another, and were collapsed.
+    /// How many rows of edges it keeps. Without edge columns that is one for each distinct edge.
+    #[serde(default)]
+    pub rows: u64,
+    /// How many edges of the input repeated another. Without edge columns they were collapsed.
     pub repeated_edges: u64,
     /// How many self-loops were dropped.
     pub self_loops: u64,
     /// Its vertices' properties.
     pub columns: Vec<Property>,
+    /// The columns that its rows of edges keep.
+    #[serde(default)]
+    pub edge_columns: Vec<Property>,
     /// Columns that were left out, and guesses about the input that may be wrong.
     #[serde(default)]
     pub warnings: Vec<String>,
@@ -171,13 +183,16 @@ pub struct Graph {
     pub by_community: bool,
     /// The size of one copy on disk.
     pub bytes: u64,
+    /// The part of that which is edge columns.
+    #[serde(default)]
+    pub edge_column_bytes: u64,
     /// How long it took to load.
     pub load_seconds: f64,
     /// Whether both copies of some shard are gone, so that it must be loaded again.
     pub lost: bool,
 }
 
-/// A column of the vertex table.
+/// A column of the vertex table or of the edge table.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Property {
     /// Its name.

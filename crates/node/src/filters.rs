@@ -224,6 +224,8 @@ mod tests {
             shards: Vec::new(),
             fields: Vec::new(),
             text_ids: false,
+            edge_fields: Vec::new(),
+            row_pieces: Vec::new(),
             mirroring: Default::default(),
         };
         Filters::prepare(conditions.into(), &snapshot, Directory::default()).prepared

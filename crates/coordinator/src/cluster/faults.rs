@@ -121,7 +121,7 @@ impl Cluster {
         // The copy that can be read may be on a node that is about to return, or that sits out.
         self.members.expects_nodes()
             || (self.members.may_regain_a_machine()
-                && snapshot.is_some_and(|id| is_out_of_reach(id.ids()) || is_out_of_reach(id.body())))
+                && snapshot.is_some_and(|id| id.all_series().into_iter().any(is_out_of_reach)))
     }
 
     /// Counts a fault of the network against the nodes at its ends. Says whether one of them must now leave the ring.

@@ -179,7 +179,7 @@ pub(super) fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
 }
 
 /// How to tell a client that something has no whole copy. It tries again after `Unavailable`.
-fn absence(is_lost: bool) -> ErrorKind {
+pub fn absence(is_lost: bool) -> ErrorKind {
     if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
 }
 

@@ -30,11 +30,10 @@ pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Stored
         links: snapshot.links.clone(),
         most_pieces: snapshot
             .shape
-            .shards
-            .iter()
-            .map(|&ShardSize(_, pieces)| pieces.into())
-            .max()
-            .unwrap_or(0),
+            .objects()
+            .filter_map(|(_, pieces)| pieces.into_iter().max())
+            .map(u64::from)
+            .sum(),
         id_bytes: snapshot.id_bytes,
         counted: census_on_ring(view, snapshot),
     };
@@ -193,7 +192,9 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
 }
 
 fn graph(view: View, snapshot: &SnapshotRecord) -> Graph {
-    Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() }
+    // Earlier releases kept one row for each edge, and did not record it.
+    let rows = snapshot.graph.rows.max(snapshot.graph.edges);
+    Graph { lost: view.is_lost(snapshot.id()), rows, ..snapshot.graph.clone() }
 }
 
 /// Why a load that is running does not get on, or is slower than it might be.

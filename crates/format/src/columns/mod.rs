@@ -2,13 +2,15 @@
 //!
 //! Arrow has dozens of types, and Phantom has seven [`Kind`]s: readers of files convert to these, so nothing else
 //! has to know the rest. A [`Column`] is immutable, and a [`ColumnBuilder`] makes one. A [`Bitmap`] is a set of rows.
-//! `codec` gives a column its stored form, [`time`] reads and prints dates, and a [`decimal`] is two columns.
+//! `codec` gives a column its stored form and `compressed` a smaller one,
+//! [`time`] reads and prints dates, and a [`decimal`] is two columns.
 //! Nothing here does I/O.
 
 mod bitmap;
 mod builder;
 mod codec;
 mod column;
+mod compressed;
 pub mod decimal;
 mod json;
 mod strings;
@@ -78,12 +80,15 @@ pub struct Field {
     pub name: String,
     /// What its values mean.
     pub kind: Kind,
+    /// Whether it has floats of 32 bits. They are held widened, and expressions round what they meet as SQL does.
+    #[serde(default)]
+    pub is_float32: bool,
 }
 
 impl Field {
     /// A field called `name`.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
-        Self { name: name.into(), kind }
+        Self { name: name.into(), kind, is_float32: false }
     }
 
     /// Whether users know of it, as they do not of a [`decimal`]'s digits.
