@@ -10,24 +10,27 @@ use phantom_protocol::{EdgeQuery, PickEdges, Route, Snapshot};
 
 use crate::admission::shorten;
 use crate::queries::results;
+use crate::rights::{self, Rights};
 use crate::rows::{describe_column, id_of};
 use crate::view::View;
 
-/// The snapshot of this name, if the user may read it and all of it can be, and where its shards are.
-pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapshot>, Vec<Route>)> {
-    let snapshot = view.tables.snapshots.named(name)?;
-    if !snapshot.may_be_removed_by(user) {
-        return Err(ErrorKind::Forbidden.because(format!("snapshot {name} is not yours")));
-    }
+/// The snapshot of this name, if the user may read it and all of it can be, where its shards are, and the user's rights.
+pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapshot>, Vec<Route>, Rights)> {
+    let (snapshot, rights) = rights::named(view, user, name)?;
     let id = snapshot.id();
     if view.replication.lacks_shards(id) {
         return Err(results::absence(view.is_lost(id)).because(view.describe_loss(id)));
     }
-    Ok((snapshot.shape.clone(), results::routes(view, &[id.body(), id.rows(), id.ids()])))
+    Ok((snapshot.shape.clone(), results::routes(view, &[id.body(), id.rows(), id.ids()]), rights))
 }
 
 /// What the nodes are to be asked, or why they cannot be. It takes time in proportion to the request.
-pub fn pick_of(request: EdgesRequest, snapshot: Arc<Snapshot>, routes: Vec<Route>) -> Result<PickEdges> {
+pub fn pick_of(
+    request: EdgesRequest,
+    snapshot: Arc<Snapshot>,
+    routes: Vec<Route>,
+    rights: &Rights,
+) -> Result<PickEdges> {
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     let EdgesRequest { among, at, edge_where: filter, limit, after } = request;
     let (ids, needs_both_ends) = match (among, at) {
@@ -40,8 +43,9 @@ pub fn pick_of(request: EdgesRequest, snapshot: Arc<Snapshot>, routes: Vec<Route
     }
     let ids = ids.iter().map(|id| id_of(id, snapshot.text_ids)).collect::<Result<BTreeSet<_>>>()?;
 
-    let fields = snapshot.row_fields();
+    let fields = rights.conceal(snapshot.clone()).row_fields();
     if let Some(filter) = &filter {
+        rights.check_expression(filter)?;
         let advice =
             if snapshot.edge_fields.is_empty() { "; load it with --edge-columns to keep any" } else { "" };
         let filter = Filter::parse(filter).map_err(|error| invalid(format!("--edge-where: {error}")))?;

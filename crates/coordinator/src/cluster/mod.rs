@@ -4,6 +4,7 @@
 //! is only the order in which they hear of things:
 //!
 //! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
+//! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`history`]: what waits until the catalogue is known to lack no write;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
@@ -25,10 +26,12 @@ mod commits;
 mod early_jobs;
 mod exports;
 mod faults;
+mod grants;
 mod history;
 mod moves;
 mod nodes;
 mod pieces;
+mod repeated_loads;
 mod requests;
 mod restless;
 mod slow;
@@ -145,6 +148,7 @@ impl Cluster {
         cluster.review_history();
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
+        cluster.review_rights_of_jobs();
         Ok(cluster)
     }
 
