@@ -66,7 +66,7 @@ impl Cluster {
                     ErrorKind::Conflict.because(reason)
                 })?;
                 let id = snapshot.id();
-                self.check_writable()?;
+                self.check(super::Access::Write)?;
                 self.tables.snapshots.note_repeat(id, user, &mut self.cx);
                 self.note_outcome(request.ticket.as_ref(), Ok(id.0.to_string()));
                 self.stamp();
