@@ -14,6 +14,7 @@ mod downloads;
 mod early_batches;
 mod edges;
 mod estimate;
+mod etcd;
 mod exports;
 mod fixture;
 mod groups;
