@@ -1,6 +1,6 @@
 //! From a record's field to the value of a table's column, or to the reason why it is refused.
 
-use phantom_format::columns::{ColumnBuilder, Field, Kind, Value, decimal};
+use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
 
 use super::nulls::{self, Nulls};
 use super::plain::Run;
@@ -51,10 +51,44 @@ impl<'a> Target<'a> {
 
     /// Adds the cell at `position` of each row of a `run`, up to one that is refused, whose number is returned.
     pub fn push_run(&self, run: &Run, position: usize, column: &mut ColumnBuilder) -> Result<(), usize> {
-        let takes_any_integer = self.field.kind == Kind::Int && self.table.nulls.is_empty();
-        for row in 0..run.rows() {
-            match takes_any_integer.then(|| run.integer(row, position)).flatten() {
-                Some(integer) => column.push(Value::Int(integer)),
+        // Most cells are of a few forms that no rule of `push` has anything to say of.
+        let has_no_null_words = self.table.nulls.is_empty() && !self.is_digits;
+        let doubts_points = self.is_id && self.table.doubts_points;
+        match self.field.kind {
+            Kind::Int if has_no_null_words => {
+                let mut integers = Vec::with_capacity(run.rows());
+                integers.extend((0..run.rows()).map_while(|row| run.integer(row, position)));
+                let first = integers.len();
+                column.append(&Column::ints(integers));
+                self.push_each(run, first, position, column, |row| run.integer(row, position).map(Value::Int))
+            }
+            Kind::Float if has_no_null_words => self.push_each(run, 0, position, column, |row| {
+                value::short_float(run.cell(row, position).text).map(Value::Float)
+            }),
+            Kind::Text if has_no_null_words && run.is_utf8() => {
+                self.push_each(run, 0, position, column, |row| {
+                    let text = run.cell(row, position).text;
+                    let may_be_float = || doubts_points && text.iter().any(|byte| b".+".contains(byte));
+                    (nulls::is_surely_not_null(text) && !may_be_float()).then_some(Value::String(text))
+                })
+            }
+            _ => self.push_each(run, 0, position, column, |_| None),
+        }
+    }
+
+    /// As [`push_run`](Self::push_run) from the `first` row on, with the value that `shortcut` finds for a row if it finds one.
+    #[inline]
+    fn push_each<'r>(
+        &self,
+        run: &Run,
+        first: usize,
+        position: usize,
+        column: &mut ColumnBuilder,
+        shortcut: impl Fn(usize) -> Option<Value<'r>>,
+    ) -> Result<(), usize> {
+        for row in first..run.rows() {
+            match shortcut(row) {
+                Some(value) => column.push(value),
                 None => self.push(run.cell(row, position), column).map_err(|_| row)?,
             }
         }
@@ -153,7 +187,9 @@ fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -
 
 fn misfit(text: &[u8], Field { name, kind, .. }: &Field, is_chosen: bool) -> String {
     let wider = match kind {
-        Kind::Text => "bytes",
+        Kind::Text => {
+            return format!("`{name}` is not UTF-8; save the file as UTF-8, or pass --type {name}=bytes");
+        }
         _ if value::parse(text, Kind::Float).is_some() => "float",
         Kind::Date if value::parse(text, Kind::Timestamp).is_some() => "timestamp",
         Kind::Date | Kind::Timestamp if is_chosen => {

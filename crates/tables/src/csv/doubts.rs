@@ -42,7 +42,8 @@ impl Mark {
     #[inline]
     fn start_of(last: Option<Cell>) -> u64 {
         let text = last.map_or(&[][..], |cell| cell.text);
-        text.iter().take(8).fold(0, |start, &byte| start << 8 | u64::from(byte))
+        let short = || text.iter().fold(0, |start, &byte| start << 8 | u64::from(byte));
+        text.first_chunk().map_or_else(short, |&start| u64::from_be_bytes(start))
     }
 }
 

@@ -93,6 +93,16 @@ pub fn may_mean_null(text: &[u8]) -> bool {
         || (text[0] == b'#' && FORMULA_ERRORS.contains(&text))
 }
 
+/// Whether `text` is none of the words above, judged by its length and its first byte.
+#[inline]
+pub fn is_surely_not_null(text: &[u8]) -> bool {
+    match text {
+        [] | [b'-', ..] => false,
+        [b'N' | b'n' | b'U' | b'u' | b'(' | b'<' | b'#' | b'\\', ..] => text.len() > "undefined".len(),
+        _ => true,
+    }
+}
+
 /// Whether a `line` that starts with `#` is a row of a spreadsheet.
 pub fn starts_with_formula_error(line: &[u8]) -> bool {
     FORMULA_ERRORS.iter().any(|error| line.starts_with(error))

@@ -9,6 +9,8 @@ use super::Syntax;
 use super::records::Cell;
 
 const LANES: usize = 64;
+/// An integer is read from so many bytes that end where it does.
+const WINDOW: usize = 24;
 /// A run's text and its fields' ends stay in the cache while each of its columns is read.
 pub const RUN_BYTES: usize = 32 << 10;
 
@@ -55,6 +57,11 @@ impl<'a> Run<'a> {
         (self.starts.len() - 1) / self.width
     }
 
+    pub fn is_utf8(&self) -> bool {
+        let text = &self.text[..self.start_of(self.rows())];
+        text.is_ascii() || str::from_utf8(text).is_ok()
+    }
+
     /// Keeps only the first `rows`.
     pub fn truncate(&mut self, rows: usize) {
         self.starts = &self.starts[..=rows * self.width];
@@ -66,9 +73,10 @@ impl<'a> Run<'a> {
         self.starts[row * self.width] as usize
     }
 
+    /// That of a field, or what ends it if it is empty.
     #[inline]
-    pub fn first_byte(&self, row: usize) -> u8 {
-        self.text[self.start_of(row)]
+    pub fn first_byte(&self, row: usize, position: usize) -> u8 {
+        self.text[self.bounds(row, position).0]
     }
 
     #[inline]
@@ -77,7 +85,7 @@ impl<'a> Run<'a> {
         (self.starts[field] as usize, self.starts[field + 1] as usize - 1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn cell(&self, row: usize, position: usize) -> Cell<'a> {
         let (start, end) = self.bounds(row, position);
         match self.text[start..end].trim_ascii() {
@@ -86,33 +94,50 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// A cell's value if it is up to 18 digits with no leading zero. All lengths up to 16 take the same branches.
-    #[inline]
+    /// A cell's value if it is up to 18 digits with no leading zero.
+    #[inline(always)]
     pub fn integer(&self, row: usize, position: usize) -> Option<i64> {
         let (start, end) = self.bounds(row, position);
-        let end = end - usize::from(self.text[..end].last() == Some(&b'\r'));
-        let length = end - start;
-        let (words, _) = self.text[..end].last_chunk::<24>()?.as_chunks();
-        if !(1..=18).contains(&length) || (self.text[start] == b'0') & (length > 1) {
-            return None;
+        let text = &self.text[..end];
+        let text = text.strip_suffix(b"\r").unwrap_or(text);
+        match text.last_chunk() {
+            Some(window) => last_number(window, text.len() - start),
+            None => early_number(text, text.len() - start),
         }
-        let word = |number: usize| last_digits(words[2 - number], length.saturating_sub(8 * number).min(8));
-        let highest = if length > 16 { word(2)? } else { 0 };
-        Some((highest * 100_000_000 + word(1)?) * 100_000_000 + word(0)?)
     }
 }
 
-/// The number in the last `count` of eight `bytes`, if those are digits.
-#[inline]
-fn last_digits(bytes: [u8; 8], count: usize) -> Option<i64> {
+/// As [`last_number`], where `text` is shorter than a window.
+#[cold]
+fn early_number(text: &[u8], length: usize) -> Option<i64> {
+    let mut window = [0; WINDOW];
+    window[WINDOW - text.len()..].copy_from_slice(text);
+    last_number(&window, length)
+}
+
+/// The number in the last `length` bytes of a `window`. All lengths up to 16 take the same branches.
+#[inline(always)]
+fn last_number(window: &[u8; WINDOW], length: usize) -> Option<i64> {
     const ONES: u64 = u64::MAX / 255;
-    let wanted = !u64::MAX.unbounded_shr(8 * count as u32);
-    let digits = (u64::from_le_bytes(bytes) ^ (ONES * 0x30)) & wanted;
-    // A byte is a digit if neither it nor it plus 118 reaches 128. Then neighbours are joined into pairs, fours and eight.
-    let are_digits = (digits | digits.wrapping_add(ONES * 118)) & (ONES * 128) == 0;
-    let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
-    let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
-    are_digits.then_some((fours.wrapping_mul(10_000 << 32 | 1) >> 32) as i64)
+    const MASKS: [[u8; WINDOW]; 2] = [[0; WINDOW], [u8::MAX; WINDOW]];
+    if !(1..=18).contains(&length) {
+        return None;
+    }
+    let (words, _) = window.as_chunks();
+    let (masks, _) = MASKS.as_flattened()[length..length + WINDOW].as_chunks();
+    let mut strays = u64::from((window[WINDOW - length] == b'0') & (length > 1));
+    let mut eight_digits = |number: usize| {
+        let digits = (u64::from_le_bytes(words[number]) ^ (ONES * 0x30)) & u64::from_le_bytes(masks[number]);
+        // A byte is a digit if neither it nor it plus 118 reaches 128. Then neighbours are joined into pairs, fours and eight.
+        strays |= (digits | digits.wrapping_add(ONES * 118)) & (ONES * 128);
+        let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
+        let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
+        fours.wrapping_mul(10_000 << 32 | 1) >> 32
+    };
+    let highest = if length > 16 { eight_digits(0) } else { 0 };
+    let join = |high: u64, low: u64| high.wrapping_mul(100_000_000).wrapping_add(low);
+    let number = join(join(highest, eight_digits(1)), eight_digits(2));
+    (strays == 0).then_some(number as i64)
 }
 
 /// What 64 bytes have in them, with a bit for each.

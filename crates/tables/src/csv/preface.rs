@@ -136,7 +136,9 @@ fn title_lines(lines: &[&[u8]], delimiter: Option<u8>, syntax: &Syntax, reading:
         let cut = |line| Line::new(line, delimiter, syntax.quote);
         let names = cut(lines[header]);
         let is_title = |line: Line| {
-            line.fields[1..].iter().all(|field| field.is_empty()) && !line.starts_with_numbers(1)
+            line.fields[1..].iter().all(|field| field.is_empty())
+                && !line.starts_with_numbers(1)
+                && !line.has_all(reading.ids.iter().map(|id| id.name))
         };
         names.fields.len() > 1
             && names.has_all(reading.ids.iter().map(|id| id.name))
@@ -145,7 +147,8 @@ fn title_lines(lines: &[&[u8]], delimiter: Option<u8>, syntax: &Syntax, reading:
     let is_header = |&header: &usize| {
         let candidates =
             delimiter.map_or_else(|| delimiter::candidates(lines[header], syntax.quote), |it| vec![it]);
-        candidates.into_iter().any(|delimiter| is_title_above(header, delimiter))
+        // Between spaces, any sentence with the word `id` in it would be a header.
+        candidates.into_iter().any(|delimiter| delimiter != b' ' && is_title_above(header, delimiter))
     };
     (0..lines.len()).find(is_header).filter(|_| reading.text.header != Some(false)).unwrap_or(0)
 }

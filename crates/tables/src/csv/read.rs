@@ -175,15 +175,14 @@ impl Reader {
             dialect.header_mark.is_some_and(|mark| mark.may_end_in(last) || (0..shape.width).any(is_id_name))
         };
         let is_sure = |run: &Run, row| {
-            let first = run.first_byte(row);
+            let first = run.first_byte(row, 0);
             let may_be_remark = first.is_ascii_whitespace()
                 || first == BYTE_ORDER_MARK[0]
                 || Some(first) == dialect.syntax.comment;
             !may_be_remark
-                && match run.cell(row, first_id).text {
-                    [] => false,
-                    [b'0'..=b'9', ..] if !shape.integers.is_empty() => true,
-                    _ => !may_be_header(run, row),
+                && match run.first_byte(row, first_id) {
+                    b'0'..=b'9' if !shape.integers.is_empty() => true,
+                    _ => !run.cell(row, first_id).text.is_empty() && !may_be_header(run, row),
                 }
         };
         let mut rows = 0;

@@ -43,6 +43,28 @@ pub fn whole_float(text: &[u8]) -> Option<f64> {
     (float.fract() == 0.0 && !is_zero_padded(text.as_bytes()) && !has_fraction()).then_some(float)
 }
 
+/// The value of a number with no exponent and no leading zero, if it is so short that one division gives its nearest float.
+#[inline]
+pub fn short_float(text: &[u8]) -> Option<f64> {
+    const POWERS: [f64; decimal::FLOAT_DIGITS] =
+        [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14];
+    let digits = text.strip_prefix(b"-").unwrap_or(text);
+    if digits.len() > decimal::FLOAT_DIGITS || !digits.first()?.is_ascii_digit() || is_zero_padded(digits) {
+        return None;
+    }
+    let mut whole = 0;
+    let mut places = None;
+    for (at, &byte) in digits.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => whole = whole * 10 + i64::from(byte - b'0'),
+            b'.' if places.is_none() => places = Some(digits.len() - at - 1),
+            _ => return None,
+        }
+    }
+    let float = whole as f64 / POWERS[places.unwrap_or(0)];
+    Some(if digits.len() < text.len() { -float } else { float })
+}
+
 /// Whether the whole float `text` may be a thousand times as much, as `4.000` is in much of Europe.
 pub fn may_be_thousands(text: &[u8]) -> bool {
     unsigned(text).strip_suffix(b".000").is_some_and(|thousands| thousands.len() <= 3 && thousands != b"0")

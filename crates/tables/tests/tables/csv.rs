@@ -210,34 +210,3 @@ proptest! {
         let _ = rows(&told(edges(text).input(), &flags));
     }
 }
-
-/// Fields of every shape that the two ways of cutting rows might take differently.
-const FIELD: &str = "[1-9][0-9]{0,17}|[1-9][0-9]{0,9}|-?[0-9]{1,19}|[a-c]{0,3}|\"[a1,; ]{0,4}\"|[1 \t\"\\\\#:/.]{1,3}|src|\\\\N|\u{feff}7";
-
-proptest! {
-    /// Lines that end in CR alone are never cut many at a time.
-    #[test]
-    fn rows_that_are_cut_many_at_a_time_are_those_that_are_cut_one_by_one(
-        numbers in prop::collection::vec("[1-9][0-9]{0,17}", 120),
-        oddities in prop::collection::vec((0..120usize, FIELD), 0..4),
-        delimiter in "[,\t ]",
-        line_end in "\r?\n",
-        flags in "(--string-ids |--escape=\\\\ |--quote= |--comment=# |--null=1 |--header ){0,3}",
-    ) {
-        let mut fields = numbers;
-        oddities.into_iter().for_each(|(number, field)| fields[number] = field);
-        let read = |line_end: &str| {
-            let lines = fields.chunks(3).map(|row| row.join(&delimiter) + line_end);
-            let text = ["src", "dst", "id"].join(&delimiter) + line_end + &String::from_iter(lines);
-            let files = Files::new(&[("e", text.as_bytes()), ("v", text.as_bytes())]);
-            // A message starts with a path, and a field or a message may quote the end of a line.
-            let alike = |text: String| text.replace(&files.path(""), "").replace(line_end, "\n");
-            let place = |error: String| alike(error).split(':').next().map(str::to_owned);
-            let rows = rows(&told(files.input(), &flags)).map_err(|error| place(error.to_string()));
-            rows.map(|rows| Vec::from_iter(rows.into_iter().map(alike)))
-        };
-        // Before CR LF, an escape makes text of the CR alone.
-        prop_assume!(!(line_end.len() == 2 && fields.iter().any(|field| field.ends_with('\\'))));
-        prop_assert_eq!(read(&line_end), read("\r"));
-    }
-}

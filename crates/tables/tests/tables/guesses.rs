@@ -61,6 +61,7 @@ fn a_first_line_of_words_is_a_header_or_a_row_only_when_told() {
     assert_settled(files.input(), "--no-header", &["'payer' 'payee'", "'ann' 'bob'"]);
     assert_settled(files.input(), "--src=payee --dst=payer", &["'bob' 'ann'"]);
     assert_settled(edges("ann,bob,5\nbob,7,6").input(), "--no-header", &["'ann' 'bob'", "'bob' '7'"]);
+    assert_eq!(rows(&vertices("id\nann\nuser id\nbob").input()).unwrap(), ["'ann'", "'user id'", "'bob'"]);
     assert_eq!(rows(&told(edges("0,1\n5,6").input(), "--header")).unwrap(), ["5 6"]);
     assert_eq!(rows(&told(edges("9,1,2").input(), "--src=column2 --dst=column3")).unwrap(), ["1 2"]);
 }

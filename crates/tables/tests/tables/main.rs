@@ -7,6 +7,7 @@ mod forged_errors;
 mod guesses;
 mod parquet;
 mod parquet_types;
+mod runs;
 mod samples;
 mod versions;
 mod writers;
