@@ -38,6 +38,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Data**
 - [Reading input, and filters](input.md)
 - [A load never guesses](no-guesses.md)
+- [Reading text many rows at a time](reading-text.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Edge columns, and one change of the stored format](stored-rows.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)

@@ -5,6 +5,7 @@ mod decimals;
 mod folders;
 mod forged_errors;
 mod guesses;
+mod nulls;
 mod parquet;
 mod parquet_types;
 mod runs;
