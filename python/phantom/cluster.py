@@ -223,6 +223,7 @@ def local(
     *,
     dir: StrPath | None = None,
     machines: int | None = None,
+    racks: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
 ) -> LocalCluster:
@@ -232,7 +233,7 @@ def local(
     """
     folder = Path(dir or tempfile.mkdtemp(prefix="phantom-")).absolute()
     try:
-        Command()("up", dir=folder, nodes=nodes, machines=machines, threads=threads, memory=memory)
+        Command()("up", dir=folder, nodes=nodes, machines=machines, racks=racks, threads=threads, memory=memory)
     except BaseException:
         if dir is None:
             _stop_local(folder, True, os.getpid())

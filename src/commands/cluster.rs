@@ -21,7 +21,15 @@ pub async fn status(client: &Client, console: &Console) -> Result<()> {
 fn describe(status: &Status) -> String {
     let row = |process: &Process, state: ProcessState, detail: String| {
         let state = format!("{state:?}").to_lowercase();
-        [process.id.clone(), process.machine.clone(), state, process.pid.to_string(), detail]
+        let rack = process.rack.as_ref().map(|rack| format!(" in {rack}")).unwrap_or_default();
+        let spot = if process.spot { " (spot)" } else { "" };
+        [
+            process.id.clone(),
+            format!("{}{rack}{spot}", process.machine),
+            state,
+            process.pid.to_string(),
+            detail,
+        ]
     };
     let coordinators = status.coordinators.iter().map(|coordinator| {
         let role = if coordinator.leader { "leader" } else { "standby" };
@@ -43,6 +51,9 @@ fn describe(status: &Status) -> String {
     };
     let table = table(["ID", "MACHINE", "STATE", "PID", ""], coordinators.chain(nodes));
     let mut text = format!("{table}\n{up} of {} nodes are up, and {copies}.", status.nodes.len());
+    for rack in &status.racks_with_both_copies {
+        text += &format!("\nThe rack {rack} holds both copies of some data, which would be lost with it.");
+    }
     for node in &status.nodes {
         if let Some(why) = &node.slow {
             let state = if node.state == ProcessState::Down { "down" } else { "slow" };

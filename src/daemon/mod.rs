@@ -165,6 +165,12 @@ impl CommonFlags {
         self.advertise.clone().or(bound).unwrap_or_else(host::name)
     }
 
+    /// Several hosts may be given one `--machine` and the same `--dir`, and then have the same name by default.
+    fn spare_name(&self, process: &Process) -> Option<String> {
+        let place = phantom_runtime::checksum(format!("{} {}", host::name(), process.dir).as_bytes());
+        (self.name.is_none() && self.machine.is_some()).then(|| format!("{}-{:08x}", process.id, place))
+    }
+
     fn identify(&self, command: Vec<String>, url: String) -> Result<Process> {
         let dir = absolute(&self.dir)?;
         let machine = self.machine.clone().unwrap_or_else(host::name);

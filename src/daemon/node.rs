@@ -7,8 +7,10 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use clap::builder::NonEmptyStringValueParser;
 use clap::value_parser;
 use phantom_algorithms::Registry;
+use phantom_api::Process;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::version::BuildId;
 use phantom_runtime::{Workers, memory};
@@ -33,6 +35,12 @@ pub struct Args {
     /// The port from which clients download results [default: any]
     #[arg(long, value_name = "PORT", default_value_t = 0, hide_default_value = true)]
     http_port: u16,
+    /// The rack or zone of this machine; two copies never share one while two are up
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    rack: Option<String>,
+    /// This machine may be taken away at any time, with all of its kind; it computes, and keeps no copies
+    #[arg(long)]
+    spot: bool,
     /// Compute threads [default: one for each core]
     #[arg(long, value_name = "T", value_parser = value_parser!(u32).range(1..=1024))]
     threads: Option<u32>,
@@ -74,7 +82,8 @@ impl Args {
         let identity = identity(&process.id, &self.common.dir.join("data")).context(unusable.clone())?;
         let config = phantom_node::Config {
             address: address.owned_by(&identity),
-            process,
+            spare_name: self.common.spare_name(&process),
+            process: Process { rack: self.rack, spot: self.spot, ..process },
             coordinators: self.join,
             memory: Some(limit),
             routing: self.routing,

@@ -1,5 +1,6 @@
 //! What a local cluster is made of: `cluster.json`, and the flags that write it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::Path;
@@ -27,6 +28,9 @@ pub struct Shape {
     /// How many pretend machines to deal the nodes to [default: one each]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(1..))]
     pub machines: Option<u32>,
+    /// How many pretend racks to deal the machines to, in runs. A new number restarts the cluster
+    #[arg(long, value_name = "R", value_parser = value_parser!(u32).range(1..))]
+    pub racks: Option<u32>,
     /// Compute threads for each node [default: an equal share of the cores]
     #[arg(long, value_name = "T", value_parser = value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
@@ -62,6 +66,9 @@ pub struct Plan {
     pub coordinators: Vec<Ports>,
     /// Each node's machine.
     pub nodes: Vec<u32>,
+    /// Each machine's rack, if there are racks.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub racks: BTreeMap<u32, u32>,
     pub threads: Option<u32>,
     pub memory: Option<u64>,
     pub routing: Option<String>,
@@ -126,6 +133,7 @@ impl Plan {
             urls: Vec::new(),
             coordinators: vec![Ports::default()],
             nodes: Vec::new(),
+            racks: BTreeMap::new(),
             threads: None,
             memory: None,
             routing: None,
@@ -144,6 +152,7 @@ impl Plan {
 
         let added = plan.nodes.len() as u32..shape.nodes.unwrap_or(0);
         plan.nodes.extend(added.map(|node| shape.machines.map_or(node, |machines| node % machines)));
+        plan.deal_racks(shape.racks)?;
         plan.threads = shape.threads.or(plan.threads);
         plan.memory = shape.memory.or(plan.memory);
         // Earlier builds also had `combining`, which took the same routes as `grid`.
@@ -151,6 +160,22 @@ impl Plan {
         plan.routing = shape.routing.or(stored);
         plan.policy = shape.policy.or(plan.policy);
         Ok(plan)
+    }
+
+    /// Deals the machines that have no rack to the racks, in runs. A new number of racks deals all of them afresh.
+    fn deal_racks(&mut self, asked: Option<u32>) -> Result<()> {
+        let present = self.racks.values().max().map(|last| last + 1);
+        let Some(racks) = asked.or(present) else { return Ok(()) };
+        let mut machines = BTreeSet::from_iter(self.nodes.iter().copied());
+        let count = machines.len();
+        ensure!(racks as usize <= count, "{racks} racks need as many machines, and there are {count}");
+        if present != Some(racks) {
+            self.racks.clear();
+        }
+        machines.retain(|machine| !self.racks.contains_key(machine));
+        let count = machines.len() as u32;
+        self.racks.extend(machines.into_iter().zip((0..count).map(|place| place * racks / count)));
+        Ok(())
     }
 
     /// Gives each coordinator free ports. While any process runs it knows the old ones, so none may move.

@@ -68,7 +68,12 @@ impl Cluster {
         let old = Plan::read(dir)?;
         let had_one_machine = old.as_ref().is_some_and(Plan::has_one_machine);
         let old_sizes = old.as_ref().map(|old| (old.threads, old.memory));
+        let old_racks = Vec::from_iter(
+            old.iter().flat_map(|old| old.nodes.iter().map(|machine| old.racks.get(machine).copied())),
+        );
         let plan = Plan::new(old, shape)?;
+        let has_new_labels =
+            plan.nodes.iter().zip(old_racks).any(|(machine, old)| plan.racks.get(machine).copied() != old);
         limits::check(&plan)?;
         let urls = plan.etcd.join(", ");
         let is_up = plan.etcd.is_empty() || plan.etcd.iter().any(|url| accepts_connections(url));
@@ -88,8 +93,8 @@ impl Cluster {
         if !cluster.credentials().join(credentials::SECRET).exists() {
             credentials::create(&cluster.credentials(), &[])?;
         }
-        if had_one_machine && !cluster.plan.has_one_machine() {
-            // A running coordinator would go on keeping one copy.
+        if has_new_labels || (had_one_machine && !cluster.plan.has_one_machine()) {
+            // A running node would keep its old rack, and a running coordinator would go on keeping one copy.
             cluster.stop()?;
         }
         if !cluster.is_stopped() && old_sizes != Some((cluster.plan.threads, cluster.plan.memory)) {
@@ -149,6 +154,7 @@ impl Cluster {
             format!("--threads={}", plan.threads_each()),
             format!("--memory={}", plan.memory_each()),
         ];
+        flags.extend(plan.racks.get(&plan.nodes[number]).map(|rack| format!("--rack=rack-{rack}")));
         flags.extend(plan.coordinators.iter().map(|ports| format!("--join=127.0.0.1:{}", ports.nodes)));
         flags.extend(plan.routing.iter().map(|routing| format!("--routing={routing}")));
         flags.extend(

@@ -10,8 +10,12 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Every coordinator that has ever stood for leader.
     pub coordinators: Vec<CoordinatorStatus>,
-    /// How many shards and parts of outputs have fewer than two copies on machines that are up.
+    /// How many shards and parts of outputs have fewer than two copies on machines that are up, or have both in one
+    /// rack while two racks are up.
     pub under_replicated: u64,
+    /// The racks that hold both copies of something, which would be lost with them.
+    #[serde(default)]
+    pub racks_with_both_copies: Vec<String>,
     /// Rises with every new leader, and whenever a node that has been given work fails.
     pub epoch: u64,
     /// Names this leader's term, and no other of any cluster.

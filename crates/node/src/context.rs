@@ -27,6 +27,8 @@ use crate::running::{ComputingRuns, StoppedRuns};
 pub struct Config {
     /// What it says of itself.
     pub process: Process,
+    /// The name to join under if another host or folder has the first.
+    pub spare_name: Option<String>,
     /// Where other nodes reach it.
     pub address: Address,
     /// Every coordinator that might lead.

@@ -126,6 +126,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
     let stock = if is_disk_hung { Stock::default() } else { upkeep::stock(node).await };
     let hello = NodeHello {
         process: node.config.process.clone(),
+        spare_name: node.config.spare_name.clone(),
         address: node.config.address.clone(),
         memory: node.config.memory,
         threads: node.workers.threads(),

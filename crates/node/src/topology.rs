@@ -229,6 +229,7 @@ mod tests {
         }
 
         let config = Config {
+            spare_name: None,
             process: Default::default(),
             address: Address::new("127.0.0.1", 1),
             coordinators: Vec::new(),

@@ -27,6 +27,8 @@ pub enum Hello {
 pub struct NodeHello {
     /// What it says of itself.
     pub process: Process,
+    /// A name that also depends on its host and its whole path, if hosts that share a `--machine` may share the first.
+    pub spare_name: Option<String>,
     /// Where other nodes reach it.
     pub address: Address,
     /// Its memory limit.

@@ -202,6 +202,7 @@ impl World {
     ) -> Result<(Role, JoinHandle<phantom_api::Result<()>>)> {
         let config = phantom_node::Config {
             process: self.describe(id),
+            spare_name: None,
             address: Endpoint::address(id),
             coordinators: self.coordinators().map(Endpoint::address).collect(),
             memory: self.limits[id],

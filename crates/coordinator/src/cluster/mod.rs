@@ -171,6 +171,7 @@ impl Cluster {
             nodes: self.members.roster().statuses(),
             coordinators: self.coordinators.statuses(),
             under_replicated: self.replication.under_replicated(&self.members),
+            racks_with_both_copies: self.replication.racks_with_both_copies(&self.members),
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
             expected_finish: self.scheduler.seconds_left(self.view()).map(after),
@@ -235,7 +236,7 @@ impl Cluster {
             self.reviewed_at = now;
             self.members.probe_cuts(&mut self.cx);
             self.release_slow_nodes();
-            self.retire_dead_draining_nodes();
+            self.retire_departed_nodes();
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);

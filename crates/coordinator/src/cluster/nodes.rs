@@ -23,13 +23,14 @@ const LAYOUT_BYTES_A_SECOND: f64 = 100e6;
 impl Cluster {
     /// Opens a session, or turns it away.
     pub fn hello(&mut self, session: SessionId, hello: Hello) {
-        let hello = match hello {
+        let mut hello = match hello {
             Hello::Standby(process, address) => {
                 return self.coordinators.connect(session, process, address, &mut self.cx);
             }
             Hello::Node(hello) => hello,
         };
         self.coordinators.note_own_caller(&hello.process.id);
+        hello.process.id = self.members.name_for(&hello);
         self.tables.root.check_stamp_of(&hello);
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
@@ -151,7 +152,15 @@ impl Cluster {
 
     pub(super) fn update_ring(&mut self) {
         self.cx.wake_scheduler();
+        let had_one_rack = self.members.ring().racks() < 2;
         let change = self.members.update_ring();
+        if had_one_rack && self.members.ring().racks() >= 2 {
+            let members = &self.members;
+            let stores_in_one_rack = |attempt: &Attempt| {
+                attempt.pass().is_some() && !attempt.replicas.iter().all(|nodes| members.are_spread(nodes))
+            };
+            self.runs.invalidate_routes_where(stores_in_one_rack, &mut self.cx);
+        }
         if let RingChange::LostEngagedNodes(nodes) = &change {
             self.go_on_without(nodes);
         }
@@ -241,9 +250,9 @@ impl Cluster {
         }
     }
 
-    /// Ends the drain of a node that has died, once the others have made up for its copies.
-    pub(super) fn retire_dead_draining_nodes(&mut self) {
-        let dead = self.members.dead_draining_nodes();
+    /// Forgets a spot node that has gone, or one that has died during its drain, once no copy is missing.
+    pub(super) fn retire_departed_nodes(&mut self) {
+        let dead = self.members.departed_nodes();
         if !dead.is_empty()
             && self.members.doubt_about_catalogue().is_none()
             && self.replication.under_replicated(&self.members) == 0

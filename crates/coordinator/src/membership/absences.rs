@@ -122,12 +122,13 @@ impl Membership {
         (self.is_forming() && self.expects_nodes())
             || self.is_taking_over()
             || self.may_be_cut_off
-            || self.roster.iter().all(|(_, node)| node.is_unheard())
+            || self.roster.iter().all(|(_, node)| node.is_unheard() || node.is_spot())
     }
 
-    /// The nodes that were being drained, and have been down for too long to be expected back.
-    pub fn dead_draining_nodes(&self) -> Vec<NodeId> {
-        let down = self.roster.iter().filter(|(_, node)| node.record.draining && node.session.is_none());
+    /// The spot nodes and those that were being drained, if they have been down for too long to be expected back.
+    pub fn departed_nodes(&self) -> Vec<NodeId> {
+        let was_to_leave = |node: &Node| node.record.draining || node.is_spot();
+        let down = self.roster.iter().filter(|(_, node)| was_to_leave(node) && node.session.is_none());
         let dead = down
             .filter(|(_, node)| self.now >= node.failed_at.unwrap_or(self.took_over_at) + self.patience());
         dead.map(|(id, _)| id).collect()

@@ -139,6 +139,22 @@ impl Membership {
             .then(|| format!("too few machines are up: {up} of the {needed} that storing anything needs"))
     }
 
+    /// Whether copies on these nodes are enough: on as many machines as there must be, and in two racks if two are up.
+    pub fn are_spread(&self, nodes: &[NodeId]) -> bool {
+        self.roster.count_machines(nodes) >= self.copies
+            && self.roster.count_racks(nodes) >= self.copies.min(self.ring.racks())
+    }
+
+    /// The name under which a node joins. That is its spare one if it has joined so before, or if another host or
+    /// folder is up under the first.
+    pub fn name_for(&self, hello: &NodeHello) -> String {
+        let namesake =
+            self.roster.named(&hello.process.id).and_then(|id| self.roster.get(id)?.session.as_ref());
+        let is_taken = namesake.is_some_and(|other| other.spare_name != hello.spare_name);
+        let spare = hello.spare_name.as_ref().filter(|spare| is_taken || self.roster.named(spare).is_some());
+        spare.unwrap_or(&hello.process.id).clone()
+    }
+
     /// Why a node may not join the cluster `id`, if it may not.
     pub fn objection_to(&self, hello: &NodeHello, id: ClusterId) -> Option<String> {
         let NodeHello { process, address, cluster, epoch, .. } = hello;
@@ -166,11 +182,12 @@ impl Membership {
     pub fn silent_machine(&self, least: Duration) -> Option<BTreeSet<NodeId>> {
         let overdue = self.detector.overdue_nodes(least, self.now);
         let silent: BTreeSet<_> = overdue.filter(|&node| self.ring.contains(node)).collect();
-        if silent.is_empty() {
-            return None;
-        }
+        let machine = |node: &NodeId| &self.roster.process(*node).machine;
+        let first = machine(silent.first()?);
+        let is_one_machine =
+            self.ring.nodes().iter().all(|node| silent.contains(node) == (machine(node) == first));
         let left = self.roster.count_machines(self.ring.nodes().iter().filter(|node| !silent.contains(node)));
-        (left + 1 == self.ring.machines() && left >= self.copies).then_some(silent)
+        (is_one_machine && left >= self.copies).then_some(silent)
     }
 }
 
@@ -234,7 +251,12 @@ impl Membership {
 
     /// Welcomes a node to the cluster `id`.
     pub fn join(&mut self, session: SessionId, hello: &NodeHello, id: ClusterId, cx: &mut Context) -> NodeId {
-        info!(node = hello.process.id, machine = hello.process.machine, "a node has joined");
+        info!(
+            node = hello.process.id,
+            machine = hello.process.machine,
+            rack = hello.process.rack,
+            "a node has joined"
+        );
         let node = self.roster.connect(session, hello, self.now, cx);
         self.detector.watch(node);
         self.strangers.remove(&hello.process.machine);
@@ -242,7 +264,7 @@ impl Membership {
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);
         if !self.is_assembled {
-            let down = self.roster.iter().filter(|(_, node)| node.session.is_none());
+            let down = self.roster.iter().filter(|(_, node)| node.session.is_none() && !node.is_spot());
             let missing_machines: BTreeSet<_> = down.map(|(_, node)| node.machine()).collect();
             self.is_assembled = missing_machines.is_empty();
             self.paused_until = match missing_machines.len() {

@@ -49,6 +49,8 @@ pub(super) struct Node {
 pub(super) struct Session {
     pub id: SessionId,
     pub address: Address,
+    /// Tells it from another node that has the same name by default.
+    pub spare_name: Option<String>,
     /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
     /// As of its last heartbeat.
@@ -109,6 +111,7 @@ impl Node {
         self.session = Some(Session {
             id,
             address: hello.address.clone(),
+            spare_name: hello.spare_name.clone(),
             threads: hello.threads,
             free_space: None,
             withholds_since: hello.stock.is_withholding.then_some(now),
@@ -145,9 +148,13 @@ impl Node {
         self.disk == DiskState::Hung
     }
 
-    /// Whether this leader has yet to learn what is on its disk.
+    pub fn is_spot(&self) -> bool {
+        self.record.process.spot
+    }
+
+    /// Whether this leader has yet to learn what is on its disk. Nothing that is needed is on a spot machine's.
     pub fn is_unheard(&self) -> bool {
-        self.session.is_none() && self.failed_at.is_none()
+        self.session.is_none() && self.failed_at.is_none() && !self.is_spot()
     }
 
     pub fn is_engaged(&self) -> bool {

@@ -149,9 +149,23 @@ impl Roster {
         nodes.iter().filter_map(|node| self.nodes.get(node)?.address().cloned()).collect()
     }
 
-    /// On how many machines these nodes are.
+    /// On how many machines these nodes are. Spot machines do not count, because nothing may depend on them.
     pub fn count_machines<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
-        nodes.into_iter().map(|node| self.nodes[node].machine()).collect::<BTreeSet<_>>().len()
+        self.ordinary(nodes).map(|process| &process.machine).collect::<BTreeSet<_>>().len()
+    }
+
+    /// In how many racks those machines are. One that has no label is a rack of its own.
+    pub fn count_racks<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
+        let mut labels = BTreeMap::<&str, Option<&str>>::new();
+        for process in self.ordinary(nodes) {
+            let label = labels.entry(&process.machine).or_default();
+            *label = process.rack.as_deref().max(*label);
+        }
+        BTreeSet::from_iter(labels.into_iter().map(|(machine, label)| label.ok_or(machine))).len()
+    }
+
+    fn ordinary<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> impl Iterator<Item = &Process> {
+        nodes.into_iter().map(|&node| self.process(node)).filter(|process| !process.spot)
     }
 
     /// Sends an order to a node, if it is up.
@@ -194,7 +208,7 @@ impl Roster {
     }
 
     pub(super) fn ring_of(&self, nodes: impl Iterator<Item = NodeId>) -> Ring {
-        Ring::new(nodes.map(|id| (self.nodes[&id].machine(), self.nodes[&id].name(), id)))
+        Ring::new(nodes.map(|id| (id, self.process(id))))
     }
 
     /// Opens a node's session. A node keeps its id and its history for as long as it keeps its name.

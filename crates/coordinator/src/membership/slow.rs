@@ -109,7 +109,9 @@ impl Membership {
         });
         for (candidate, _) in slow {
             let rest = sound.iter().filter(|&id| *id != candidate && !shunned.contains(id));
-            if shunned.len() < sound.len() / ONE_IN && self.roster.count_machines(rest) >= self.copies {
+            let can_store = self.roster.count_machines(rest.clone()) >= self.copies
+                && self.roster.count_racks(rest) >= self.copies.min(self.roster.count_racks(sound));
+            if shunned.len() < sound.len() / ONE_IN && can_store {
                 shunned.insert(candidate);
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! The slowest node sets the pace of every superstep, so balance comes first: no node gets more than
 //! ⌈shards / nodes⌉. A dead node's shards have copies on only a few partners, which could not take them all.
-//! Each partner therefore passes one of its own shards to *that* shard's other holder, and so on along the
-//! ring: an augmenting path, as in bipartite matching. The work spreads and no shard crosses the network.
+//! Each partner therefore passes one of its own shards to *that* shard's other holder, and so on from partner
+//! to partner: an augmenting path, as in bipartite matching. The work spreads and no shard crosses the network.
 
 use std::collections::VecDeque;
 
@@ -20,7 +20,10 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     }
     // This is how the load dealt them out. Its census then holds for the new layout too, and `estimate` relies on that.
     let in_runs = assign_in_runs(shards, &ring.nodes);
-    if shards >= nodes && in_runs.iter().zip(held).all(|(node, holders)| holders.contains(node)) {
+    let is_held = in_runs.iter().zip(held).all(|(node, holders)| holders.contains(node));
+    // Spot nodes fetch whatever they are given. Matching would leave them scattered shards, with many cut edges.
+    let has_spot_nodes = ring.ordinary_nodes().len() < nodes;
+    if shards >= nodes && (is_held || has_spot_nodes) {
         return in_runs;
     }
     let mut matching = Matching { holders, assigned: vec![Vec::new(); nodes] };

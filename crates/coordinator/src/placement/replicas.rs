@@ -1,13 +1,19 @@
 //! Chooses where each shard's copies belong, moving as few as it can.
 
+use super::partners::Partners;
 use super::{ByShard, Ring};
 
-/// Gives each shard `copies` replicas on different machines, given the nodes that hold it now.
+/// Gives each shard `copies` replicas on different ordinary machines, given the nodes that hold it now. They are in
+/// different racks if the ring has two.
 ///
 /// The ring has at least `copies` machines, and `copies` is 1 or 2.
 pub fn replicas(held: &ByShard, ring: &Ring, copies: usize) -> ByShard {
-    let mut replicas =
-        Replicas { ring, positions: vec![Vec::new(); held.len()], load: vec![0; ring.nodes.len()] };
+    let mut replicas = Replicas {
+        ring,
+        partners: Partners::new(ring),
+        positions: vec![Vec::new(); held.len()],
+        load: vec![0; ring.ordinary_nodes().len()],
+    };
     replicas.keep(held, copies);
     replicas.fill(copies);
     replicas.rebalance();
@@ -20,9 +26,10 @@ pub fn replicas(held: &ByShard, ring: &Ring, copies: usize) -> ByShard {
 
 struct Replicas<'a> {
     ring: &'a Ring,
+    partners: Partners,
     /// By shard.
     positions: Vec<Vec<usize>>,
-    /// Copies by position.
+    /// Copies by position, for the ordinary nodes.
     load: Vec<usize>,
 }
 
@@ -32,16 +39,27 @@ impl Replicas<'_> {
         self.load[position] += 1;
     }
 
-    /// Leaves copies where they are. Shards with copies to spare choose last, and relieve the fullest nodes.
+    /// The position whose run of shards has this one.
+    fn home(&self, shard: usize) -> usize {
+        shard * self.load.len() / self.positions.len()
+    }
+
+    fn are_apart(&self, a: usize, b: usize) -> bool {
+        self.ring.are_apart(self.ring.machine_of[a], self.ring.machine_of[b])
+    }
+
+    /// Leaves copies where they are. Shards with copies to spare choose last, and relieve the fullest nodes. Of copies
+    /// that share a rack one must go, and the one at home stays, so that the nodes keep their runs.
     fn keep(&mut self, held: &ByShard, copies: usize) {
         let mut shards: Vec<_> = held.iter().map(|nodes| self.ring.positions_of(nodes)).enumerate().collect();
         shards.sort_by_key(|(_, positions)| positions.len());
         for (shard, mut positions) in shards {
-            positions.sort_by_key(|&position| self.load[position]);
+            positions.retain(|&position| position < self.load.len());
+            let share_a_rack = positions.iter().all(|&position| !self.are_apart(position, positions[0]));
+            positions.sort_by_key(|&it| (share_a_rack && it != self.home(shard), self.load[it]));
             for position in positions {
-                let machine = |position: usize| self.ring.machine_of[position];
                 let kept = &self.positions[shard];
-                if kept.len() < copies && kept.iter().all(|&other| machine(other) != machine(position)) {
+                if kept.len() < copies && kept.iter().all(|&other| self.are_apart(other, position)) {
                     self.add(shard, position);
                 }
             }
@@ -51,12 +69,12 @@ impl Replicas<'_> {
     /// Deals out first copies in runs, because shards with neighbouring numbers have many edges between them. Then gives
     /// each shard that lacks a second one to an idle partner.
     ///
-    /// Half of a run prefers the machine behind and half the one ahead. A load then sends its second copies over two
+    /// Half of a run prefers the partner behind and half the one ahead. A load then sends its second copies over two
     /// links, and no more pairs of machines share a shard than with one.
     fn fill(&mut self, copies: usize) {
         for shard in 0..self.positions.len() {
             if self.positions[shard].is_empty() {
-                self.add(shard, shard * self.load.len() / self.positions.len());
+                self.add(shard, self.home(shard));
             }
         }
         // The runs take turns, or the first would use up the room of partners that they share with the next.
@@ -65,7 +83,9 @@ impl Replicas<'_> {
         shards.sort_by_key(|shard| shard % run);
         for shard in shards {
             if self.positions[shard].len() < copies {
-                let mut partners = Vec::from_iter(self.ring.partners(self.positions[shard][0]));
+                let machines = self.partners.of(self.ring.machine_of[self.positions[shard][0]]).iter();
+                let mut partners =
+                    Vec::from_iter(machines.flat_map(|&it| self.ring.machines[it].positions.clone()));
                 if shard % run < run / 2 {
                     partners.reverse();
                 }
@@ -75,7 +95,7 @@ impl Replicas<'_> {
         }
     }
 
-    /// Brings each node with under half its share, a new or a wiped one, level with its neighbours.
+    /// Brings each node with under half its share, a new or a wiped one, level with the others.
     fn rebalance(&mut self) {
         let share = self.load.iter().sum::<usize>() / self.load.len();
         let newcomers: Vec<_> =
@@ -92,6 +112,7 @@ impl Replicas<'_> {
 
     /// Of the copies that could move to `position`, one on the fullest node, if moving it evens the load.
     fn copy_to_take(&self, position: usize) -> Option<(usize, usize)> {
+        let machine_of = &self.ring.machine_of;
         let copies = self.positions.iter().enumerate();
         copies
             .flat_map(|(shard, positions)| (0..positions.len()).map(move |copy| (shard, copy)))
@@ -99,7 +120,7 @@ impl Replicas<'_> {
             .filter(|&(shard, copy)| {
                 self.positions[shard]
                     .get(1 - copy)
-                    .is_none_or(|&other| self.ring.are_partners(position, other))
+                    .is_none_or(|&other| self.partners.are(machine_of[position], machine_of[other]))
             })
             .max_by_key(|&(shard, copy)| self.load[self.positions[shard][copy]])
     }

@@ -228,6 +228,10 @@ impl Inventory {
         self.unsettled.iter().map(|object| (*object, &self.entries[object]))
     }
 
+    pub fn first_settled(&self) -> Option<&Entry> {
+        self.entries.iter().find(|(object, _)| !self.unsettled.contains(object)).map(|(_, entry)| entry)
+    }
+
     /// The first unsettled object, or the first `after` another.
     pub fn next_unsettled(&self, after: Option<Object>) -> Option<Object> {
         self.unsettled

@@ -149,7 +149,7 @@ impl Replication {
         self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
     }
 
-    /// How many shards of snapshots and outputs are on too few machines.
+    /// How many shards of snapshots and outputs are on too few machines, or in one rack while two are up.
     pub fn under_replicated(&self, members: &Membership) -> u64 {
         let mut survey = Survey::default();
         let durable = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
@@ -219,7 +219,7 @@ impl Replication {
         self.unlisted.update(node, objects.iter().map(|&object| (object, stock.shards_of(object))).collect());
     }
 
-    /// Where a snapshot's shards belong. A ring with too few machines, which must not be empty, has one copy of each.
+    /// Where a snapshot's shards belong. A ring with too few machines, which must have one, has one copy of each.
     pub fn replicas(&mut self, snapshot: RunId, members: &Membership) -> Arc<ByShard> {
         if let Some(known) =
             self.previews.get(&snapshot).or_else(|| self.snapshots[&snapshot].replicas.as_ref())

@@ -13,7 +13,7 @@ use phantom_transport::Address;
 use super::arrangement::{Arrangement, ArrangementId};
 use super::inventory::Entry;
 use crate::ids::NodeId;
-use crate::membership::{Membership, Roster};
+use crate::membership::Membership;
 use crate::placement::ByShard;
 
 /// These bound how stale a task can grow while it is carried out.
@@ -36,7 +36,8 @@ fn is_body(object: Object) -> bool {
 
 /// A shard's replicas, with a shunned node that has a `whole` copy in place of one that would have to fetch it. That
 /// copy is as safe as any, and moving all of a slow machine's would load the others when they are already short of one.
-fn keeping_slow_copies(replicas: &[NodeId], whole: &[NodeId], roster: &Roster) -> Vec<NodeId> {
+fn keeping_slow_copies(replicas: &[NodeId], whole: &[NodeId], members: &Membership) -> Vec<NodeId> {
+    let roster = members.roster();
     let mut replicas = replicas.to_vec();
     for &slow in whole.iter().filter(|&&node| roster.is_shunned(node)) {
         let with_it_at = |position: usize| {
@@ -45,9 +46,7 @@ fn keeping_slow_copies(replicas: &[NodeId], whole: &[NodeId], roster: &Roster) -
             changed
         };
         let lacking = (0..replicas.len()).filter(|&position| !whole.contains(&replicas[position]));
-        if let Some(changed) =
-            lacking.map(with_it_at).find(|nodes| roster.count_machines(nodes) == nodes.len())
-        {
+        if let Some(changed) = lacking.map(with_it_at).find(|nodes| members.are_spread(nodes)) {
             replicas = changed;
         }
     }
@@ -205,7 +204,7 @@ fn find_remedies(
     for (shard, replicas) in replicas.iter().enumerate() {
         let pieces = arrangement.pieces[shard];
         let remedy = |node, action, holders| Remedy { node, action, shard: shard as u32, pieces, holders };
-        let replicas = &keeping_slow_copies(replicas, &whole[shard], roster);
+        let replicas = &keeping_slow_copies(replicas, &whole[shard], members);
         let lacking: Vec<_> = replicas.iter().copied().filter(|node| !whole[shard].contains(node)).collect();
         is_settled &= lacking.is_empty() && present[shard].len() == replicas.len();
         if lacking.is_empty() && has_enough_machines {

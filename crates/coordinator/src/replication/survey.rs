@@ -42,18 +42,37 @@ impl Survey {
         let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
         let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
-        let counted = holders.filter(|&node| roster.contains(node) && !roster.is_hung(node));
+        let counted = holders
+            .filter(|&node| roster.contains(node) && !roster.is_hung(node) && !roster.process(node).spot);
         let machines: BTreeSet<_> = counted.map(|node| &roster.process(node).machine).collect();
         machines.into_iter().cloned().collect()
     }
 
-    /// How many of an object's shards are on too few machines whose disks answer.
+    /// How many of an object's shards are on too few machines, or in too few racks, whose disks answer.
     pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
         let roster = members.roster();
-        let is_short = |nodes: &&Vec<_>| {
-            roster.count_machines(nodes.iter().filter(|&&node| !roster.is_hung(node))) < members.copies()
+        let is_short = |nodes: &Vec<_>| {
+            !members.are_spread(&Vec::from_iter(nodes.iter().copied().filter(|&node| !roster.is_hung(node))))
         };
-        let count = || entry.arrangement.whole().iter().filter(is_short).count();
+        let count = || entry.arrangement.whole().into_iter().filter(is_short).count();
         *self.short_shards.entry(entry.arrangement.id()).or_insert_with(count)
+    }
+}
+
+impl Replication {
+    /// The racks that have both copies of some shard of a snapshot, an output or a checkpoint.
+    pub fn racks_with_both_copies(&self, members: &Membership) -> Vec<String> {
+        let roster = members.roster();
+        let mut arrangements = BTreeMap::new();
+        // While there is one rack, such copies are where they belong. Any settled object then stands for all.
+        let settled = self.inventory.first_settled().filter(|_| members.ring().racks() < 2);
+        for entry in self.inventory.unsettled().map(|(_, entry)| entry).chain(settled) {
+            arrangements.insert(entry.arrangement.id(), &entry.arrangement);
+        }
+        let shards = arrangements.into_values().flat_map(|arrangement| arrangement.whole());
+        let confined =
+            shards.filter(|nodes| roster.count_racks(nodes) == 1 && roster.count_machines(nodes) > 1);
+        let racks = confined.filter_map(|nodes| roster.process(nodes[0]).rack.as_ref());
+        BTreeSet::from_iter(racks).into_iter().cloned().collect()
     }
 }

@@ -104,7 +104,7 @@ impl Unlisted {
     }
 }
 
-/// Who should fetch a shard of which nodes have so many pieces, if it is on too few machines and the ring has another.
+/// Who should fetch a shard of which nodes have so many pieces, if its copies are too few or too close and the ring can help.
 fn mend(
     object: Object,
     shard: u32,
@@ -116,17 +116,19 @@ fn mend(
     let kept = copies
         .iter()
         .filter(|&&(node, own)| own == pieces && !roster.is_draining(node) && !roster.is_hung(node));
-    let machines: BTreeSet<_> = kept.map(|&(node, _)| &roster.process(node).machine).collect();
-    if machines.len() >= members.copies() {
+    let kept = Vec::from_iter(kept.map(|&(node, _)| node));
+    if members.are_spread(&kept) {
         return None;
     }
     // A damaged copy is made whole where it is. New copies are spread over the ring by their shards' numbers.
     let holders: Vec<_> = copies.iter().map(|&(node, _)| node).collect();
-    let ring = members.ring().nodes();
+    let ring = members.ring().ordinary_nodes();
     let in_turn = ring.iter().cycle().skip(shard as usize % ring.len().max(1)).take(ring.len());
-    let mut candidates = holders.iter().filter(|&&node| members.ring().contains(node)).chain(in_turn);
-    let &node = candidates
-        .find(|&&node| !roster.is_draining(node) && !machines.contains(&roster.process(node).machine))?;
+    let mut candidates = holders.iter().filter(|&node| ring.contains(node)).chain(in_turn);
+    let helps = |node: NodeId| {
+        roster.count_machines(&kept) == 0 || members.are_spread(&[&kept[..], &[node]].concat())
+    };
+    let &node = candidates.find(|&&node| !roster.is_draining(node) && helps(node))?;
     let sources: Vec<_> = holders.iter().copied().filter(|&other| other != node).collect();
     Some((node, Want { object, shard, pieces, holders: roster.addresses(&sources) }))
 }

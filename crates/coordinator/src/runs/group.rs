@@ -81,16 +81,19 @@ impl Group {
         members: &Membership,
     ) -> Vec<Route> {
         let roster = members.roster();
+        let rack = |node: NodeId| roster.contains(node).then(|| &roster.process(node).rack);
         let route = |&shard: &u32| {
             let mut sources = Vec::new();
             // The replicas are sources too: once they have a shard, the nodes that hold it now may drop it.
             for holders in inputs.iter().chain([replicas]) {
-                // The first source is asked first. It should be well, and each holder should be first equally often.
+                // The first source is asked first. It should be well and near, and each holder should be first equally often.
                 let mut holders = holders[shard as usize].clone();
                 if shard % 2 == 1 {
                     holders.reverse();
                 }
-                holders.sort_by_key(|&node| !members.ring().contains(node));
+                holders.sort_by_key(|&node| {
+                    (!members.ring().contains(node), rack(node) != rack(self.nodes[rank]))
+                });
                 holders.retain(|node| !sources.contains(node));
                 sources.extend(holders);
             }

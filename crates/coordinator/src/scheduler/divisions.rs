@@ -55,29 +55,20 @@ impl Divider<'_> {
         let ring = self.view.members.ring();
         let mut counts = Vec::new();
         let mut size = 1;
-        while ring.machines() / size >= 2 {
-            counts.push(ring.machines() / size);
+        while ring.computing_machines() / size >= 2 {
+            counts.push(ring.computing_machines() / size);
             size += (size / 4).max(1);
         }
         counts.dedup();
         counts.into_iter().map(|count| self.split(ring.nodes(), count)).collect()
     }
 
-    /// Cuts nodes into so many runs of about equal length. A machine's stay together, if there are enough machines.
+    /// Cuts nodes into so many runs, none of which has more nodes than the snapshot has shards.
     pub fn split(self, nodes: &[NodeId], count: usize) -> Division {
-        let machine = |node: &NodeId| &self.view.members.roster().process(*node).machine;
-        let mut units: Vec<_> = nodes.chunk_by(|a, b| machine(a) == machine(b)).collect();
-        if units.len() < count {
-            units = nodes.chunks(1).collect();
-        }
         let shards = self.view.tables.snapshots[self.snapshot].shape.shards.len();
-        let run = |number: usize| {
-            let mut members =
-                units[number * units.len() / count..(number + 1) * units.len() / count].concat();
-            members.truncate(shards);
-            members
-        };
-        (0..count).map(run).collect()
+        let mut division = self.view.members.ring().cut(nodes, count);
+        division.iter_mut().for_each(|members| members.truncate(shards));
+        division
     }
 
     /// Whether a group on just these nodes is formed or being formed.

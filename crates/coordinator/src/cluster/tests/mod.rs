@@ -35,6 +35,7 @@ mod outages;
 mod pieces;
 mod pretended;
 mod quotas;
+mod racks;
 mod repair;
 mod runs;
 mod set_aside;
@@ -149,6 +150,10 @@ struct Rig {
     loads: BTreeMap<RunId, BTreeMap<usize, Load>>,
     /// How many cores each node has.
     cores: Vec<usize>,
+    /// The rack that each node names when it next starts.
+    racks: Vec<usize>,
+    /// The nodes that say then that they are on spot machines.
+    spots: Range<usize>,
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
     /// The nodes whose disks hang.
@@ -198,6 +203,8 @@ impl Rig {
             link_speed: None,
             loads: BTreeMap::new(),
             cores: vec![8; nodes],
+            racks: Vec::new(),
+            spots: 0..0,
             silent: 0..0,
             hung: 0..0,
             sums: BTreeMap::new(),

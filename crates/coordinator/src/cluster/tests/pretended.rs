@@ -128,6 +128,8 @@ impl Rig {
         let process = Process {
             id: format!("n{node}"),
             machine: format!("m{node}"),
+            rack: self.racks.get(node).map(|rack| format!("r{rack}")),
+            spot: self.spots.contains(&node),
             url: format!("url{node}"),
             ..Process::default()
         };
@@ -135,6 +137,7 @@ impl Rig {
         let stock = self.stock(node);
         NodeHello {
             process,
+            spare_name: None,
             address,
             memory: self.memory,
             threads: 8,

@@ -1,14 +1,19 @@
 //! Replicas and assignments are spread over machines, and move little when the nodes change.
 
-use std::collections::BTreeSet;
+mod racks;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use phantom_api::Process;
 
 use super::*;
 
 /// Node `i` is on machine `i % machines`.
 fn ring(nodes: impl IntoIterator<Item = usize>, machines: usize) -> Ring {
-    let named: Vec<_> =
-        nodes.into_iter().map(|i| (format!("m{}", i % machines), format!("n{i}"), i)).collect();
-    Ring::new(named.iter().map(|(machine, name, i)| (machine.as_str(), name.as_str(), NodeId(*i))))
+    let process =
+        |i| Process { id: format!("n{i}"), machine: format!("m{}", i % machines), ..Process::default() };
+    let processes = Vec::from_iter(nodes.into_iter().map(|i| (NodeId(i), process(i))));
+    Ring::new(processes.iter().map(|(node, process)| (*node, process)))
 }
 
 fn fresh(nodes: usize, machines: usize) -> ByShard {
@@ -52,12 +57,12 @@ fn a_machine_shares_copies_with_at_most_four_others() {
 }
 
 #[test]
-fn a_machine_sends_half_of_its_second_copies_to_each_neighbour() {
+fn a_machine_sends_half_of_its_second_copies_to_each_of_two_partners() {
     let mut links = BTreeMap::new();
     for replicas in fresh(16, 16) {
-        *links.entry((replicas[0].0, (16 + replicas[1].0 - replicas[0].0) % 16)).or_insert(0) += 1;
+        *links.entry((replicas[0].0, replicas[1].0)).or_insert(0) += 1;
     }
-    assert!(links.iter().all(|(&(_, step), &shards)| [1, 15].contains(&step) && shards == 4), "{links:?}");
+    assert!(links.values().all(|&shards| shards == 4), "{links:?}");
 }
 
 #[test]
