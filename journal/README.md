@@ -48,7 +48,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Sessions, epochs, and no recovery code](recovery.md)
 - [A job is committed when it ends](early-commits.md)
 - [Pieces that are added up once, and passes that move](pieces-and-moves.md)
-- [Where copies go](placement-of-copies.md), and [spread or spare](spread-or-spare.md)
+- [Where copies go](placement-of-copies.md), [racks](racks.md), and [spread or spare](spread-or-spare.md)
 - [The catalogue](catalogue.md)
 - [Reading the recovery code against its promises](review-of-recovery.md)
 - [A catalogue that has gone back, or was never written](old-catalogue.md)

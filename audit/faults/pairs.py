@@ -10,9 +10,11 @@ from .processes import killed
 
 @contextmanager
 def kill_and_cut(target: Target):
-    """One machine's nodes are dead, and one other machine cannot call a neighbour that shares its shards."""
+    """One machine's nodes are dead, and one other machine cannot call a partner that shares its shards."""
     machines = target.cluster.machines
-    partner = machines[(machines.index(target.machine) + 1) % len(machines)]
+    half = (len(machines) + 1) // 2
+    place = machines.index(target.machine)
+    partner = machines[place - half if place >= half else min(place + half, len(machines) - 1)]
     caller = target.random.choice([machine for machine in target.rest if machine is not partner])
     ports = ", ".join(str(node.ports[0]) for node in partner.nodes)
     with network.filtered(partner.name, [caller.address], f"tcp dport {{ {ports} }} drop"):

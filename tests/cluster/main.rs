@@ -21,6 +21,7 @@ mod large_values;
 mod lifted;
 mod memory;
 mod privacy;
+mod racks;
 mod repeats;
 mod rows;
 mod samples;

@@ -18,6 +18,9 @@ pub struct Process {
     pub id: String,
     /// Its failure domain.
     pub machine: String,
+    /// The rack of that machine, if it has one.
+    #[serde(default)]
+    pub rack: Option<String>,
     /// `up` when it is serving.
     pub state: String,
     /// Why work is being kept from a node.

@@ -36,7 +36,7 @@ pub enum LinkFault {
     NoDescriptors,
     /// The same, but it has only its connections for calls, and those are fresh enough to be used again.
     NoDescriptorsForWork,
-    /// Of two coordinators, the one that has led cannot reach the first or its neighbour in the ring.
+    /// Of two coordinators, the one that has led cannot reach the first or its partner.
     LeaderCutFromPartners,
     /// That coordinator reaches nothing but the catalogue.
     LeaderCutFromAll,
@@ -121,7 +121,7 @@ impl Adversary for BadLink {
                 network.exhausted = pair.map(|(first, _)| first).collect();
             }
             LinkFault::LeaderCutFromPartners => {
-                network.cuts = cuts_from(vec![self.first, (self.first + 1) % world.shape.nodes]);
+                network.cuts = cuts_from(vec![self.first, (self.first + 2) % world.shape.nodes]);
             }
             LinkFault::LeaderCutFromAll => network.cuts = cuts_from(world.hosts().collect()),
         }

@@ -27,8 +27,9 @@ impl Partners {
             let others = (1..count).map(|step| circle[(place + step) % count]);
             let apart = others.filter(|&other| ring.are_apart(machine, other));
             let is_neighbour_by_name = |&other: &usize| {
-                let distance = machine.abs_diff(other);
-                is_unlabelled(machine) && is_unlabelled(other) && distance.min(count - distance) == 1
+                // Among so few, the first and the last could be partners only by having more copies than the others.
+                let are_ends = count <= 4 && machine.abs_diff(other) == count - 1;
+                is_unlabelled(machine) && is_unlabelled(other) && (machine.abs_diff(other) == 1 || are_ends)
             };
             of_machine[machine] = nearest(apart.clone().filter(|other| !is_neighbour_by_name(other)));
             if of_machine[machine].is_empty() {

@@ -63,6 +63,9 @@ impl Replicas<'_> {
                     self.add(shard, position);
                 }
             }
+            // Work that needs no layout is done at each shard's first replica.
+            let home = self.home(shard);
+            self.positions[shard].sort_by_key(|&position| position != home);
         }
     }
 
@@ -80,13 +83,15 @@ impl Replicas<'_> {
         // The runs take turns, or the first would use up the room of partners that they share with the next.
         let run = self.positions.len().div_ceil(self.load.len());
         let mut shards = Vec::from_iter(0..self.positions.len());
-        shards.sort_by_key(|shard| shard % run);
+        let (count, nodes) = (shards.len(), self.load.len());
+        let place_in_run = |shard: usize| shard * nodes % count / nodes;
+        shards.sort_by_key(|&shard| place_in_run(shard));
         for shard in shards {
             if self.positions[shard].len() < copies {
                 let machines = self.partners.of(self.ring.machine_of[self.positions[shard][0]]).iter();
                 let mut partners =
                     Vec::from_iter(machines.flat_map(|&it| self.ring.machines[it].positions.clone()));
-                if shard % run < run / 2 {
+                if place_in_run(shard) < run / 2 {
                     partners.reverse();
                 }
                 let idlest = partners.into_iter().min_by_key(|&position| self.load[position]);

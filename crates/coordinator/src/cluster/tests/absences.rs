@@ -16,11 +16,12 @@ fn a_new_leader_calls_nothing_lost_while_nodes_may_still_follow_the_last() {
     for early in 0..3 {
         let mut rig = one_job_done(4);
         rig.change_leader();
-        (0..early).for_each(|node| rig.start(node));
+        let (first, rest) = PARTNERS_FIRST.split_at(early);
+        first.iter().for_each(|&node| rig.start(node));
         rig.wait(20);
         assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, ErrorKind::Unavailable);
         assert_eq!((rig.job(1).error, rig.cluster.graphs()[0].lost), (None, false));
-        (early..4).for_each(|node| rig.start(node));
+        rest.iter().for_each(|&node| rig.start(node));
         rig.cluster.manifest(JobId(1), &[], &[]).unwrap();
     }
 }
@@ -29,7 +30,7 @@ fn a_new_leader_calls_nothing_lost_while_nodes_may_still_follow_the_last() {
 fn a_new_leader_tells_of_a_loss_in_the_end() {
     let mut rig = one_job_done(4);
     rig.change_leader();
-    (0..2).for_each(|node| rig.start(node));
+    PARTNERS_FIRST[..2].iter().for_each(|&node| rig.start(node));
     rig.wait(70);
     assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, ErrorKind::Lost);
 }
@@ -97,7 +98,7 @@ fn the_drain_of_a_node_that_dies_ends_once_its_copies_are_rebuilt() {
 fn a_draining_node_that_dies_with_the_last_copy_of_something_is_not_forgotten() {
     let mut rig = one_job_done(4);
     rig.act(|cluster| cluster.drain("n3")).unwrap();
-    (2..4).for_each(|node| rig.kill(node));
+    PARTNERS_FIRST[2..].iter().for_each(|&node| rig.kill(node));
     rig.wait(200);
     assert_eq!(rig.cluster.status().nodes.len(), 4);
 }
@@ -124,7 +125,7 @@ fn the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_bu
         let standby = SessionId(1000);
         let process = Process { id: "standby".into(), ..Process::default() };
         rig.act(|cluster| cluster.hello(standby, Hello::Standby(process, "standby:1".into())));
-        dead.for_each(|node| rig.kill(node));
+        PARTNERS_FIRST[dead].iter().for_each(|&node| rig.kill(node));
         (0..30).any(|_| {
             let report = Report::Callers(callers.iter().map(|&name| name.into()).collect());
             rig.act(|cluster| cluster.hear(standby, report));
@@ -148,11 +149,13 @@ fn a_leader_that_hears_no_standby_offers_the_lead_for_a_shard_and_its_successor_
         let process = Process { id: "standby".into(), ..Process::default() };
         rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
         rig.act(|cluster| cluster.goodbye(SessionId(1000)));
-        (0..dead).for_each(|node| rig.kill(node));
+        // The first two are partners.
+        let (dead, alive) = [0, 2, 1, 3, 4].split_at(dead);
+        dead.iter().for_each(|&node| rig.kill(node));
         rig.wait(20);
         assert_eq!(rig.cluster.should_offer_lead(), offers);
         rig.change_leader();
-        (dead..5).for_each(|node| rig.start(node));
+        alive.iter().for_each(|&node| rig.start(node));
         rig.wait(100);
         assert_eq!(rig.cluster.should_offer_lead(), successor_offers);
     }

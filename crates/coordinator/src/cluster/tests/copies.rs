@@ -169,10 +169,10 @@ fn a_drained_node_leaves_only_once_its_copies_are_elsewhere() {
 fn a_node_that_is_down_is_forgotten_only_once_its_copies_are_rebuilt() {
     let mut rig = one_job_done(4);
     rig.kill(0);
-    rig.kill(1);
+    rig.kill(2);
     rig.wait(1);
     assert_eq!(rig.act(|cluster| cluster.drain("n0")).unwrap_err().kind, api::ErrorKind::Refused);
-    rig.start(1);
+    rig.start(2);
     rig.wait(30);
     rig.act(|cluster| cluster.drain("n0")).unwrap();
     assert_two_copies(&rig, 1..4);
@@ -181,7 +181,7 @@ fn a_node_that_is_down_is_forgotten_only_once_its_copies_are_rebuilt() {
 #[test]
 fn when_both_holders_are_wiped_the_loss_is_told_and_a_reload_allows_a_rerun() {
     let mut rig = one_job_done(4);
-    for node in [0, 1] {
+    for node in [0, 2] {
         rig.kill(node);
         rig.disks[node].clear();
         rig.start(node);

@@ -8,7 +8,7 @@ use super::*;
 fn snapshot_lost() -> Rig {
     let mut rig = Rig::new(4, None);
     rig.kill(0);
-    rig.kill(1);
+    rig.kill(2);
     rig.wait(10);
     assert!(rig.cluster.graphs()[0].lost);
     rig
@@ -29,7 +29,7 @@ fn a_snapshot_that_comes_back_during_the_load_of_its_replacement_stays() {
     rig.loads_hang = true;
     rig.begin(&request).unwrap();
     rig.start(0);
-    rig.start(1);
+    rig.start(2);
     rig.loads_hang = false;
     rig.kill(3);
     rig.wait(1);

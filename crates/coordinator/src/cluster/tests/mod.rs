@@ -79,6 +79,9 @@ use crate::source::Request;
 /// For each shard of each object, a bit for each piece.
 type Disk = BTreeMap<(Object, u32), u32>;
 
+/// Of four machines, the first two here share half of the shards, and the others the rest.
+const PARTNERS_FIRST: [usize; 4] = [0, 2, 1, 3];
+
 /// What every pretended node says that it fetched to build a layout.
 const FETCHED_BYTES: u64 = 1000;
 

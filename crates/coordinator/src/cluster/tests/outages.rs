@@ -118,6 +118,9 @@ fn no_drain_ends_on_the_strength_of_copies_on_disks_that_hang() {
 #[test]
 fn jobs_wait_for_both_holders_while_those_call_with_disks_that_hang_and_fail_once_they_have_gone() {
     let mut rig = one_job_done(6);
+    // The first two become partners.
+    rig.label(&[0, 1, 0, 1, 0, 1]);
+    rig.wait(10);
     rig.hang(0..2);
     let dependent = json!({"name": "inner", "algorithm": "cc", "uses": {"c": 1}, "where": "c.core > 1"});
     rig.submit(vec![lone(0, "a"), dependent]);
