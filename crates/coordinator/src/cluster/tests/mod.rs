@@ -160,7 +160,7 @@ struct Rig {
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
     /// The nodes whose disks hang.
-    hung: Range<usize>,
+    hung: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
     passes: BTreeMap<RunId, BTreeMap<usize, Pass>>,
     /// The sums that nodes are working on, with each member's order.
@@ -209,7 +209,7 @@ impl Rig {
             racks: Vec::new(),
             spots: 0..0,
             silent: 0..0,
-            hung: 0..0,
+            hung: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),

@@ -10,7 +10,8 @@ const FULL: &str = "the disk is full";
 
 impl Rig {
     /// These disks stall together, and then hang.
-    fn hang(&mut self, nodes: Range<usize>) {
+    fn hang(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let nodes = Vec::from_iter(nodes);
         for node in nodes.clone() {
             self.tell(node, Report::Heartbeat(Vitals { disk: DiskState::Stalling, ..self.vitals(node) }));
         }
@@ -73,7 +74,7 @@ fn while_most_disks_hang_their_copies_do_not_count_and_jobs_wait() {
     let copies = BTreeMap::from_iter(rig.disks.iter().flatten());
     assert_eq!(rig.disks[2].len(), copies.len(), "the sound disk has saved all that could be read");
 
-    rig.hung = 0..0;
+    rig.hung.clear();
     rig.wait(10);
     rig.finish();
     assert_eq!((rig.job(2).state, rig.under_replicated()), (JobState::Done, 0));
@@ -118,15 +119,15 @@ fn no_drain_ends_on_the_strength_of_copies_on_disks_that_hang() {
 #[test]
 fn jobs_wait_for_both_holders_while_those_call_with_disks_that_hang_and_fail_once_they_have_gone() {
     let mut rig = one_job_done(6);
-    // The first two become partners.
-    rig.label(&[0, 1, 0, 1, 0, 1]);
-    rig.wait(10);
-    rig.hang(0..2);
+    let partners = [0, 3];
+    rig.hang(partners);
     let dependent = json!({"name": "inner", "algorithm": "cc", "uses": {"c": 1}, "where": "c.core > 1"});
     rig.submit(vec![lone(0, "a"), dependent]);
     for _ in 0..100 {
         rig.wait(2);
-        (0..2).for_each(|node| rig.greet(node, NodeHello { is_disk_hung: true, ..rig.hello(node) }));
+        partners
+            .into_iter()
+            .for_each(|node| rig.greet(node, NodeHello { is_disk_hung: true, ..rig.hello(node) }));
     }
     assert_eq!([2, 3].map(|id| rig.job(id).state), [JobState::Queued; 2]);
     rig.wait(70);
