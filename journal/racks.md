@@ -36,3 +36,18 @@ Existing copies on neighbours stay, because moving half of a cluster's data on a
 - Runs of shards took turns by `shard % run`, which drifts when runs differ in length. It had been harmless by luck. On the circle it made a node fetch a shard after a
   single loss at 255 and 300 machines. Turns now go by a shard's place in its own run.
 - A sum runs at each shard's first replica, which had been whichever was less loaded. With four machines in two pairs, two nodes then did all of it. The first replica is now the one whose run has the shard.
+
+## Waiting for what may come back
+
+Jobs whose snapshot lacked a shard failed after 64 s, and stayed failed when the rack returned at 90 s with all its data.
+
+| option | |
+|---|---|
+| Wait while any node is down | One machine that died last week and was never drained would hold up, for six hours, jobs whose holders have come back blank |
+| Keep each shard's holders in the catalogue | Exact under a new leader too, but it brings back all that [the inventory](placement-of-copies.md#not-built) spares us |
+| **Remember in the leader which shards each node took with it** | Chosen. A new leader must take any unheard node for a holder, which errs towards waiting |
+
+Giving machines up only takes them out of the roster. It needs no state of its own, deletes nothing, and is undone by starting them.
+
+Loading the snapshot again used to fail its open jobs, which had failed already in any case. Now they would be failed by the very step that mends them, so they move to the new
+snapshot if its input is the same. A script that then calls `rerun` finds nothing to do.

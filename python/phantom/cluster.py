@@ -135,6 +135,13 @@ class Cluster:
         """
         return dict(self._command("status"))
 
+    def give_up(self, *names: str, yes: bool = False) -> dict[str, Any]:
+        """Says what is lost without these nodes, machines or racks, by default all that are down.
+
+        With `yes` the cluster forgets them, and the jobs that wait for them fail. Only the operator may.
+        """
+        return dict(self._command("give-up", *names, yes=yes))
+
     def quotas(self) -> list[dict[str, Any]]:
         """The token's `limits` and how much is `used`. The operator gets the default, then every user's."""
         return list(self._command("quota list"))

@@ -1,7 +1,7 @@
-//! `status`, `dashboard` and `drain`: the commands about the cluster's processes.
+//! `status`, `dashboard`, `drain` and `give-up`: the commands about the cluster's processes.
 
 use anyhow::{Context, Result};
-use phantom_api::{Process, ProcessState, SetAside, Status};
+use phantom_api::{Absentees, Losses, Process, ProcessState, SetAside, Status};
 use phantom_client::Client;
 use serde_json::json;
 
@@ -104,5 +104,55 @@ impl Drain {
         };
         console.answer(&json!({ "node": node, "drained": self.wait }), text);
         Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct GiveUp {
+    /// Nodes that are down, or their machines or racks [default: all that are down]
+    names: Vec<String>,
+    /// Do it. Without this, only say what would be lost
+    #[arg(long)]
+    yes: bool,
+}
+
+impl GiveUp {
+    pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
+        let losses = client.losses(&Absentees { names: self.names }).await?;
+        let is_done = self.yes && !losses.nodes.is_empty();
+        if is_done {
+            // A node that has failed since is not given up unseen.
+            client.give_up(&Absentees { names: losses.nodes.clone() }).await?;
+        }
+        let mut answer = serde_json::to_value(&losses)?;
+        answer["given_up"] = is_done.into();
+        console.answer(&answer, describe_losses(&losses, is_done));
+        Ok(())
+    }
+}
+
+fn describe_losses(losses: &Losses, is_done: bool) -> String {
+    let Losses { nodes, snapshots, results, jobs, batches } = losses;
+    if nodes.is_empty() {
+        return "No node is down.".into();
+    }
+    let snapshots = if snapshots.is_empty() { "none".into() } else { snapshots.join(", ") };
+    let mut text = format!(
+        "Nodes that are down: {}\nSnapshots that are lost without them: {snapshots}\n\
+         Results that are lost: {results}\nJobs that fail: {jobs}\n",
+        nodes.join(", ")
+    );
+    if !batches.is_empty() {
+        text += &format!(
+            "Their batches: {}\n",
+            Vec::from_iter(batches.iter().map(ToString::to_string)).join(", ")
+        );
+    }
+    text + match (is_done, batches.is_empty() && losses.snapshots.is_empty()) {
+        (false, _) => "Nothing has been changed. To give these nodes up, add --yes.",
+        (true, true) => "They have been given up.",
+        (true, false) => {
+            "They have been given up. Load those snapshots again, and then `phantom rerun --batch ID`."
+        }
     }
 }

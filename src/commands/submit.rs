@@ -140,11 +140,17 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
     let bar = &bar;
     let mut first_endings = BTreeMap::new();
     let sent = &mut first_endings;
+    let mut told = None;
     let waiting = client.wait(batch, move |batch| {
         bar.set_position(batch.ended() as u64);
         // A job that cannot start says why.
         let obstacle =
             batch.jobs.iter().filter(|job| !job.state.has_ended()).find_map(|job| job.error.clone());
+        // A script's log has no bar, and a wait for machines may last hours.
+        if bar.is_hidden() && obstacle != told {
+            obstacle.iter().for_each(|obstacle| console.note(format!("waiting: {obstacle}")));
+            told = obstacle.clone();
+        }
         bar.set_message(
             obstacle.unwrap_or_else(|| format!("{} of {} jobs", batch.ended(), batch.jobs.len())),
         );

@@ -52,6 +52,10 @@ pub struct Policy {
     /// How long a node may be silent before it counts as failed [default: 8s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub failure_timeout: Option<Duration>,
+    /// How long jobs wait for machines that are down with the only copies of their input [default: 6h]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    wait_for_machines: Option<Duration>,
     /// Remove jobs and their results this long after they end, such as 7d [default: never]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     keep_results: Option<Duration>,
@@ -83,6 +87,7 @@ impl Policy {
     pub fn or(self, old: Self) -> Self {
         Self {
             failure_timeout: self.failure_timeout.or(old.failure_timeout),
+            wait_for_machines: self.wait_for_machines.or(old.wait_for_machines),
             keep_results: self.keep_results.or(old.keep_results),
             load_roots: if self.load_roots.is_empty() { old.load_roots } else { self.load_roots },
             export_roots: if self.export_roots.is_empty() { old.export_roots } else { self.export_roots },
@@ -91,7 +96,11 @@ impl Policy {
     }
 
     pub fn flags(&self) -> impl Iterator<Item = String> {
-        let times = [("failure-timeout", self.failure_timeout), ("keep-results", self.keep_results)];
+        let times = [
+            ("failure-timeout", self.failure_timeout),
+            ("wait-for-machines", self.wait_for_machines),
+            ("keep-results", self.keep_results),
+        ];
         let times =
             times.into_iter().filter_map(|(flag, time)| Some(format!("--{flag}={}", format_duration(time?))));
         let roots = self.load_roots.iter().map(|root| format!("--load-root={root}"));
@@ -128,6 +137,7 @@ impl Args {
             algorithms,
             copies: if self.single_copy { 1 } else { 2 },
             failure_timeout,
+            longest_absence: self.policy.wait_for_machines.unwrap_or(phantom_coordinator::LONGEST_ABSENCE),
             abandoned_term: self.policy.abandon_term.unwrap_or(0),
             is_restless: self.restless,
             seed: host::random(),

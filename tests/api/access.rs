@@ -20,6 +20,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
         }
         "/v1/exports" => json!({"key": "k", "jobs": [id], "to": site.path("exports/bob")}),
         "/v1/jobs/{id}/rows" => json!({"top": 1}),
+        "/v1/nodes/losses" | "/v1/nodes/give-up" => json!({"names": []}),
         "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
         _ => json!({"graph": "g"}),
     };

@@ -215,6 +215,8 @@ fn drive_the_rest(driver: &mut Driver) -> Result<()> {
     let status = driver.ask("GET /v1/status", "")?;
     let nodes = status["nodes"].as_array().context("no nodes")?;
     ensure!(nodes.iter().all(|node| node["failures"] == 0), "a node has been evicted: {status}");
+    driver.drive("POST /v1/nodes/losses", "", json!({"names": []}))?;
+    driver.drive("POST /v1/nodes/give-up", "", json!({"names": []}))?;
     driver.ask("POST /v1/nodes/{node}/drain", "node-0").map(drop)
 }
 

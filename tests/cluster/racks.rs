@@ -50,3 +50,39 @@ fn a_cluster_that_is_given_racks_then_survives_the_loss_of_any() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_job_waits_for_its_input_until_that_returns_or_is_given_up() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1 --failure-timeout 1s")?;
+    let sample = Sample::skewed(1000, 5000);
+    fixture.load("g", &sample, "")?;
+    let lose_partners_and_submit = |job: &serde_json::Value| {
+        await_two_copies(&fixture)?;
+        let nodes = fixture.cluster.status()?.nodes;
+        kill(&[nodes[0].clone(), nodes[2].clone()])?;
+        fixture.submit("g", std::slice::from_ref(job))?.succeed()?;
+        let says_why = |error: &String| error.contains("up to 6h for machine-0, machine-2");
+        fixture.await_job(job["name"].as_str().context("no name")?, |job| {
+            job.error.as_ref().is_some_and(says_why)
+        })
+    };
+
+    let first = json!({"name": "first", "algorithm": "cc"});
+    lose_partners_and_submit(&first)?;
+    // A node that is down is expected back for eight failure timeouts, whatever it holds.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    fixture.cluster.up()?;
+    fixture.await_job("first", |job| job.state == "done")?;
+    fixture.check_result("first", &sample.reference(), &first)?;
+
+    lose_partners_and_submit(&json!({"name": "second", "algorithm": "kcore"}))?;
+    fixture.command("give-up machine-1 --yes").fail(&["machine-1 names no node that has failed"])?;
+    let losses: serde_json::Value = fixture.command("give-up").json()?;
+    ensure!(
+        (&losses["snapshots"], &losses["jobs"], &losses["given_up"])
+            == (&json!(["g"]), &json!(1), &json!(false))
+    );
+    ensure!(fixture.cluster.status()?.nodes.len() == 4 && fixture.job("second")?.state == "queued");
+    fixture.command("give-up machine-0 node-2 --yes").succeed()?;
+    fixture.await_job("second", |job| job.state == "failed").map(drop)
+}

@@ -3,6 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::BatchId;
+
+/// How many batches [`Losses`] lists.
+pub const MAX_BATCHES_IN_LOSSES: usize = 100;
+
 /// The cluster as its leading coordinator sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -114,4 +119,27 @@ pub struct CoordinatorStatus {
     pub state: ProcessState,
     /// Whether it leads.
     pub leader: bool,
+}
+
+/// Some of the nodes that are down.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Absentees {
+    /// Their names, or those of their machines or racks. An empty list means all that are down.
+    pub names: Vec<String>,
+}
+
+/// What is missing, and cannot return once some nodes are given up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Losses {
+    /// Those nodes.
+    pub nodes: Vec<String>,
+    /// The snapshots that must then be loaded again.
+    pub snapshots: Vec<String>,
+    /// How many jobs that are done lose their results.
+    pub results: u64,
+    /// How many jobs that have not ended fail.
+    pub jobs: u64,
+    /// The batches of those jobs and results, the newest first, up to 100 of them.
+    pub batches: Vec<BatchId>,
 }

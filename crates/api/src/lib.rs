@@ -50,6 +50,12 @@ pub trait Service: Send + Sync {
     /// Starts moving every copy off a node, which then leaves the cluster.
     async fn drain(&self, node: &str) -> Result<()>;
 
+    /// What [`Self::give_up`] would lose now.
+    async fn losses(&self, names: &[String]) -> Result<Losses>;
+
+    /// Forgets the nodes that an [`Absentees`] with these names means, so that no job waits for them.
+    async fn give_up(&self, names: &[String]) -> Result<()>;
+
     /// The bytes of a backup of the catalogue, with everything in it that has been acknowledged.
     async fn backup(&self) -> Result<Bytes>;
 

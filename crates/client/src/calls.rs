@@ -26,6 +26,16 @@ impl Client {
         self.post(&format!("/v1/nodes/{}/drain", escape(node)), &()).await
     }
 
+    /// What would be lost if these nodes were given up.
+    pub async fn losses(&self, absentees: &Absentees) -> Result<Losses> {
+        self.post("/v1/nodes/losses", absentees).await
+    }
+
+    /// Forgets nodes that are down, so that no job waits for them.
+    pub async fn give_up(&self, absentees: &Absentees) -> Result<()> {
+        self.post("/v1/nodes/give-up", absentees).await
+    }
+
     /// Drains a node, and waits until it has left the cluster.
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
         let path = format!("/v1/nodes/{}/drain", escape(node));

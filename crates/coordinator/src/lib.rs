@@ -72,6 +72,9 @@ pub use crate::source::{input, spec};
 use crate::stores::Stores;
 pub use crate::tables::{has_forgotten, is_of_another_cluster, prepare_restore};
 
+/// The usual [`Config::longest_absence`].
+pub const LONGEST_ABSENCE: Duration = Duration::from_secs(6 * 3600);
+
 /// One coordinator's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -85,6 +88,8 @@ pub struct Config {
     pub copies: usize,
     /// How long a node may be silent before it counts as failed. A leader may be for half as long.
     pub failure_timeout: Duration,
+    /// How long jobs wait for a node that is down, if it may have the only copy of their input.
+    pub longest_absence: Duration,
     /// The operator's word that what the catalogue has forgotten of this term and earlier ones is given up.
     pub abandoned_term: u64,
     /// For fault tests: whether to split jobs and move passes at random, as well as where that pays.

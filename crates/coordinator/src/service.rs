@@ -178,6 +178,14 @@ impl Service for Coordinator {
         self.change_once(Subject::Administration, |cluster| cluster.drain(node)).await
     }
 
+    async fn losses(&self, names: &[String]) -> Result<phantom_api::Losses> {
+        self.leadership()?.query(|view, _| crate::queries::losses::losses(view, names)).await
+    }
+
+    async fn give_up(&self, names: &[String]) -> Result<()> {
+        self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
+    }
+
     async fn backup(&self) -> Result<bytes::Bytes> {
         let backup = self.leadership()?.backup().await?;
         Ok(self.workers.blocking(move || backup.encode()).await)

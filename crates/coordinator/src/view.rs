@@ -6,7 +6,6 @@ use phantom_algorithms::Registry;
 use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
-use phantom_storage::Object;
 
 use crate::context::Context;
 use crate::membership::Membership;
@@ -89,12 +88,6 @@ impl<'a> View<'a> {
             .any(|object| self.replication.is_lost(object, self.members))
     }
 
-    /// Whether all that is missing of these objects may be on nodes that are down but still run.
-    pub fn may_return(self, objects: impl IntoIterator<Item = Object>) -> bool {
-        let mut missing = objects.into_iter().filter(|&object| self.replication.is_missing(object));
-        missing.all(|object| self.replication.may_be_with_absentee(object, self.members))
-    }
-
     /// The jobs on a snapshot that have not ended.
     pub fn open_jobs_on(self, snapshot: RunId) -> Vec<JobId> {
         self.tables.jobs.open().filter(|job| job.snapshot == snapshot).map(|job| job.id).collect()
@@ -108,22 +101,5 @@ impl<'a> View<'a> {
         let room = (most + 1).saturating_sub(pieces) as u64;
         let numberable = u64::from(u32::MAX / job.share.count);
         self.algorithms.summed_sources(job).unwrap_or(1).min(room).min(numberable).max(1) as u32
-    }
-
-    /// What to tell the user of a snapshot that lacks a shard.
-    pub fn describe_loss(self, snapshot: RunId) -> String {
-        let name = &self.tables.snapshots[snapshot].graph.name;
-        if self.replication.is_mending(snapshot) {
-            return format!("both copies of a shard of snapshot {name} are damaged, and are being joined");
-        }
-        let withheld = self.members.withholding_node().map_or_else(String::new, |node| {
-            let id = &self.members.roster().process(node).id;
-            format!(
-                ", or unreadable for now: node {id} holds back data that it cannot read, and its log says why"
-            )
-        });
-        format!(
-            "both copies of a shard of snapshot {name} are lost or down{withheld}; unless one returns, load {name} again"
-        )
     }
 }

@@ -233,6 +233,7 @@ impl World {
             algorithms: phantom_algorithms::Registry::standard(),
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
+            longest_absence: phantom_coordinator::LONGEST_ABSENCE,
             abandoned_term: 0,
             is_restless: self.shape.is_restless,
             seed,

@@ -75,9 +75,7 @@ impl Cluster {
         if let Err(error) = snapshots::check_name_is_free(self.view(), &load.name, load.user.as_deref()) {
             return self.fail_load(key, ErrorKind::Conflict.because(error.message));
         }
-        if let Ok(lost) = self.tables.snapshots.named(&load.name) {
-            self.remove_snapshot(lost.id());
-        }
+        let lost = self.tables.snapshots.named(&load.name).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let Progress::Load(LoadProgress { summary: Some(summary), .. }) = &attempt.progress else {
             unreachable!("rank 0 has reported the summary");
@@ -96,6 +94,7 @@ impl Cluster {
         self.members.note_commit(attempt.group.nodes());
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
         self.release_early_jobs(load, run);
+        lost.into_iter().for_each(|lost| self.replace_lost_snapshot(lost, run));
         self.cx.announce_end();
     }
 

@@ -5,6 +5,7 @@
 //!
 //! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`nodes`]: what nodes say, and their failures;
+//! - [`losses`]: the end of a wait for machines that are down;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
@@ -25,6 +26,7 @@ mod commits;
 mod early_jobs;
 mod exports;
 mod faults;
+mod losses;
 mod moves;
 mod nodes;
 mod pieces;
@@ -126,6 +128,7 @@ impl Cluster {
                 term.first_epoch(),
                 config.copies,
                 config.failure_timeout,
+                config.longest_absence,
                 now,
             ),
             witnesses: Witnesses::default(),

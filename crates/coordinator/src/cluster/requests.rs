@@ -353,7 +353,10 @@ impl Cluster {
 
     /// Only a snapshot that is lost may still have jobs.
     pub(super) fn remove_snapshot(&mut self, id: RunId) {
-        self.fail_build(id, &self.view().describe_loss(id));
+        self.fail_build(
+            id,
+            "both copies of a shard of its snapshot were lost or down, and the snapshot has been removed",
+        );
         self.runs.forget_snapshot(id, self.members.roster(), &mut self.cx);
         self.replication.discard(id.body(), self.members.roster(), &mut self.cx);
         self.tables.snapshots.mark_removed(id, &mut self.cx);

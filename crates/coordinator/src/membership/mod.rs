@@ -51,6 +51,7 @@ pub struct Membership {
     /// On how many machines everything is stored.
     copies: usize,
     failure_timeout: Duration,
+    longest_absence: Duration,
     now: Duration,
     took_over_at: Duration,
     epoch: Epoch,
@@ -198,11 +199,13 @@ impl Membership {
         epoch: Epoch,
         copies: usize,
         failure_timeout: Duration,
+        longest_absence: Duration,
         now: Duration,
     ) -> Self {
         Self {
             copies,
             failure_timeout,
+            longest_absence,
             now,
             took_over_at: now,
             epoch,

@@ -43,6 +43,8 @@ pub(super) struct Node {
     pub disk: DiskState,
     /// When it was last turned away for that, unless it has joined since.
     pub hung_call_at: Option<Duration>,
+    /// Whether it was known, and last joined with a folder that had been in no cluster.
+    pub came_back_blank: bool,
 }
 
 /// What is known of a node only while it is connected.
@@ -86,6 +88,7 @@ impl Node {
             memory: Usage::default(),
             disk: DiskState::Answering,
             hung_call_at: None,
+            came_back_blank: false,
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A machine that is cut off, or whose disk hangs, is still heard from. Its copies are there and it may return at any
 //! time, so it is waited for without a limit. So is a disk that fails, if no two machines could store without it.
+//! A machine that has gone silent may be in a rack that is being mended, and its copies are waited for for hours.
 
 use std::time::Duration;
 
@@ -17,12 +18,26 @@ pub const DISK_REST: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 4;
 
 impl Membership {
-    /// The nodes that are down, but known to run all the same: they call this leader with a disk that hangs, or call a
-    /// standby. They may have what seems lost.
-    pub fn live_absentees(&self) -> impl Iterator<Item = NodeId> {
-        self.roster.iter().filter(|&(id, node)| self.is_live_absentee(id, node)).map(|(id, _)| id)
+    /// The nodes that are down, and that jobs wait for if they may have what is missing.
+    pub fn awaited_nodes(&self) -> Vec<NodeId> {
+        let is_awaited = |&(id, node): &(NodeId, &Node)| {
+            let absence = self.now.saturating_sub(node.failed_at.unwrap_or(self.took_over_at));
+            let is_lately_down = node.session.is_none() && !node.is_spot() && absence < self.longest_absence;
+            is_lately_down || self.is_live_absentee(id, node)
+        };
+        self.roster.iter().filter(is_awaited).map(|(id, _)| id).collect()
     }
 
+    pub fn longest_absence(&self) -> Duration {
+        self.longest_absence
+    }
+
+    /// The nodes that have had a folder of this cluster, and are up with an empty one.
+    pub fn blank_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.roster.up().filter(|&id| self.roster.get(id).is_some_and(|node| node.came_back_blank))
+    }
+
+    /// Whether a node is down, but known to run all the same: it calls this leader with a disk that hangs, or calls a standby.
     fn is_live_absentee(&self, id: NodeId, node: &Node) -> bool {
         let is_calling = node.hung_call_at.is_some_and(|at| self.now < at + self.patience());
         node.session.is_none() && (is_calling || self.stranded.contains(&id))

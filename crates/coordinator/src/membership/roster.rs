@@ -117,6 +117,10 @@ impl Roster {
         self.iter().filter(|(_, node)| node.session.is_some()).map(|(id, _)| id)
     }
 
+    pub fn down(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().filter(|(_, node)| node.session.is_none()).map(|(id, _)| id)
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.nodes[&node].record.draining
     }
@@ -229,6 +233,7 @@ impl Roster {
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
         node.note_greeting(hello, now);
         node.record = record;
+        node.came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
         node.connect(session, hello, now);
         self.sessions.insert(session, id);
         id

@@ -161,7 +161,9 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
     }
     // A job with no output to give up can wait for a holder to return, as a new one would.
     let may_wait = job.output().is_none()
-        && (view.members.expects_nodes() || view.replication.is_mending(snapshot.id()));
+        && (view.members.expects_nodes()
+            || view.replication.is_mending(snapshot.id())
+            || view.may_return([snapshot.id().ids(), snapshot.id().body()]));
     if view.replication.lacks_shards(snapshot.id()) && !may_wait {
         return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
     }

@@ -3,6 +3,7 @@
 //! Every function takes a [`View`](crate::view::View). Those that say why work waits also take the scheduler.
 
 pub mod jobs;
+pub mod losses;
 pub mod reports;
 pub mod results;
 pub mod snapshots;

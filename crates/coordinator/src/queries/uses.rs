@@ -45,7 +45,12 @@ pub fn lack_of(view: View, survey: &mut Survey, job: &JobRecord) -> Option<Lack>
     };
     Some(match cause {
         Cause::Unfinished => Lack::Unfinished(format!("it waits for {name}, whose result it uses")),
-        Cause::Unreachable => Lack::Unreachable(format!("it waits for a copy of the result of {name}")),
+        Cause::Unreachable => {
+            let used = &view.tables.jobs[id];
+            let wait = survey.wait_on(used.snapshot, || view.describe_wait(results::objects(used)));
+            let wait = wait.map(|wait| format!("; {wait}")).unwrap_or_default();
+            Lack::Unreachable(format!("it waits for a copy of the result of {name}{wait}"))
+        }
         Cause::Permanent(clause) => Lack::Permanent(format!("it uses {name}, {clause}")),
     })
 }
@@ -75,7 +80,11 @@ fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use)
         Some(_)
             if results::is_lost(view, job)
                 && !view.members.awaits_nodes()
-                && !view.may_return(results::objects(job)) =>
+                && !survey.may_return(
+                    view.replication,
+                    results::objects(job),
+                    &view.members.awaited_nodes(),
+                ) =>
         {
             Err(Cause::Permanent("whose result is lost; rerun that job, and then this one"))
         }

@@ -29,9 +29,16 @@ pub struct Inventory {
     /// What nodes had when their sessions ended, in order, for as long as they may only be reconnecting. It is shown
     /// to clients, and decides nothing.
     departed: BTreeMap<NodeId, Vec<Object>>,
-    /// When each node that is down left, if this leader has heard it.
-    left_at: BTreeMap<NodeId, CommitCount>,
+    /// For each node that is down, if this leader has heard it.
+    departures: BTreeMap<NodeId, Departure>,
     commits: CommitCount,
+}
+
+/// What a node took with it.
+struct Departure {
+    at: CommitCount,
+    /// By snapshot, the shards of which it had a piece of any object.
+    shards: BTreeMap<RunId, BTreeSet<u32>>,
 }
 
 /// The copies of one object.
@@ -125,7 +132,7 @@ impl Inventory {
     /// Takes a node's word for what it has of the objects committed by `asked`. Says whether that was news.
     pub fn update(&mut self, node: NodeId, stock: &Stock, asked: CommitCount) -> bool {
         self.departed.remove(&node);
-        self.left_at.remove(&node);
+        self.departures.remove(&node);
         let mut listing = stock.objects().peekable();
         // A stock has each of its lists of shards in one place, so two addresses are enough to find the outcome again.
         // No arrangement is dropped meanwhile.
@@ -157,16 +164,28 @@ impl Inventory {
     /// Stops counting on a node whose session has ended.
     pub fn remove_node(&mut self, node: NodeId) {
         let held = self.entries.iter().filter(|(_, entry)| !entry.arrangement.copies_at(node).is_empty());
+        let mut shards = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut seen = BTreeSet::new();
+        for (_, entry) in held.clone().filter(|(_, it)| seen.insert((it.snapshot, it.arrangement.id()))) {
+            let copies = entry.arrangement.copies_at(node).iter();
+            shards.entry(entry.snapshot).or_default().extend(copies.map(|copy| copy.shard));
+        }
         let held = held.map(|(&object, _)| object).collect();
         self.update(node, &Stock::default(), self.commits);
         self.departed.insert(node, held);
-        self.left_at.insert(node, self.commits);
+        self.departures.insert(node, Departure { at: self.commits, shards });
     }
 
     /// Whether a node that is down may have some of an object, which it cannot if that was committed after it left.
-    pub fn may_have(&self, node: NodeId, object: Object) -> bool {
-        let is_older = |entry: &Entry| self.left_at.get(&node).is_none_or(|&left| entry.committed <= left);
-        self.entries.get(&object).is_some_and(is_older)
+    pub fn may_have(&self, node: NodeId, entry: &Entry) -> bool {
+        self.departures.get(&node).is_none_or(|departure| entry.committed <= departure.at)
+    }
+
+    /// The same of one shard.
+    pub fn may_have_shard(&self, node: NodeId, entry: &Entry, shard: u32) -> bool {
+        let took_it =
+            |it: &Departure| it.shards.get(&entry.snapshot).is_some_and(|shards| shards.contains(&shard));
+        self.may_have(node, entry) && self.departures.get(&node).is_none_or(took_it)
     }
 
     /// The nodes that had some of an object when they departed.

@@ -133,9 +133,9 @@ impl Replication {
         self.is_missing(object) && !self.inventory.may_be_joined(object) && !members.is_in_flux()
     }
 
-    /// Whether some of an object may be on a node that is down but still runs.
-    pub fn may_be_with_absentee(&self, object: Object, members: &Membership) -> bool {
-        members.live_absentees().any(|node| self.inventory.may_have(node, object))
+    /// Whether an object is missing, but repair may yet make it whole from damaged copies.
+    pub fn may_be_joined(&self, object: Object) -> bool {
+        self.inventory.may_be_joined(object)
     }
 
     pub fn lacks_shards(&self, snapshot: RunId) -> bool {

@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use phantom_protocol::RunId;
 use phantom_storage::Object;
 
 use super::Replication;
 use super::arrangement::ArrangementId;
 use super::inventory::Entry;
+use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
 
 /// Answers that hold only until replication or membership changes, so a survey is never kept beyond one event.
@@ -17,9 +19,33 @@ use crate::membership::{Membership, Roster};
 pub struct Survey {
     reachable: BTreeMap<ArrangementId, bool>,
     short_shards: BTreeMap<ArrangementId, usize>,
+    /// Also by snapshot, and by the absent nodes that left after the object was committed.
+    may_return: BTreeMap<(ArrangementId, RunId, Vec<NodeId>), bool>,
+    waits: BTreeMap<RunId, Option<String>>,
 }
 
 impl Survey {
+    /// Whether the `absent` nodes may have, between them, every shard that is missing of these objects.
+    pub fn may_return(
+        &mut self,
+        replication: &Replication,
+        objects: impl IntoIterator<Item = Object>,
+        absent: &[NodeId],
+    ) -> bool {
+        let inventory = &replication.inventory;
+        objects.into_iter().filter(|&object| inventory.is_missing(object)).all(|object| {
+            let entry = inventory.get(object).expect("only what is listed is missing");
+            let later = absent.iter().copied().filter(|&node| inventory.may_have(node, entry)).collect();
+            let known = self.may_return.entry((entry.arrangement.id(), entry.snapshot, later));
+            *known.or_insert_with(|| replication.absent_holders(object, absent).is_some())
+        })
+    }
+
+    /// Whom the missing results on a snapshot are waited for from. They lie together, so the first speaks for all.
+    pub fn wait_on(&mut self, snapshot: RunId, describe: impl FnOnce() -> Option<String>) -> Option<&str> {
+        self.waits.entry(snapshot).or_insert_with(describe).as_deref()
+    }
+
     /// As [`Replication::is_reachable`].
     pub fn is_reachable(&mut self, replication: &Replication, object: Object, roster: &Roster) -> bool {
         let Some(entry) = replication.inventory.get(object) else { return false };
@@ -60,6 +86,19 @@ impl Survey {
 }
 
 impl Replication {
+    /// Those of the `absent` nodes that may have a missing shard of an object, unless there is one that none can have.
+    pub fn absent_holders(&self, object: Object, absent: &[NodeId]) -> Option<BTreeSet<NodeId>> {
+        let entry = self.inventory.get(object)?;
+        let mut holders = BTreeSet::new();
+        for (shard, _) in (0..).zip(entry.arrangement.whole()).filter(|(_, nodes)| nodes.is_empty()) {
+            let mut own =
+                absent.iter().filter(|&&node| self.inventory.may_have_shard(node, entry, shard)).peekable();
+            own.peek()?;
+            holders.extend(own);
+        }
+        Some(holders)
+    }
+
     /// The racks that have both copies of some shard of a snapshot, an output or a checkpoint.
     pub fn racks_with_both_copies(&self, members: &Membership) -> Vec<String> {
         let roster = members.roster();

@@ -4,9 +4,9 @@ use axum::extract::{Path, State};
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use phantom_api::{IssuedToken, MOMENT_HEADER, Status, Token};
+use phantom_api::{Absentees, IssuedToken, Losses, MOMENT_HEADER, Status, Token};
 
-use super::{Reply, Shared, check_name};
+use super::{Reply, Shared, StrictJson, check_name};
 use crate::access::{self, Caller};
 use crate::command::Once;
 use crate::failure::Failure;
@@ -46,6 +46,28 @@ pub async fn status(State(server): Shared) -> Reply<Status> {
 pub async fn drain(Once(service): Once, caller: Extension<Caller>, Path(node): Path<String>) -> Reply<()> {
     caller.must_be_operator()?;
     Ok(Json(service.drain(&node).await?))
+}
+
+/// What would be lost if some nodes that are down were given up. It changes nothing. Operator only.
+#[utoipa::path(post, path = "/v1/nodes/losses", request_body = Absentees, responses((status = OK, body = Losses)))]
+pub async fn losses(
+    State(server): Shared,
+    caller: Extension<Caller>,
+    StrictJson(absentees): StrictJson<Absentees>,
+) -> Reply<Losses> {
+    caller.must_be_operator()?;
+    Ok(Json(server.service.losses(&absentees.names).await?))
+}
+
+/// Forgets some nodes that are down, so that the jobs which wait for their copies fail. Operator only.
+#[utoipa::path(post, path = "/v1/nodes/give-up", request_body = Absentees, params(Once), responses((status = OK)))]
+pub async fn give_up(
+    Once(service): Once,
+    caller: Extension<Caller>,
+    StrictJson(absentees): StrictJson<Absentees>,
+) -> Reply<()> {
+    caller.must_be_operator()?;
+    Ok(Json(service.give_up(&absentees.names).await?))
 }
 
 /// A backup of the catalogue, for `phantom catalogue restore`. Operator only.

@@ -54,6 +54,8 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
     Routes::default()
         .with(routes!(cluster::status), Bound::SMALL)
         .with(routes!(cluster::drain), Bound::SMALL)
+        .with(routes!(cluster::losses), Bound { request: MIB, ..catalogue(64 * MIB) })
+        .with(routes!(cluster::give_up), Bound { request: MIB, ..catalogue(kept_jobs) })
         .with(routes!(cluster::backup), catalogue(kept_jobs))
         .with(routes!(cluster::metrics), Bound::SMALL)
         .with(routes!(cluster::users), Bound::SMALL)

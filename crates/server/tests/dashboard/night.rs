@@ -149,6 +149,14 @@ impl Service for Night {
         Ok(Vec::new())
     }
 
+    async fn losses(&self, _: &[String]) -> Result<Losses> {
+        unused()
+    }
+
+    async fn give_up(&self, _: &[String]) -> Result<()> {
+        unused()
+    }
+
     async fn drain(&self, _: &str) -> Result<()> {
         unused()
     }

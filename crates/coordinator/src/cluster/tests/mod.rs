@@ -29,6 +29,7 @@ mod holdups;
 mod identity;
 mod late_tries;
 mod leeway;
+mod losses;
 mod moves;
 mod narrowing;
 mod outages;
@@ -105,6 +106,7 @@ fn config() -> Config {
             .with_shared::<tally::Tally<64, 8>>("turns"),
         copies: 2,
         failure_timeout,
+        longest_absence: crate::LONGEST_ABSENCE,
         abandoned_term: 0,
         is_restless: false,
         seed: 1,

@@ -130,6 +130,13 @@ fn jobs_wait_for_both_holders_while_those_call_with_disks_that_hang_and_fail_onc
             .for_each(|node| rig.greet(node, NodeHello { is_disk_hung: true, ..rig.hello(node) }));
     }
     assert_eq!([2, 3].map(|id| rig.job(id).state), [JobState::Queued; 2]);
+    for _ in 0..crate::LONGEST_ABSENCE.as_secs() / 30 {
+        rig.tick_after(Duration::from_secs(30));
+        partners
+            .into_iter()
+            .for_each(|node| rig.greet(node, NodeHello { is_disk_hung: true, ..rig.hello(node) }));
+    }
+    assert_eq!([2, 3].map(|id| rig.job(id).state), [JobState::Queued; 2]);
     rig.wait(70);
     assert_eq!([2, 3].map(|id| rig.job(id).state), [JobState::Failed; 2]);
 }
@@ -253,6 +260,7 @@ fn a_job_does_not_wait_for_a_disk_that_has_hung_since_before_its_snapshot_was_lo
     rig.wait(10);
     rig.begin(&load_request("second", "h", 1000, None)).unwrap();
     (0..3).for_each(|node| rig.kill(node));
+    rig.act(|cluster| cluster.give_up_nodes(&["m0", "m1", "m2"].map(String::from))).unwrap();
     rig.submit_to("h", vec![lone(0, "a")], 0);
     for _ in 0..40 {
         rig.wait(2);

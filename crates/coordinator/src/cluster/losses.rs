@@ -1,0 +1,44 @@
+//! The two ways in which an operator ends a wait for machines: giving them up, and loading the snapshot again.
+
+use phantom_api::Result;
+use phantom_protocol::RunId;
+use tracing::{info, warn};
+
+use super::Cluster;
+use crate::queries::losses;
+
+impl Cluster {
+    /// Forgets nodes that are down. The jobs that waited for them then fail like any whose input is lost. Nothing is
+    /// deleted, so what such a node brings back with it is of use again.
+    pub fn give_up_nodes(&mut self, names: &[String]) -> Result<()> {
+        for node in losses::nodes_to_give_up(self.view(), names)? {
+            warn!(node = self.members.roster().process(node).id, "the operator has given a node up");
+            self.members.retire(node, &mut self.cx);
+        }
+        self.update_ring();
+        Ok(())
+    }
+
+    /// Removes a snapshot that is lost, now that another has its name. If that was made of the same input, the jobs that
+    /// waited start again on it.
+    pub(super) fn replace_lost_snapshot(&mut self, lost: RunId, new: RunId) {
+        let input = &self.tables.snapshots[lost].input;
+        if input.is_some() && *input == self.tables.snapshots[new].input {
+            let jobs = self.view().open_jobs_on(lost);
+            info!(jobs = jobs.len(), "jobs that waited for a lost snapshot go on with its replacement");
+            for &id in &jobs {
+                self.scheduler.dequeue(&self.tables.jobs[id]);
+                self.leave_passes(id);
+                self.give_up_pieces(id);
+                self.dependants.remove(id);
+                self.tables.jobs.move_to(id, &self.tables.snapshots[new].shape, false, &mut self.cx);
+            }
+            jobs.into_iter().for_each(|id| self.enqueue_again(id));
+        }
+        let name = &self.tables.snapshots[lost].graph.name;
+        let reason =
+            format!("snapshot {name} was lost, and has been loaded from other input; submit the job again");
+        self.fail_jobs_on(lost, &reason);
+        self.remove_snapshot(lost);
+    }
+}

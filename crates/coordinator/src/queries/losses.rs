@@ -1,0 +1,127 @@
+//! Whether what is missing may return with nodes that are down, and what would be lost without them.
+
+use std::collections::BTreeSet;
+
+use phantom_api::{ErrorKind, JobId, Losses, MAX_BATCHES_IN_LOSSES, Result};
+use phantom_protocol::RunId;
+use phantom_storage::Object;
+
+use super::results;
+use crate::ids::NodeId;
+use crate::replication::Survey;
+use crate::view::View;
+
+/// A message names so many machines, and counts the rest.
+const MOST_NAMED: usize = 6;
+
+impl View<'_> {
+    /// Whether all that is missing of these objects may be on nodes that are down, and still waited for.
+    pub fn may_return(self, objects: impl IntoIterator<Item = Object>) -> bool {
+        Survey::default().may_return(self.replication, objects, &self.members.awaited_nodes())
+    }
+
+    /// What to tell the user of a snapshot that lacks a shard.
+    pub fn describe_loss(self, snapshot: RunId) -> String {
+        let name = &self.tables.snapshots[snapshot].graph.name;
+        if self.replication.is_mending(snapshot) {
+            return format!("both copies of a shard of snapshot {name} are damaged, and are being joined");
+        }
+        let loss = format!("both copies of a shard of snapshot {name} are lost or down");
+        if let Some(wait) = self.describe_wait([snapshot.ids(), snapshot.body()]) {
+            return format!("{loss}; {wait}, or load {name} again");
+        }
+        let withheld = self.members.withholding_node().map_or_else(String::new, |node| {
+            let id = &self.members.roster().process(node).id;
+            format!(
+                ", or unreadable for now: node {id} holds back data that it cannot read, and its log says why"
+            )
+        });
+        let blank = self.machines_of(self.members.blank_nodes()).map_or_else(String::new, |machines| {
+            format!("; {machines} came back with blank folders, so see whether their disks are mounted")
+        });
+        format!("{loss}{withheld}{blank}; unless one returns, load {name} again")
+    }
+
+    /// Whom the jobs that need these objects wait for, if all that is missing may return.
+    pub fn describe_wait(self, objects: impl IntoIterator<Item = Object>) -> Option<String> {
+        let awaited = self.members.awaited_nodes();
+        let missing = objects.into_iter().filter(|&object| self.replication.is_missing(object));
+        let holders = missing.map(|object| self.replication.absent_holders(object, &awaited));
+        let machines = self.machines_of(holders.collect::<Option<Vec<_>>>()?.into_iter().flatten())?;
+        let limit = humantime::format_duration(self.members.longest_absence());
+        Some(format!(
+            "jobs wait up to {limit} for {machines}, which may have one; to end that, run `phantom give-up`"
+        ))
+    }
+
+    fn machines_of(self, nodes: impl Iterator<Item = NodeId>) -> Option<String> {
+        let machines = BTreeSet::from_iter(nodes.map(|node| &*self.members.roster().process(node).machine));
+        let named = Vec::from_iter(machines.iter().copied().take(MOST_NAMED)).join(", ");
+        match machines.len() {
+            0 => None,
+            1..=MOST_NAMED => Some(named),
+            count => Some(format!("{named} and {} more", count - MOST_NAMED)),
+        }
+    }
+}
+
+/// The nodes that are down, and have one of these names or are on a machine or in a rack that has. No name means all.
+pub fn nodes_to_give_up(view: View, names: &[String]) -> Result<BTreeSet<NodeId>> {
+    let roster = view.members.roster();
+    if names.is_empty() {
+        return Ok(roster.down().collect());
+    }
+    let mut down = BTreeSet::new();
+    let mut unmatched = BTreeSet::from_iter(names);
+    let names = unmatched.clone();
+    for node in roster.down() {
+        let process = roster.process(node);
+        for name in [&process.id, &process.machine].into_iter().chain(&process.rack) {
+            if names.contains(name) {
+                unmatched.remove(name);
+                down.insert(node);
+            }
+        }
+    }
+    match unmatched.first() {
+        None => Ok(down),
+        Some(name) => Err(ErrorKind::NotFound.because(format!(
+            "{name:.200} names no node that has failed, and no machine or rack of one; `phantom status` lists them, \
+             and `phantom drain` removes a node that is up"
+        ))),
+    }
+}
+
+/// What is missing now, and cannot return once these nodes are given up.
+pub fn losses(view: View, names: &[String]) -> Result<Losses> {
+    let nodes = nodes_to_give_up(view, names)?;
+    let others =
+        Vec::from_iter(view.members.awaited_nodes().into_iter().filter(|node| !nodes.contains(node)));
+    let mut survey = Survey::default();
+    let mut is_lost = |objects: &mut dyn Iterator<Item = Object>| {
+        let beyond_repair = objects.filter(|&object| !view.replication.may_be_joined(object));
+        !survey.may_return(view.replication, beyond_repair, &others)
+    };
+    let listed = view.tables.snapshots.listed();
+    let snapshots =
+        Vec::from_iter(listed.filter(|it| is_lost(&mut [it.id().ids(), it.id().body()].into_iter())));
+    let jobs = &view.tables.jobs;
+    let lost_results = jobs.all().filter(|job| is_lost(&mut results::objects(job)));
+    let lost_results = Vec::from_iter(lost_results.map(|job| job.id));
+
+    let lost_ids = BTreeSet::from_iter(snapshots.iter().map(|snapshot| snapshot.id()));
+    let on_lost_snapshots = jobs.open().filter(|job| lost_ids.contains(&job.snapshot)).map(|job| job.id);
+    let mut failing = BTreeSet::<JobId>::from_iter(on_lost_snapshots);
+    let mut causes = Vec::from_iter(lost_results.iter().chain(&failing).copied());
+    while let Some(cause) = causes.pop() {
+        causes.extend(jobs.dependants(cause).filter(|&dependant| failing.insert(dependant)));
+    }
+    let batches = BTreeSet::from_iter(lost_results.iter().chain(&failing).map(|&id| jobs[id].batch));
+    Ok(Losses {
+        nodes: nodes.iter().map(|&node| view.members.roster().process(node).id.clone()).collect(),
+        snapshots: snapshots.iter().map(|snapshot| snapshot.graph.name.clone()).collect(),
+        results: lost_results.len() as u64,
+        jobs: failing.len() as u64,
+        batches: batches.into_iter().rev().take(MAX_BATCHES_IN_LOSSES).collect(),
+    })
+}
