@@ -23,6 +23,8 @@ def run(arguments) -> bool:
     """Start a cluster in network namespaces, inject faults under load, and check the record."""
     if others := [kind.name for kind in arguments.kinds if faults.testbed_of(kind) != arguments.testbed]:
         sys.exit(f"{others[0]} is no fault of --testbed {arguments.testbed}; see docs/promises.md")
+    if not arguments.racks and any(kind.scope is faults.Scope.RACK for kind in arguments.kinds):
+        sys.exit("the faults of racks need --racks, such as --racks 0,1,2,0,1")
     network.isolate()
     record = begin(arguments)
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -39,6 +41,7 @@ def run(arguments) -> bool:
         etcd_mib=arguments.etcd_mib,
         has_etcd=arguments.testbed == "etcd",
         package=arguments.package,
+        racks=arguments.racks,
     )
     cluster = (RayCluster if arguments.testbed == "ray" else Cluster)(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
@@ -138,6 +141,11 @@ FLAGS = {
     "package": {"type": path, "default": "python", "help": "the folder with the Python package, for Ray"},
     "etcd-mib": {"type": int, "default": 2048, "help": "etcd's quota"},
     "nodes": {"type": counts, "default": "1,1,2,2,1", "help": "how many on each machine, of five or more"},
+    "racks": {
+        "type": counts,
+        "default": [],
+        "help": "each machine's, such as 0,1,2,0,1; etcd is on the first 3",
+    },
     "habits": {"type": habits, "default": "", "help": f"what else users do, of {','.join(MORE_HABITS)}"},
     "restless": {"action": "store_true", "help": "have the leader split jobs and move passes at random"},
     "faults": {"type": int, "default": 100},
@@ -157,7 +165,7 @@ COMMANDS = {
     "run": (
         run,
         "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib etcd-mib"
-        " nodes restless testbed package",
+        " nodes racks restless testbed package",
     ),
     "campaign": (run_campaign, "out seed runs at-once"),
     "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids habits"),

@@ -154,6 +154,7 @@ class Nemesis:
         struck = {
             Scope.MACHINE: [machine],
             Scope.LINK: [machine, other],
+            Scope.RACK: self.cluster.rack_of(machine),
             Scope.EVERY_MACHINE: self.cluster.machines,
             Scope.SPARE_MACHINE: [self.cluster.spare],
             Scope.NO_MACHINE: [],

@@ -58,6 +58,11 @@ EXCUSES = {
     ],
 }
 NO_EXCUSES = {
+    "both holders are in one rack": [
+        CLUSTER | {"racks": {"m0": 0, "m1": 0}},
+        *on("m0", "m1")[1:],
+        *away("m0", "m1"),
+    ],
     "two are dead, of which one is a holder": [*on("m0", "m1"), *away("m0", "m2")],
     "both holders of other objects are dead": [
         *on("m2", "m3"),

@@ -59,6 +59,9 @@ class Evidence:
         self._copies: dict[str, dict[int, list[Copy]]] = defaultdict(lambda: defaultdict(list))
         for stock in history.all("stock"):
             self._note_stock(stock)
+        self._racks = {
+            name: rack for each in history.all("machines") for name, rack in each.get("racks", {}).items()
+        }
         self._manifests = {manifest["job"]: manifest for manifest in history.all("manifest")}
         self._outages = defaultdict(list)
         """By the name of a node, or of a machine for all its nodes."""
@@ -153,10 +156,13 @@ class Evidence:
         return was_gone
 
     def _was_gone(self, name: str, during: Interval) -> bool:
-        """Whether the copies of one shard on two machines were out of reach at the same moment."""
+        """Whether the copies of one shard in two racks were out of reach at the same moment.
+
+        A machine that has no label is a rack of its own.
+        """
         for copies in self._copies.get(name, {}).values():
             for one, other in combinations(copies, 2):
-                if one.machine != other.machine:
+                if self._racks.get(one.machine, one.machine) != self._racks.get(other.machine, other.machine):
                     pairs = product(self._gone(name, one, during), self._gone(name, other, during))
                     if any(_meet(*pair) for pair in pairs):
                         return True

@@ -22,6 +22,7 @@ from . import (
     pairs,
     power,
     processes,
+    racks,
     ray_hosts,
     slow,
     stranger,
@@ -195,6 +196,16 @@ ON_REQUEST = {
     ],
     "dead_drains": [
         Fault(changes.die_while_drained, LINGERS | Trait.ALONE),
+    ],
+    "racks": [
+        Fault(racks.kill_rack, LINGERS | Trait.ALONE, Scope.RACK),
+        Fault(racks.pause_rack, LINGERS | Trait.ALONE, Scope.RACK),
+        Fault(racks.cut_off_rack, LINGERS | Trait.ALONE, Scope.RACK),
+        Fault(racks.lose_rack, LINGERS | Trait.ALONE, Scope.RACK),
+    ],
+    "comings_and_goings": [
+        Fault(racks.restart_nodes_in_turn, LINGERS | Trait.ALONE, Scope.EVERY_MACHINE),
+        Fault(racks.take_spot_machine_away, LINGERS | Trait.ALONE, Scope.SPARE_MACHINE),
     ],
     "full_catalogue": [
         Fault(embedded.fill_catalogue_disk, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),

@@ -26,6 +26,10 @@ class Target:
     def rest(self) -> list[Machine]:
         return [machine for machine in self.cluster.machines if machine is not self.machine]
 
+    @property
+    def rack(self) -> list[Machine]:
+        return self.cluster.rack_of(self.machine)
+
     def any_node(self) -> Process:
         return self.random.choice(self.machine.nodes)
 
@@ -41,6 +45,7 @@ class Scope(Enum):
 
     MACHINE = auto()
     LINK = auto()
+    RACK = auto()
     EVERY_MACHINE = auto()
     SPARE_MACHINE = auto()
     NO_MACHINE = auto()

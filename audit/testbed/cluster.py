@@ -38,6 +38,8 @@ class Settings:
     has_etcd: bool
     package: Path
     """The folder with the Python package that starts a cluster on Ray."""
+    racks: list[int]
+    """Each machine's, or nothing if they have no labels."""
 
 
 class Cluster:
@@ -88,10 +90,18 @@ class Cluster:
     def coordinators(self) -> list[Process]:
         return [head.coordinator for head in self.heads]
 
+    @property
+    def racks(self) -> dict[str, int]:
+        """By the name of each machine that has a label."""
+        return {machine.name: rack for machine, rack in zip(self.machines, self.settings.racks, strict=False)}
+
+    def rack_of(self, machine: Machine) -> list[Machine]:
+        rack = self.racks.get(machine.name, machine)
+        return [other for other in self.machines if self.racks.get(other.name, other) == rack]
+
     def start(self):
-        self.record.write(
-            "machines", heads=[head.name for head in self.heads], nodes=[node.name for node in self.nodes]
-        )
+        heads = [head.name for head in self.heads]
+        self.record.write("machines", heads=heads, nodes=[node.name for node in self.nodes], racks=self.racks)
         if self.etcd:
             self.etcd.start()
         for process in self.processes:
@@ -181,4 +191,5 @@ class Cluster:
         node.argv += ["--join", ",".join(f"{head.address}:7401" for head in self.heads)]
         node.argv += ["--threads", "1" if machine.coordinator else "2"]
         node.argv += ["--memory", f"{memory_mib}MiB", "--routing", self.settings.routing]
+        node.argv += ["--rack", f"r{self.racks[machine.name]}"] if machine.name in self.racks else []
         return node

@@ -121,7 +121,6 @@ pub fn open(dir: &Path, workers: &Workers) -> Option<String> {
         tokio::spawn(follow(file, now, cgroup, workers.without_queueing()));
     }
     FATAL_SIGNALS.into_iter().for_each(|(signal, _)| mark_on_signal(signal));
-    mark_on_signal(libc::SIGTERM);
     crash.map(String::from)
 }
 
@@ -152,14 +151,19 @@ fn crash_in(record: &str, now: &Reading, victims: impl FnOnce() -> Vec<u32>) -> 
         .then_some("its machine ran out of memory; set a --memory that the machine can give")
 }
 
+/// Notes that this process has been told to stop, if it keeps a record. A signal handler may call this.
+pub fn mark_stopped() {
+    // SAFETY: the descriptor is never closed, and writing to none only fails.
+    unsafe { libc::write(RECORD.load(Relaxed), STOPPED.as_ptr().cast(), STOPPED.len()) };
+}
+
 fn mark_on_signal(signal: c_int) {
     extern "C" fn mark_and_die(signal: c_int) {
         let reason =
             FATAL_SIGNALS.iter().find(|(fatal, _)| *fatal == signal).map_or("", |(_, reason)| reason);
-        let mark = if signal == libc::SIGTERM { STOPPED } else { ABORTED };
         // SAFETY: these calls are allowed in a signal handler, and neither descriptor is ever closed.
         unsafe {
-            libc::write(RECORD.load(Relaxed), mark.as_ptr().cast(), mark.len());
+            libc::write(RECORD.load(Relaxed), ABORTED.as_ptr().cast(), ABORTED.len());
             libc::write(libc::STDERR_FILENO, reason.as_ptr().cast(), reason.len());
             libc::raise(signal);
         }

@@ -15,6 +15,7 @@ mod memory_kills;
 mod mounts;
 pub mod node;
 pub mod pid_file;
+mod termination;
 
 use std::fs::File;
 use std::net::IpAddr;
@@ -101,6 +102,7 @@ struct Endpoints {
 impl CommonFlags {
     /// Takes the folder for as long as the returned file is open. The process keeps data in the subfolder `store`, if any.
     async fn claim(&self, store: Option<&str>) -> Result<File> {
+        termination::install();
         self.logging.start()?;
         if let Some(store) = store {
             late_mount::await_mounts(&self.dir.join(store)).await?;

@@ -96,6 +96,7 @@ impl Args {
         let (node, running) = phantom_node::start(config, network, peers, disk.clone(), workers.clone())
             .await
             .context(unusable)?;
+        super::termination::first(node.clone().hand_over()).context("cannot listen for signals")?;
         let watched = node.clone();
         super::logging::hold_while(move || watched.is_disk_stalled());
         let timekeeper = node.clone();

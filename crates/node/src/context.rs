@@ -84,6 +84,8 @@ pub struct Context {
     pub stamping: tokio::sync::Mutex<()>,
     pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
+    /// Whether it has been told to stop. Only a session subscribes to this.
+    pub is_leaving: tokio::sync::watch::Sender<bool>,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
 }
@@ -123,6 +125,7 @@ impl Context {
             leaders_time: Mutex::default(),
             stamping: tokio::sync::Mutex::default(),
             keeping: Keeping::default(),
+            is_leaving: Default::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),

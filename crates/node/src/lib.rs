@@ -137,6 +137,12 @@ impl Node {
         copy_store(store, disk, workers).await
     }
 
+    /// Tells its leader, if it has one, that it is about to stop. Returns once the passes that it computes for have saved.
+    pub async fn hand_over(self) {
+        self.0.is_leaving.send_replace(true);
+        self.0.is_leaving.closed().await;
+    }
+
     /// The time since 1970 by its latest leader's clock, if it has had a leader.
     pub fn leaders_time(&self) -> Option<std::time::Duration> {
         self.0.leaders_time.lock().map(|(time, told_at)| time + told_at.elapsed())

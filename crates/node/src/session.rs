@@ -75,6 +75,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         () = send_reports => Ending::Disconnected,
         never = send_heartbeats(node, &queue, heartbeat(node.config.failure_timeout)) => never,
         never = report_damage(node, &queue) => never,
+        never = report_leaving(node, &queue) => never,
     };
     node.open_loads.clear();
     if !matches!(ending, Ending::Retired) {
@@ -96,6 +97,15 @@ async fn report_damage(node: &Context, reports: &ReportQueue) -> ! {
         node.store.damaged().await;
         reports.send(Report::Damage);
     }
+}
+
+async fn report_leaving(node: &Context, reports: &ReportQueue) -> ! {
+    // Holding this to the end of the session is what keeps the node from stopping.
+    let mut is_leaving = node.is_leaving.subscribe();
+    if is_leaving.wait_for(|&is_leaving| is_leaving).await.is_ok() {
+        reports.send(Report::Leaving);
+    }
+    std::future::pending().await
 }
 
 /// Where a load or a build leaves its graph. Stopping the run drops the cell, and with it the graph, even one that

@@ -61,6 +61,8 @@ pub enum Report {
     Hello(Box<Hello>),
     /// A sign of life, with what the node has observed of itself.
     Heartbeat(Vitals),
+    /// It has been told to stop, and will when its session ends or in a few seconds.
+    Leaving,
     /// The processor time that the node has used since it last said, for whatever work.
     Processor {
         /// In core-seconds.

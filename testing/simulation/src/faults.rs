@@ -78,7 +78,7 @@ const FAULTS: [(Fault, usize); 15] = [
 ];
 
 /// What ends a fault.
-enum Undo {
+pub enum Undo {
     Start(Vec<HostId>),
     Resume(Vec<HostId>),
     Reconnect(Vec<(HostId, HostId)>),
@@ -226,7 +226,7 @@ impl Adversary for Storm {
 }
 
 impl Undo {
-    fn apply(self, world: &mut World) {
+    pub fn apply(self, world: &mut World) {
         match self {
             Self::Start(hosts) => {
                 info!(at = ?world.now(), ?hosts, "START");
@@ -263,13 +263,13 @@ fn random_duration(world: &mut World) -> Duration {
     Duration::from_millis(world.random.random_range(0..*longest))
 }
 
-fn stop(world: &mut World, hosts: Vec<HostId>, how: fn(&mut World, HostId)) -> Undo {
+pub fn stop(world: &mut World, hosts: Vec<HostId>, how: fn(&mut World, HostId)) -> Undo {
     hosts.iter().for_each(|&host| how(world, host));
     Undo::Start(hosts)
 }
 
 /// Cuts every link between two sets of hosts, in both directions or in a random one.
-fn cut(world: &mut World, these: &[HostId], those: &[HostId], both_ways: bool) -> Undo {
+pub fn cut(world: &mut World, these: &[HostId], those: &[HostId], both_ways: bool) -> Undo {
     let outward = world.random.random();
     let ways = |a, b| [(both_ways || outward).then_some((a, b)), (both_ways || !outward).then_some((b, a))];
     let links: Vec<_> =

@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `racks`, `sickness`, `slowness` and `starvation` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -27,6 +27,7 @@ mod links;
 mod loading;
 mod network;
 mod oracle;
+mod racks;
 mod resets;
 mod scenario;
 mod sickness;
@@ -51,6 +52,7 @@ pub use history::{
 pub use keepers::keepers_on_bad_disks;
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
+pub use racks::{rack_lost_for_good, rack_storm};
 pub use resets::{Resets, changes_of_leader};
 pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm, sick_storm,
-    sparse_storm, storm, structure_storm,
+    Tally, cramped_storm, crash_during_load, dependent_storm, grouped_storm, rack_lost_for_good, rack_storm,
+    restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -45,17 +45,38 @@ struct Args {
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
+    /// Gives the machines racks, some of which are away at a time, and adds spot machines.
+    #[arg(long)]
+    racks: bool,
+    /// Loses one rack for good.
+    #[arg(long)]
+    rack_lost: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, sick, cramped, loading } =
-        Args::parse();
+    let Args {
+        seeds,
+        from,
+        replay,
+        sparse,
+        groups,
+        structure,
+        uses,
+        restless,
+        sick,
+        cramped,
+        loading,
+        racks,
+        rack_lost,
+    } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
         _ if sick => sick_storm,
+        _ if racks => rack_storm,
+        _ if rack_lost => rack_lost_for_good,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

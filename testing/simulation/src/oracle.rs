@@ -15,7 +15,7 @@ use phantom_runtime::Workers;
 use phantom_storage::{BlobId, Store};
 use tracing::subscriber::NoSubscriber;
 
-use crate::world::{Role, World};
+use crate::world::{Role, Site, World};
 
 pub struct Oracle {
     graph: Graph,
@@ -90,8 +90,11 @@ impl Oracle {
             let has_it = |&node: &usize| {
                 !has_dropped(node) && stores[node].get(id).now_or_never() == Some(Ok(bytes.clone()))
             };
-            let machines: BTreeSet<_> =
-                (0..stores.len()).filter(has_it).map(|node| world.machine_of(node)).collect();
+            let ordinary = (0..stores.len()).filter(|&node| world.site_of(node) != Some(Site::Spot));
+            let holders = Vec::from_iter(ordinary.filter(has_it));
+            let racks = BTreeSet::from_iter(holders.iter().map(|&node| world.site_of(node)));
+            ensure!(racks.len() >= 2 || !world.must_span_racks, "{id} is durable only in {racks:?}");
+            let machines = BTreeSet::from_iter(holders.iter().map(|&node| world.machine_of(node)));
             let others = machines.iter().copied().chain(damaged_machine).collect::<BTreeSet<_>>();
             ensure!(others.len() >= 2, "{id} was acknowledged, but is durable only on machines {machines:?}");
         }

@@ -236,7 +236,7 @@ impl Adversary for CrashAtStep {
 }
 
 /// The jobs to draw from, in one pool for each algorithm: the standard night's, and label propagation.
-fn job_pools(spec: &Spec) -> Result<Pools> {
+pub(crate) fn job_pools(spec: &Spec) -> Result<Pools> {
     let mut jobs = spec.night(phantom_generate::Night::Standard)?;
     jobs.push(serde_json::from_value(json!({"name": "", "algorithm": "communities", "iterations": 4}))?);
     jobs.sort_by_key(|job| job.algorithm.clone());

@@ -233,7 +233,7 @@ impl Workload {
         Ok(call!(self.status())??.epoch)
     }
 
-    /// Once every fault is over, waits for two replicas of everything. Then cuts the power of the machine of
+    /// Once every fault is over, waits for two replicas of everything. Then cuts the power of the machine or rack of
     /// `lost_node`, reads every result again, and removes all data.
     pub fn end(mut self, lost_node: usize) -> Result<Client> {
         let listed: Vec<_> = call!(self.jobs())??.iter().map(|job| (job.id, job.state)).collect();
@@ -247,7 +247,7 @@ impl Workload {
         self.await_two_copies()?;
 
         let world = &mut self.client.world;
-        world.hosts_beside(lost_node).into_iter().for_each(|node| world.cut_power(node));
+        world.hosts_that_fail_with(lost_node).into_iter().for_each(|node| world.cut_power(node));
         self.read_all()?;
         self.remove_everything()?;
         Ok(self.client)

@@ -44,8 +44,19 @@ pub struct Shape {
     pub is_restless: bool,
 }
 
+/// What a machine fails together with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Site {
+    Rack(usize),
+    Spot,
+}
+
 pub struct World {
     pub shape: Shape,
+    /// By machine, if they have labels.
+    sites: Vec<Site>,
+    /// Whether two racks are sure to be up, so that everything must be in two.
+    pub must_span_racks: bool,
     pub network: Network,
     pub backend: Arc<Mutex<Backend>>,
     /// By node.
@@ -83,9 +94,20 @@ impl World {
         Self::with_limits(shape, vec![None; shape.nodes], random)
     }
 
-    pub fn with_limits(shape: Shape, limits: Vec<Option<u64>>, mut random: SmallRng) -> Self {
+    pub fn with_limits(shape: Shape, limits: Vec<Option<u64>>, random: SmallRng) -> Self {
+        Self::with_sites(shape, limits, Vec::new(), random)
+    }
+
+    pub fn with_sites(
+        shape: Shape,
+        limits: Vec<Option<u64>>,
+        sites: Vec<Site>,
+        mut random: SmallRng,
+    ) -> Self {
         let mut world = Self {
             shape,
+            sites,
+            must_span_racks: false,
             network: Network::new(shape.network_model, SmallRng::from_rng(&mut random)),
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
@@ -122,6 +144,18 @@ impl World {
     /// The hosts on the same machine, this one included.
     pub fn hosts_beside(&self, host: HostId) -> Vec<HostId> {
         self.hosts().filter(|&other| self.machine_of(other) == self.machine_of(host)).collect()
+    }
+
+    pub fn site_of(&self, host: HostId) -> Option<Site> {
+        self.sites.get(self.machine_of(host)).copied()
+    }
+
+    /// The hosts of the same site, or of the same machine if that has none.
+    pub fn hosts_that_fail_with(&self, host: HostId) -> Vec<HostId> {
+        match self.site_of(host) {
+            None => self.hosts_beside(host),
+            site => self.hosts().filter(|&other| self.site_of(other) == site).collect(),
+        }
     }
 
     /// Advances the world to the next packet, or by a bounded time. Fails if a process panicked or gave up, or if a
@@ -251,6 +285,10 @@ impl World {
     fn describe(&self, host: HostId) -> Process {
         let id = host.to_string();
         let machine = self.machine_of(host).to_string();
-        Process { url: id.clone(), id, machine, ..Process::default() }
+        let (rack, spot) = match self.site_of(host) {
+            Some(Site::Rack(rack)) => (Some(rack.to_string()), false),
+            site => (None, site.is_some()),
+        };
+        Process { url: id.clone(), id, machine, rack, spot, ..Process::default() }
     }
 }

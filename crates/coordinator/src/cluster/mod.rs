@@ -6,6 +6,7 @@
 //! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`losses`]: the end of a wait for machines that are down;
+//! - [`precautions`]: checkpoints ahead of faults that are expected;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
@@ -30,6 +31,7 @@ mod losses;
 mod moves;
 mod nodes;
 mod pieces;
+mod precautions;
 mod requests;
 mod restless;
 mod slow;
@@ -92,6 +94,7 @@ pub struct Cluster {
     /// Only in fault tests.
     restless: Option<Restless>,
     activity: Activity,
+    precautions: precautions::Precautions,
     reviewed_at: Duration,
     /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
     awaits_loads_since: Option<Duration>,
@@ -141,6 +144,7 @@ impl Cluster {
             runs: Runs::default(),
             scheduler: Scheduler::default(),
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
+            precautions: Default::default(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
             has_shared_store: false,
@@ -151,6 +155,7 @@ impl Cluster {
         };
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
+        cluster.inherit_rate_of_faults();
         Ok(cluster)
     }
 
@@ -232,6 +237,8 @@ impl Cluster {
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
         self.consider_hedging();
+        self.save_ahead_of_faults();
+        self.release_leaving_nodes();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();
         }

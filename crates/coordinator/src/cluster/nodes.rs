@@ -66,6 +66,7 @@ impl Cluster {
             Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
+            Report::Leaving => self.on_leaving(node),
             Report::Damage => self.replication.note_damage(node),
             Report::Witnessed(stamp) => self.witnesses.hear(node, stamp),
             Report::Kept(true) => self.witnesses.expect(node),
@@ -135,6 +136,7 @@ impl Cluster {
     pub(super) fn fail_node(&mut self, node: NodeId) {
         let Some(session) = self.members.roster().session_of(node) else { return };
         self.cx.hang_up(session);
+        self.forget_leaving(node);
         let repeats = self.runs.count_failure(node);
         let was_bypassed = self.members.bypassed().contains(&node);
         let bypassed = if was_bypassed { self.settle_hedge() } else { BTreeSet::new() };
@@ -373,6 +375,7 @@ impl Cluster {
         if !attempts.is_empty() {
             let nodes = attempts.iter().flat_map(|attempt| attempt.group.nodes()).copied().collect();
             self.members.note_incident(workload(self.view(), &attempts), nodes);
+            self.note_interruption();
         }
     }
 

@@ -6,10 +6,11 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use phantom_api::{Absentees, IssuedToken, Losses, MOMENT_HEADER, Status, Token};
 
-use super::{Reply, Shared, StrictJson, check_name};
+use super::{Reply, Shared, check_name};
 use crate::access::{self, Caller};
 use crate::command::Once;
 use crate::failure::Failure;
+use crate::strict_json::StrictJson;
 
 /// Whether the process is alive.
 #[utoipa::path(get, path = "/healthz", security(()), responses((status = OK, body = String)))]

@@ -34,6 +34,7 @@ mod moves;
 mod narrowing;
 mod outages;
 mod pieces;
+mod precautions;
 mod pretended;
 mod quotas;
 mod racks;

@@ -1,0 +1,115 @@
+//! Checkpoints that the leader asks for, because it expects a pass to be interrupted.
+//!
+//! A pass times its own checkpoints so that they cost little, which suits a cluster in which nothing fails. Only the leader
+//! outlives an attempt, so only it can tell that faults come faster than that, or that a node is about to stop.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Cluster;
+use crate::ids::{NodeId, PassId};
+
+/// So little work is quicker to do again than to save. Faults that are closer together than this count as one.
+const MOMENT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Precautions {
+    /// When a fault last interrupted work, or else when this leader took over.
+    interrupted_at: Duration,
+    /// The time between that and the interruption before it, if there has been a fault.
+    last_gap: Option<Duration>,
+    requests: BTreeMap<PassId, Request>,
+    /// The nodes that have been told to stop, and since when.
+    leaving: BTreeMap<NodeId, Duration>,
+}
+
+#[derive(Default)]
+struct Request {
+    /// When a checkpoint was asked for, until it is committed.
+    made_at: Option<Duration>,
+    /// How long the last one took from then.
+    cost: Option<Duration>,
+}
+
+/// Young's interval, which balances the time spent on saving against the work that a fault wastes. It is cut short so that
+/// some checkpoint is committed between two faults, however slow or untimed checkpoints are.
+fn interval(cost: Option<Duration>, between_faults: Duration) -> Duration {
+    let longest = between_faults / 3;
+    let best = cost.map(|cost| {
+        Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_faults.as_secs_f64()).sqrt())
+    });
+    best.map_or(longest, |best| best.min(longest)).max(MOMENT)
+}
+
+impl Cluster {
+    /// A change of leader interrupts every pass, and may be one of many. The jobs' records say how often they have restarted.
+    pub(super) fn inherit_rate_of_faults(&mut self) {
+        let gaps = self.tables.jobs.open().filter(|job| !job.resumed_from.is_empty()).filter_map(|job| {
+            let age = self.cx.timestamp().checked_sub(job.started_at?)?;
+            Some(Duration::from_millis(age / (job.resumed_from.len() as u64 + 1)))
+        });
+        self.precautions.last_gap = gaps.min();
+        self.precautions.interrupted_at = self.cx.now();
+    }
+
+    pub(super) fn note_interruption(&mut self) {
+        let Precautions { interrupted_at, last_gap, .. } = &mut self.precautions;
+        if self.cx.now() >= *interrupted_at + MOMENT {
+            *last_gap = Some(self.cx.now() - std::mem::replace(interrupted_at, self.cx.now()));
+        }
+    }
+
+    /// Asks for a checkpoint of each pass that has more to lose than the rate of faults allows.
+    pub(super) fn save_ahead_of_faults(&mut self) {
+        let now = self.cx.now();
+        let Some(last_gap) = self.precautions.last_gap else { return };
+        let between_faults = last_gap.max(now - self.precautions.interrupted_at);
+        let mut requests = std::mem::take(&mut self.precautions.requests);
+        requests.retain(|&id, _| self.passes.get(id).is_some());
+        let mut due = Vec::new();
+        for (pass, attempt) in self.view().computing_passes() {
+            let request = requests.entry(pass.record.id).or_default();
+            request.made_at.take_if(|at| *at < attempt.started_at);
+            if let Some(at) = request.made_at.take_if(|at| *at < pass.saved_at) {
+                request.cost = Some(pass.saved_at - at);
+            }
+            // A fault interrupts only the group that it strikes.
+            let groups = (attempt.group.ring_size() / attempt.group.nodes().len()).max(1) as u32;
+            let since = request.made_at.unwrap_or(attempt.started_at.max(pass.saved_at));
+            if pass.record.options.checkpoint_every.is_none()
+                && now >= since + interval(request.cost, between_faults * groups)
+            {
+                request.made_at = Some(now);
+                due.push(pass.record.id);
+            }
+        }
+        self.precautions.requests = requests;
+        due.into_iter().for_each(|id| self.ask_for_checkpoint(id));
+    }
+
+    /// Has the passes save that a node computes for. It waits for a few seconds at most, and stops when its session ends.
+    pub(super) fn on_leaving(&mut self, node: NodeId) {
+        self.precautions.leaving.insert(node, self.cx.now());
+        self.unsaved_passes(node, self.cx.now()).into_iter().for_each(|id| self.ask_for_checkpoint(id));
+        self.release_leaving_nodes();
+    }
+
+    pub(super) fn release_leaving_nodes(&mut self) {
+        for (node, since) in self.precautions.leaving.clone() {
+            if self.unsaved_passes(node, since).is_empty() {
+                self.fail_node(node);
+            }
+        }
+    }
+
+    pub(super) fn forget_leaving(&mut self, node: NodeId) {
+        self.precautions.leaving.remove(&node);
+    }
+
+    /// The passes on a node that had work to lose `then`, and have not saved since.
+    fn unsaved_passes(&self, node: NodeId, then: Duration) -> Vec<PassId> {
+        let own = self.view().running_passes().filter(|(_, attempt)| attempt.group.overlaps(&[node]));
+        let unsaved = own.filter(|(pass, attempt)| attempt.started_at.max(pass.saved_at) + MOMENT < then);
+        unsaved.map(|(pass, _)| pass.record.id).collect()
+    }
+}

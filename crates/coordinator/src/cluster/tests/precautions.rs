@@ -1,0 +1,72 @@
+//! The leader asks for checkpoints when it expects a pass to be interrupted, and only then.
+
+use super::*;
+
+fn one_long_pass() -> Rig {
+    let mut rig = Rig::new(6, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig
+}
+
+/// For so many seconds, the nodes save whenever they are asked, and never by themselves. Returns how often they did.
+fn save_when_asked(rig: &mut Rig, seconds: u32) -> u64 {
+    let mut saves = 0;
+    for _ in 0..seconds {
+        rig.wait(1);
+        if !std::mem::take(&mut rig.asked_to_save).is_empty() {
+            rig.wait(1);
+            rig.checkpoint(rig.now.as_secs(), rig.pass().1.into_keys());
+            saves += 1;
+        }
+    }
+    saves
+}
+
+#[test]
+fn a_pass_gets_further_between_any_two_restarts_of_a_node_or_the_leader() {
+    for restarts_leader in [false, true] {
+        let mut rig = one_long_pass();
+        assert_eq!(save_when_asked(&mut rig, 12), 0, "nothing has failed");
+        for node in 0..6 {
+            if restarts_leader {
+                rig.hand_over();
+            } else {
+                rig.kill(node);
+                rig.start(node);
+            }
+            save_when_asked(&mut rig, 10);
+        }
+        let resumed_from = rig.job(1).resumed_from;
+        assert!(resumed_from[1..].is_sorted_by(|a, b| a < b) && resumed_from.len() == 6, "{resumed_from:?}");
+    }
+}
+
+#[test]
+fn checkpoints_become_rare_again_when_faults_stop() {
+    let mut rig = one_long_pass();
+    rig.wait(12);
+    rig.kill(0);
+    let soon_after = save_when_asked(&mut rig, 60);
+    save_when_asked(&mut rig, 600);
+    assert!(soon_after >= 5 && save_when_asked(&mut rig, 60) <= 2, "{soon_after}");
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_is_let_go_once_its_pass_has_saved() {
+    let mut rig = one_long_pass();
+    let is_up = |rig: &Rig, node: usize| rig.cluster.status().nodes[node].state == api::ProcessState::Up;
+    rig.wait(5);
+    rig.tell(2, Report::Leaving);
+    rig.wait(1);
+    assert!(is_up(&rig, 2) && !rig.asked_to_save.is_empty());
+    rig.checkpoint(9, 0..6);
+    rig.wait(1);
+    assert_eq!((is_up(&rig, 2), rig.job(1).resumed_from), (false, vec![9]));
+
+    rig.start(2);
+    rig.wait(1);
+    assert!(is_up(&rig, 2));
+    rig.finish();
+    rig.tell(2, Report::Leaving);
+    assert!(!is_up(&rig, 2), "an idle node has nothing to hand over");
+}
