@@ -60,3 +60,43 @@ fn a_node_says_in_its_log_file_why_it_ended_wherever_its_stderr_leads() -> Resul
     ensure!(stderr.contains("cannot take") && log()?.contains("cannot take"), "{stderr}");
     Ok(())
 }
+
+#[test]
+fn a_node_that_is_told_to_stop_has_its_pass_save_first() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 1")?;
+    fixture.load("g", &Sample::skewed(1000, 5000), "")?;
+    let endless = json!({"name": "endless", "algorithm": "pagerank", "iterations": 1u64 << 40});
+    fixture.submit("g", &[endless])?.words("--groups 1 --checkpoint-every 1000000000000").succeed()?;
+    fixture.await_job("endless", |job| job.superstep > 0)?;
+    // Less than a second's work is not worth saving.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    let reached = fixture.job("endless")?.superstep;
+    restart(&fixture, 1, "TERM")?;
+    let job = fixture.await_job("endless", |job| !job.resumed_from.is_empty())?;
+    ensure!(job.resumed_from[0] >= reached, "it had reached {reached}: {job:?}");
+    Ok(())
+}
+
+#[test]
+fn the_first_process_of_a_container_obeys_sigterm() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let status = fixture.cluster.status()?;
+    fixture.cluster.down()?;
+    for process in [&status.nodes[0], &status.coordinators[0]] {
+        let log = fixture.cluster.dir().join(format!("logs/{}.log", process.id));
+        std::fs::write(&log, "")?;
+        let namespace = ["--map-root-user", "--pid", "--kill-child", "--mount-proc"];
+        let mut container = Command::new("unshare").args(namespace).args(&process.command).spawn()?;
+        let outcome = (|| {
+            eventually(|| {
+                std::fs::read_to_string(&log)?.contains("listening").then_some(()).context("it is starting")
+            })?;
+            let pid = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", container.id()))?;
+            phantom_harness::Process { pid: pid.trim().parse()?, ..process.clone() }.signal("TERM")?;
+            eventually(|| container.try_wait()?.with_context(|| format!("{} still runs", process.id)))
+        })();
+        container.kill()?;
+        ensure!(outcome?.code() == Some(128 + 15));
+    }
+    Ok(())
+}
