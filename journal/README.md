@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Data**
 - [Reading input, and filters](input.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
+- [Edge columns, and one change of the stored format](stored-rows.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
@@ -64,6 +65,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
+- [The tests in half the time](quicker-tests.md)
 - [The audit](audit.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
@@ -87,6 +89,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Measuring**
 - [The synthetic graphs and the two nights](night.md)
 - [A rough graph, and random nights that look for cliffs](rough-night.md), and [hunting for those cliffs](cliffs.md)
+- [The long night, its slow variant and its roofline](long-night.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)

@@ -1,7 +1,7 @@
 //! `load`, `loads` and `graphs`: load a snapshot, and list those that are loading or loaded.
 
 use anyhow::Result;
-use phantom_api::{Graph, LoadRequest, LoadStatus};
+use phantom_api::{Graph, LoadRequest, LoadStatus, Property};
 use phantom_client::{Client, fresh_key};
 
 use super::source_flags::SourceFlags;
@@ -31,7 +31,7 @@ impl Args {
             LoadRequest { key: fresh_key(), name: self.graph, source, mirroring: self.mirroring, user: None };
         let graph = load(client, &request, console).await?;
         graph.warnings.iter().for_each(|warning| console.note(format!("warning: {warning}")));
-        let properties = if graph.columns.is_empty() { "none".into() } else { properties(&graph) };
+        let properties = if graph.columns.is_empty() { "none".into() } else { list_columns(&graph.columns) };
         console.answer(&graph, format!("{}\nProperties: {properties}.", describe(&graph)));
         Ok(())
     }
@@ -48,27 +48,34 @@ pub async fn load(client: &Client, request: &LoadRequest, console: &Console) -> 
 }
 
 pub fn describe(graph: &Graph) -> String {
+    let rows = match &graph.edge_columns[..] {
+        [] => format!("Collapsed {} repeated edges", count(graph.repeated_edges)),
+        columns => format!("Kept {} rows with {},", count(graph.rows), list_columns(columns)),
+    };
     format!(
-        "Loaded {} in {}: {} vertices and {} edges. Collapsed {} repeated edges and dropped {} self-loops.{}",
+        "Loaded {} in {}: {} vertices and {} edges. {rows} and dropped {} self-loops.{}",
         graph.name,
         time(graph.load_seconds),
         count(graph.vertices),
         count(graph.edges),
-        count(graph.repeated_edges),
         count(graph.self_loops),
         if graph.by_community { " Placed vertices by community." } else { "" },
     )
 }
 
-fn properties(graph: &Graph) -> String {
-    let columns = graph.columns.iter().map(|column| format!("{} {}", column.name, column.kind));
+fn list_columns(columns: &[Property]) -> String {
+    let columns = columns.iter().map(|column| format!("{} {}", column.name, column.kind));
     columns.collect::<Vec<_>>().join(", ")
 }
 
 pub async fn list(client: &Client, console: &Console) -> Result<()> {
     let graphs = client.graphs().await?;
     let row = |graph: &Graph| {
-        let columns = if graph.lost { LOST.to_owned() } else { properties(graph) };
+        let columns = match &graph.edge_columns[..] {
+            _ if graph.lost => LOST.to_owned(),
+            [] => list_columns(&graph.columns),
+            kept => format!("{} (of edges: {})", list_columns(&graph.columns), list_columns(kept)),
+        };
         let Graph { name, mirroring, .. } = graph.clone();
         [name, count(graph.vertices), count(graph.edges), size(graph.bytes), mirroring, columns]
     };

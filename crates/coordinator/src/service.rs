@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, Command, Error, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest,
-    Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
-    QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
+    Batch, BatchId, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate, EstimateRequest,
+    Export, ExportRequest, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus,
+    Manifest, Moment, Quota, QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission,
+    Target, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
@@ -20,7 +21,7 @@ use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
-use crate::{Coordinator, admission, exporter, rows, sizing, source};
+use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
@@ -337,6 +338,14 @@ impl Service for Coordinator {
         let request = PickRows { pick: rows::pick_of(&request, &result)?, result, routes };
         let encoded = rows::ask(&self.nodes, &request).await?;
         self.workers.blocking(move || rows::describe(&request, &encoded)).await
+    }
+
+    async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
+        let (snapshot, routes) = self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
+        let request = self.workers.blocking(move || edges::pick_of(request, snapshot, routes)).await?;
+        let turn = request.query.snapshot.id.0;
+        let (count, encoded) = rows::ask_at(&self.nodes, &request.query.routes, turn, &request).await?;
+        self.workers.blocking(move || edges::describe(&request, count, &encoded)).await
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {

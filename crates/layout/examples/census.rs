@@ -86,7 +86,7 @@ fn generate(spec: Spec) -> Result<Graph> {
     let numbers: HashMap<i64, u32> = ids.iter().copied().zip(0..).collect();
     let edges =
         plan.edges.par_iter().flat_map_iter(|split| split.read()).flat_map_iter(|chunk| match chunk {
-            Ok(Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) }) => src.into_iter().zip(dst),
+            Ok(Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), .. }) => src.into_iter().zip(dst),
             _ => unreachable!("a generator gives integer edges and cannot fail"),
         });
     let edges: Vec<_> =

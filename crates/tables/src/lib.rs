@@ -12,6 +12,7 @@
 //!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
 
 mod csv;
+mod edge_columns;
 mod lake;
 mod listing;
 mod memory;
@@ -55,6 +56,10 @@ pub struct Input {
     pub id: Option<String>,
     /// A SQL boolean over edge columns. Other rows are passed over as if they were not in the files.
     pub edge_filter: Option<String>,
+    /// The edge columns to keep.
+    pub edge_columns: Vec<String>,
+    /// Gives every row of the edge table a second time, with its ends swapped.
+    pub undirected: bool,
     /// Reads ids as strings even if they look like integers.
     pub string_ids: bool,
     /// The kinds of columns that should not be inferred.
@@ -115,6 +120,8 @@ pub struct Plan<S = Split> {
     pub ids: IdKind,
     /// The vertices' properties, without their id.
     pub fields: Vec<Field>,
+    /// The edge columns that are kept.
+    pub edge_fields: Vec<Field>,
     /// Splits that give [`Chunk::Edges`].
     pub edges: Vec<S>,
     /// Splits that give [`Chunk::Vertices`].
@@ -179,6 +186,8 @@ pub enum Chunk {
         src: Ids,
         /// Where each edge ends.
         dst: Ids,
+        /// One for each of [`Plan::edge_fields`].
+        columns: Vec<Column>,
     },
     /// Rows of the vertex table.
     Vertices {

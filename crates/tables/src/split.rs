@@ -8,6 +8,7 @@ use std::sync::Arc;
 use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
+use crate::edge_columns::EdgeRows;
 use crate::warnings::Doubt;
 use crate::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
 use phantom_filter::{Filter, Predicate};
@@ -39,6 +40,7 @@ pub(crate) struct Table {
     /// How many of the fields are ids, which are never NULL in a row that is kept: one for vertices, two for edges.
     pub ids: usize,
     pub filter: Option<String>,
+    pub edge_rows: EdgeRows,
     /// The columns whose kinds the user chose, and the decimals, whose digits are kept apart. Only in those may a value lose
     /// something, such as a leading zero.
     pub chosen: BTreeSet<String>,
@@ -74,7 +76,7 @@ impl Split {
         };
         let table = self.table.clone();
         let file = self.file.clone();
-        Box::new(std::iter::from_fn(move || {
+        let chunks = Box::new(std::iter::from_fn(move || {
             let (batches, filter) = reading.as_mut()?;
             let keep = |columns| table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why));
             let chunk = batches.next_batch().transpose()?.and_then(keep);
@@ -82,7 +84,8 @@ impl Split {
                 reading = None;
             }
             Some(chunk)
-        }))
+        }));
+        self.table.edge_rows.with_reverses(chunks)
     }
 
     /// The same rows of a vertex table with only the properties that have these numbers. A split of the edge table is
@@ -132,7 +135,14 @@ impl fmt::Display for Split {
 impl Table {
     fn with_fields(&self, fields: Vec<Field>) -> Self {
         let Self { ids, filter, chosen, warned, .. } = self;
-        Self { fields, ids: *ids, filter: filter.clone(), chosen: chosen.clone(), warned: warned.clone() }
+        Self {
+            fields,
+            ids: *ids,
+            filter: filter.clone(),
+            chosen: chosen.clone(),
+            warned: warned.clone(),
+            edge_rows: self.edge_rows,
+        }
     }
 
     /// The advice that ends the error for a row with no id in the column `name`.
@@ -145,14 +155,15 @@ impl Table {
 
     /// Applies the filter to a batch, and separates its ids from its properties.
     fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Predicate>) -> Result<Chunk, String> {
+        let kept = if self.ids == 1 { columns.len() } else { self.ids + self.edge_rows.columns };
         if let Some(filter) = filter {
             let position = |name: &str| self.fields.iter().position(|field| field.name == name);
             let keep =
                 filter.select(columns[0].len(), |name| &columns[position(name).expect("it was planned")]);
             let keep = keep.map_err(|error| bad_filter(error).to_string())?;
-            columns = columns[..self.ids].iter().map(|ids| ids.filter(&keep)).collect();
+            columns = columns[..kept].iter().map(|column| column.filter(&keep)).collect();
             if let Some((_, Field { name, .. })) =
-                columns.iter().zip(&self.fields).find(|(ids, _)| ids.null_count() > 0)
+                columns[..self.ids].iter().zip(&self.fields).find(|(ids, _)| ids.null_count() > 0)
             {
                 return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
             }
@@ -163,7 +174,7 @@ impl Table {
         };
         Ok(match self.ids {
             1 => Chunk::Vertices { ids: next_ids(), columns },
-            _ => Chunk::Edges { src: next_ids(), dst: next_ids() },
+            _ => Chunk::Edges { src: next_ids(), dst: next_ids(), columns },
         })
     }
 }
@@ -182,7 +193,7 @@ impl Plan {
             }));
             let table = splits.first().map(|Split { table, .. }| {
                 let columns = table.fields.iter().map(|field| (&field.name, field.kind.to_string()));
-                (Vec::from_iter(columns), &table.filter, &table.chosen)
+                table.edge_rows.identify((Vec::from_iter(columns), &table.filter, &table.chosen))
             });
             (files, headers, table)
         })

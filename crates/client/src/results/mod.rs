@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Error, Manifest, Result};
 
 pub use file::Destination;
-pub use picked::pick;
+pub use picked::{pick, pick_edges};
 pub use resume::Resuming;
 pub use source::Fetch;
 pub use table::Table;

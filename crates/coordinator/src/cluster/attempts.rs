@@ -238,7 +238,7 @@ impl Cluster {
 
     /// The holders of a snapshot, and of other objects beside it.
     pub(super) fn inputs(&self, snapshot: RunId, others: impl IntoIterator<Item = Object>) -> Vec<ByShard> {
-        let objects = [snapshot.body(), snapshot.ids()].into_iter().chain(others);
+        let objects = [snapshot.body(), snapshot.ids(), snapshot.rows()].into_iter().chain(others);
         objects.filter_map(|object| self.replication.holders(object)).collect()
     }
 }

@@ -140,7 +140,7 @@ pub async fn finest_level(
     }
 
     let sampler = Sampler::new(survey, arcs_a_vertex);
-    let send = |mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
+    let send = |_, mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
         values.look_up(&mut ends);
         let (shards, arcs) = sampler.sample(&ends);
         arcs::scatter(loader, outbox, &shards, arcs)

@@ -3,7 +3,8 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use phantom_api::{
-    ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source, Target,
+    Edges, EdgesRequest, ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result,
+    Source, Target,
 };
 
 use super::{Reply, Shared, Wait, check_name};
@@ -95,6 +96,24 @@ pub async fn remove_graph(
     Path(name): Path<String>,
 ) -> Reply<()> {
     Ok(Json(service.remove_graph(&name, caller.user()).await?))
+}
+
+/// The rows of a snapshot at or among some vertices, which the nodes pick.
+///
+/// An answer has at most 4 MiB of values. Repeat the request with `after` set to its `next` until that is null.
+#[utoipa::path(post, path = "/v1/graphs/{name}/edges", params(("name" = String, Path)), request_body = EdgesRequest,
+    responses((status = OK, body = Edges)))]
+pub async fn edges(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Parsed<EdgesRequest>,
+) -> Reply<Edges> {
+    let _turn = server.limits.pick(&caller).await;
+    let service = server.service.clone();
+    Ok(Json(
+        body.memory.spend_on(async move { service.edges(&name, body.value, caller.user()).await }).await?,
+    ))
 }
 
 /// Predicts a node's peak memory.

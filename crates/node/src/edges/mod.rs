@@ -1,0 +1,174 @@
+//! Picks the rows at or among some vertices, a page at a time.
+//!
+//! One node gathers a page in three rounds. The holders of all shards say where the vertices are. Those of the vertices'
+//! shards then [`scan`] their blocks to count the rows, and those whose rows fall on the page scan again to send them.
+
+mod scan;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_api::MAX_ROWS_BYTES;
+use phantom_format::columns::Column;
+use phantom_format::jobs::Id;
+use phantom_protocol::{EdgeQuery, Fault, PickEdges, Route, Snapshot};
+use phantom_runtime::memory::Precedence;
+use phantom_transport::{Request, Server};
+use serde::{Deserialize, Serialize};
+
+use self::scan::{Page, Places, Scan};
+use crate::allowance::Allowance;
+use crate::columns::ShardColumns;
+use crate::context::Context;
+use crate::holders::{self, HEAD_START, ask_holders};
+use crate::rows::locate;
+
+/// A page has as many rows as fit if a value takes this much. It has fewer if they take more.
+const BYTES_A_VALUE: usize = 16;
+
+/// Asks which of these vertices are in some shards, and at which indices.
+#[derive(Serialize, Deserialize)]
+struct LocateIds {
+    snapshot: Arc<Snapshot>,
+    ids: Vec<Id>,
+    routes: Vec<Route>,
+}
+
+impl Request for LocateIds {
+    const NAME: &str = "node.locate_ids";
+    type Response = Result<Vec<(u32, Vec<u32>)>, Fault>;
+}
+
+/// Asks how many rows each of some shards answers for. With a page, it asks for those of its rows instead, and the bulk has
+/// each shard's encoded columns in turn.
+#[derive(Serialize, Deserialize)]
+struct ScanEdges {
+    query: EdgeQuery,
+    places: Places,
+    shards: Vec<(u32, Option<Page>)>,
+}
+
+impl Request for ScanEdges {
+    const NAME: &str = "node.scan_edges";
+    type Response = Result<Vec<u64>, Fault>;
+}
+
+/// Adds the handlers through which a coordinator asks this node, and other nodes do.
+pub fn serve(node: &Arc<Context>, server: Server) -> Server {
+    let server = holders::serve(node, server, Precedence::ForClient, locate_here);
+    let server = holders::serve(node, server, Precedence::ForClient, scan_here);
+    holders::serve(node, server, Precedence::ForClient, gather)
+}
+
+async fn locate_here(
+    node: Arc<Context>,
+    LocateIds { snapshot, ids, routes }: LocateIds,
+    _: Vec<Bytes>,
+) -> Result<(Vec<(u32, Vec<u32>)>, Vec<Bytes>), Fault> {
+    let mut places = Vec::new();
+    for route in &routes {
+        let shard = ShardColumns { node: &node, snapshot: &snapshot, route, sharing: false };
+        let indices = Vec::from_iter(locate(&shard, &ids).await?.into_iter().map(|(_, index)| index));
+        if !indices.is_empty() {
+            places.push((route.shard, indices));
+        }
+    }
+    Ok((places, Vec::new()))
+}
+
+async fn scan_here(
+    node: Arc<Context>,
+    ScanEdges { query, places, shards }: ScanEdges,
+    _: Vec<Bytes>,
+) -> Result<(Vec<u64>, Vec<Bytes>), Fault> {
+    let mut counts = Vec::new();
+    let mut bulk = Vec::new();
+    for (shard, page) in shards {
+        let is_count = page.is_none();
+        let (count, columns) = Scan::new(&node, &query, &places, shard, page)?.run().await?;
+        counts.push(count);
+        if !is_count {
+            bulk.extend(columns.iter().map(|column| Bytes::from(column.encode())));
+        }
+    }
+    Ok((counts, bulk))
+}
+
+async fn gather(node: Arc<Context>, request: PickEdges, _: Vec<Bytes>) -> Result<(u64, Vec<Bytes>), Fault> {
+    let PickEdges { query, ids, limit, skip } = &request;
+    let node = &*node;
+    let locate = |holder, routes| async move {
+        let request = LocateIds { snapshot: query.snapshot.clone(), ids: ids.clone(), routes };
+        Ok(holders::call(node, &holder, &request, &[]).await?.0)
+    };
+    let places = Places::from_iter(ask_holders(query.routes.clone(), Some(HEAD_START), locate).await?);
+    let counts = scan(node, query, &places, places.keys().map(|&shard| (shard, None)).collect()).await?;
+    let rows = counts.values().map(|&(count, _)| count).sum();
+    if rows > *limit {
+        return Ok((rows, Vec::new()));
+    }
+
+    let page_rows = (MAX_ROWS_BYTES / BYTES_A_VALUE / query.columns.len()).max(1) as u64;
+    let wanted = rows.min(*skip)..rows.min(skip.saturating_add(page_rows));
+    let pages = divide(wanted, counts.iter().map(|(&shard, &(count, _))| (shard, count)));
+    let asked = pages.iter().map(|(&shard, page)| (shard, Some(page.clone())));
+    let mut parts = Vec::new();
+    for ((_, columns), page) in
+        scan(node, query, &places, asked.collect()).await?.into_values().zip(pages.values())
+    {
+        let is_cut_short = columns[0].len() as u64 != page.rows.end - page.rows.start;
+        parts.push(columns);
+        if is_cut_short {
+            break;
+        }
+    }
+    let columns = scan::join(query, &parts);
+    let count = scan::rows_within(&columns, MAX_ROWS_BYTES);
+    let columns = Vec::from_iter(columns.iter().map(|column| column.slice(0, count)));
+    { Allowance::OF_PICKED_ROWS }.spend(columns.iter().map(Column::memory).sum())?;
+    Ok((rows, columns.iter().map(|column| Bytes::from(column.encode())).collect()))
+}
+
+/// Each shard's part of the `wanted` rows, given how many rows each has. The parts share an answer's bytes.
+fn divide(wanted: Range<u64>, counts: impl Iterator<Item = (u32, u64)>) -> BTreeMap<u32, Page> {
+    let mut first = 0;
+    let mut pages = BTreeMap::new();
+    for (shard, count) in counts {
+        let own = |row: u64| row.clamp(first, first + count) - first;
+        let rows = own(wanted.start)..own(wanted.end);
+        if !rows.is_empty() {
+            let bytes = MAX_ROWS_BYTES as u64 * (rows.end - rows.start) / (wanted.end - wanted.start);
+            pages.insert(shard, Page { rows, bytes: bytes as usize });
+        }
+        first += count;
+    }
+    pages
+}
+
+/// Has the holders of some shards scan them. Returns each shard's count, and the columns of its page if it has one.
+async fn scan(
+    node: &Context,
+    query: &EdgeQuery,
+    places: &Places,
+    pages: BTreeMap<u32, Option<Page>>,
+) -> Result<BTreeMap<u32, (u64, Vec<Column>)>, Fault> {
+    let malformed = || Fault::Unreadable("a holder's rows are malformed".into());
+    let pages = &pages;
+    let ask = |holder, routes: Vec<Route>| async move {
+        let shards = Vec::from_iter(routes.iter().map(|route| (route.shard, pages[&route.shard].clone())));
+        let request = ScanEdges { query: query.clone(), places: places.clone(), shards };
+        let (counts, bulk) = holders::call(node, &holder, &request, &[]).await?;
+        let mut columns = bulk.iter().map(|bytes| Column::decode(bytes).map_err(|_| malformed()));
+        let answer = |((shard, page), count): ((u32, Option<Page>), u64)| {
+            let sent = page.map_or(0, |_| query.columns.len());
+            let columns = (0..sent).map(|_| columns.next().ok_or_else(malformed)?);
+            Ok((shard, (count, columns.collect::<Result<_, Fault>>()?)))
+        };
+        request.shards.into_iter().zip(counts).map(answer).collect()
+    };
+    let routes = pages.keys().map(|&shard| query.routes[shard as usize].clone()).collect();
+    let answers = BTreeMap::from_iter(ask_holders(routes, Some(HEAD_START), ask).await?);
+    if answers.len() == pages.len() { Ok(answers) } else { Err(malformed()) }
+}
