@@ -244,7 +244,9 @@ def local(
     """
     folder = Path(dir or tempfile.mkdtemp(prefix="phantom-")).absolute()
     try:
-        Command()("up", dir=folder, nodes=nodes, machines=machines, racks=racks, threads=threads, memory=memory)
+        Command()(
+            "up", dir=folder, nodes=nodes, machines=machines, racks=racks, threads=threads, memory=memory
+        )
     except BaseException:
         if dir is None:
             _stop_local(folder, True, os.getpid())
