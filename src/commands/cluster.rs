@@ -54,6 +54,9 @@ fn describe(status: &Status) -> String {
     for rack in &status.racks_with_both_copies {
         text += &format!("\nThe rack {rack} holds both copies of some data, which would be lost with it.");
     }
+    if let Some(why) = &status.waiting {
+        text += &format!("\nThe leader waits: {why}.");
+    }
     for node in &status.nodes {
         if let Some(why) = &node.slow {
             let state = if node.state == ProcessState::Down { "down" } else { "slow" };

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod exports;
+mod grants;
 mod graphs;
 mod job_list;
 mod jobs;
@@ -56,11 +57,15 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(cluster::drain), Bound::SMALL)
         .with(routes!(cluster::losses), Bound { request: MIB, ..catalogue(64 * MIB) })
         .with(routes!(cluster::give_up), Bound { request: MIB, ..catalogue(kept_jobs) })
+        .with(routes!(cluster::accept_loss), Bound::SMALL)
         .with(routes!(cluster::backup), catalogue(kept_jobs))
         .with(routes!(cluster::metrics), Bound::SMALL)
         .with(routes!(cluster::users), Bound::SMALL)
         .with(routes!(cluster::issue_token, cluster::revoke_token), Bound::SMALL)
         .with(routes!(quotas::quotas, quotas::set_quota), Bound::SMALL)
+        .with(routes!(grants::grants), catalogue(64 * MIB))
+        .with(routes!(grants::grant), Bound::SMALL)
+        .with(routes!(grants::revoke), Bound::SMALL)
         .with(routes!(graphs::graphs), catalogue(64 * MIB))
         .with(
             routes!(graphs::load),

@@ -4,7 +4,6 @@
 mod absences;
 mod activity;
 mod answers;
-mod attestation;
 mod backfill;
 mod bounds;
 mod calls;
@@ -17,10 +16,12 @@ mod crowd;
 mod cut_off;
 mod dealing;
 mod dividing;
+mod doubt;
 mod early_jobs;
 mod errands;
 mod estimates;
 mod exports;
+mod grants;
 mod groups;
 mod hedge;
 mod helping;
@@ -39,6 +40,7 @@ mod pretended;
 mod quotas;
 mod racks;
 mod repair;
+mod repeated_loads;
 mod runs;
 mod set_aside;
 mod setbacks;
@@ -49,6 +51,7 @@ mod tally;
 mod turns;
 mod upgrades;
 mod uses;
+mod voters;
 mod waits;
 mod widths;
 mod working;
@@ -72,7 +75,7 @@ use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
-use super::Cluster;
+use super::{Access, Cluster};
 use crate::Config;
 use crate::ids::SessionId;
 use crate::scheduler::Decision;
@@ -135,6 +138,9 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    leases: BTreeMap<usize, Duration>,
+    /// Changes what a node says of itself.
+    describe: fn(usize, &mut Process),
     /// Every task that was ordered.
     tasks: Vec<RepairTask>,
     /// What nodes say of the layouts that they build from now on.
@@ -198,6 +204,8 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            leases: BTreeMap::new(),
+            describe: |_, _| {},
             tasks: Vec::new(),
             census: census(),
             edges: 0,
@@ -334,6 +342,7 @@ impl Rig {
             key,
             graph: "g".into(),
             loaded_by: None,
+            loaded_within: None,
             jobs,
             checkpoint_every: None,
             no_sharing: false,
