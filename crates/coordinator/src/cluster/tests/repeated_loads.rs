@@ -52,7 +52,7 @@ fn the_same_load_succeeds_without_work_under_any_leader_and_another_is_refused()
 fn a_lost_snapshot_is_loaded_afresh() {
     let mut rig = Rig::new(4, None);
     rig.kill(0);
-    rig.kill(1);
+    rig.kill(2);
     assert!(rig.ask_for_load(&of_g("early")).unwrap_err().kind.is_passing());
     rig.wait(10);
     assert!(rig.ask_for_load(&of_g("second")).unwrap().is_none());
