@@ -27,6 +27,7 @@ AUDITS = {
     "neighbours": "--kinds mistakes,costs --faults 6 --memory-mib 128",
     "half-leaders": "--kinds half_leaders --faults 3",
     "half-links": "--kinds half_links --faults 2",
+    "racks": "--kinds racks,comings_and_goings --faults 6 --racks 0,1,2,0,1 --habits groups",
     "loads": "--kinds loads --faults 3 --habits early --memory-mib 8192",
 }
 AUDITS_ON_LOOP_DEVICES = {

@@ -28,6 +28,8 @@ use crate::witness::Witness;
 pub struct Config {
     /// What it says of itself.
     pub process: Process,
+    /// The name to join under if another host or folder has the first.
+    pub spare_name: Option<String>,
     /// Where other nodes reach it.
     pub address: Address,
     /// Every coordinator that might lead.
@@ -80,6 +82,8 @@ pub struct Context {
     pub witness: Witness,
     pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
+    /// Whether it has been told to stop. Only a session subscribes to this.
+    pub is_leaving: tokio::sync::watch::Sender<bool>,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
 }
@@ -118,6 +122,7 @@ impl Context {
             leaders_time: Mutex::default(),
             witness: Witness::new(),
             keeping: Keeping::default(),
+            is_leaving: Default::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),

@@ -29,6 +29,8 @@ pub enum Hello {
 pub struct NodeHello {
     /// What it says of itself.
     pub process: Process,
+    /// A name that also depends on its host and its whole path, if hosts that share a `--machine` may share the first.
+    pub spare_name: Option<String>,
     /// Where other nodes reach it.
     pub address: Address,
     /// Its memory limit.
@@ -65,6 +67,8 @@ pub enum Report {
     Hello(Box<Hello>),
     /// A sign of life, with what the node has observed of itself.
     Heartbeat(Vitals),
+    /// It has been told to stop, and will when its session ends or in a few seconds.
+    Leaving,
     /// The processor time that the node has used since it last said, for whatever work.
     Processor {
         /// In core-seconds.
