@@ -12,6 +12,9 @@ use phantom_format::jobs::Job;
 /// The widths at which a pass can run, widest first.
 pub const WIDTHS: [usize; 7] = [64, 32, 16, 8, 4, 2, 1];
 
+/// A job of more sweeps than this is very long.
+pub const MANY_SWEEPS: f64 = 1000.0;
+
 /// The share of its own sweeps that a job adds to a longer one's pass. Sixteen equal lanes cost about three times one.
 const SHARED_SWEEP: f64 = 1.0 / 8.0;
 

@@ -30,7 +30,7 @@ impl Cluster {
             _ => None,
         };
         let mut is_ring_stale = false;
-        if let Some((work, milestone)) = self.runs.hear(run, node, event) {
+        if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
                 is_ring_stale = self.judge_link(&work, node, fault);
             }

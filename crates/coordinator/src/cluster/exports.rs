@@ -88,7 +88,7 @@ impl Cluster {
         for key in waiting(self.view()).cloned().collect::<Vec<_>>() {
             let waiting = loop {
                 match next_step(self.view(), self.exports.get(&key).expect("it is open")) {
-                    Step::MakeRoom(_) | Step::Start { .. } if self.scheduler.holds_export(&key) => {
+                    Step::MakeRoom(_) | Step::Start { .. } if self.scheduler.holds_exports() => {
                         break Some("it waits while room is made for work that has waited longer".into());
                     }
                     Step::MakeRoom(decision) => self.carry_out(decision),

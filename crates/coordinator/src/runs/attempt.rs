@@ -121,6 +121,10 @@ pub struct PassProgress {
     pub reached: u64,
     /// The superstep of the latest checkpoint that it has begun to store.
     pub saving: u64,
+    /// When it began to.
+    pub saving_since: Duration,
+    /// When it first reported a superstep. One that resumes does so as soon as it has read its checkpoint.
+    pub first_reached_at: Option<Duration>,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
@@ -260,7 +264,7 @@ impl Attempt {
     }
 
     /// Merges one member's report.
-    pub(super) fn hear(&mut self, node: NodeId, event: Event) -> Option<Milestone> {
+    pub(super) fn hear(&mut self, node: NodeId, event: Event, now: Duration) -> Option<Milestone> {
         if let Event::Checkpointed(_, _, routes)
         | Event::Answered(_, _, routes)
         | Event::Finished(_, _, routes)
@@ -304,6 +308,7 @@ impl Attempt {
             }
             (Progress::Pass(pass), Event::Reached(superstep)) => {
                 pass.reached = superstep;
+                pass.first_reached_at.get_or_insert(now);
                 return Some(Milestone::Superstep(superstep));
             }
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
@@ -318,6 +323,7 @@ impl Attempt {
             }
             (Progress::Pass(pass), Event::Saving(superstep)) => {
                 pass.saving = superstep;
+                pass.saving_since = now;
                 return None;
             }
             (Progress::Pass(pass), Event::Busy(share)) => {
@@ -374,7 +380,6 @@ impl Attempt {
             snapshot,
             group,
             censuses,
-            built_at: now,
             used_at: now,
             is_stalled: false,
         })
@@ -397,6 +402,8 @@ impl PassProgress {
             resumed_from,
             reached: 0,
             saving: 0,
+            saving_since: Duration::ZERO,
+            first_reached_at: None,
             served: 0.0,
             busy: 1.0,
             jobs,

@@ -200,13 +200,13 @@ impl Runs {
     }
 
     /// Takes in a member's report. That of a stalled attempt is kept until the attempt goes on.
-    pub fn hear(&mut self, run: RunId, node: NodeId, event: Event) -> Option<(Work, Milestone)> {
+    pub fn hear(&mut self, run: RunId, node: NodeId, event: Event, now: Duration) -> Option<(Work, Milestone)> {
         let attempt = self.attempts.get_mut(&run)?;
         if let Some(deferred) = &mut attempt.deferred {
             deferred.push((node, event));
             return None;
         }
-        let milestone = attempt.hear(node, event)?;
+        let milestone = attempt.hear(node, event, now)?;
         Some((attempt.work.clone(), milestone))
     }
 

@@ -9,7 +9,9 @@ use phantom_protocol::RunId;
 
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
+use crate::runs::Work;
 use crate::tables::records::Options;
+use crate::view::View;
 
 /// One step that the cluster must take before it asks the scheduler for the next.
 pub enum Decision {
@@ -27,7 +29,7 @@ pub enum Decision {
         /// On each of them, at the peak.
         memory: u64,
     },
-    /// Starts an export that has a claim. Each shard is written by its node of the `assignment`.
+    /// Starts an export that is overdue. Each shard is written by its node of the `assignment`.
     StartExport {
         export: ExportKey,
         assignment: Vec<NodeId>,
@@ -66,12 +68,15 @@ pub enum Decision {
 }
 
 impl Decision {
-    /// Whether it starts an attempt at a pass, a load or an export.
-    pub(super) fn begins_a_turn(&self) -> bool {
-        matches!(
-            self,
-            Self::StartPass(..) | Self::ResumePass(..) | Self::StartLoad { .. } | Self::StartExport { .. }
-        )
+    /// The jobs, the interrupted pass, the load or the export that it starts an attempt at.
+    pub(super) fn started(&self) -> Vec<Candidate> {
+        match self {
+            Self::StartPass(pass, _) => pass.jobs_by_lane.iter().flatten().copied().map(Candidate::Job).collect(),
+            Self::ResumePass(id, _) => vec![Candidate::Pass(*id)],
+            Self::StartLoad { load, .. } => vec![Candidate::Load(load.clone())],
+            Self::StartExport { export, .. } => vec![Candidate::Export(export.clone())],
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -104,8 +109,37 @@ pub enum Candidate {
     Pass(PassId),
     /// A queued job, which would be the first of a new pass.
     Job(JobId),
-    /// An export, which is a candidate only once it has a claim.
+    /// An export, which is a candidate only once it is overdue.
     Export(ExportKey),
+}
+
+impl Candidate {
+    /// What running work would be if it waited.
+    pub fn of(work: &Work) -> Option<Self> {
+        match work {
+            Work::Load(key) => Some(Self::Load(key.clone())),
+            Work::Pass(id) => Some(Self::Pass(*id)),
+            Work::Export(key) => Some(Self::Export(key.clone())),
+            Work::Layout(_) | Work::Sum(_) => None,
+        }
+    }
+
+    pub fn jobs(&self, view: View) -> Vec<JobId> {
+        match *self {
+            Self::Job(id) => vec![id],
+            Self::Pass(id) => view.passes[id].jobs().collect(),
+            Self::Load(_) | Self::Export(_) => Vec::new(),
+        }
+    }
+
+    /// The snapshot whose layout it needs, if it needs one.
+    pub fn snapshot(&self, view: View) -> Option<RunId> {
+        match *self {
+            Self::Job(id) => Some(view.tables.jobs[id].snapshot),
+            Self::Pass(id) => Some(view.passes[id].record.snapshot),
+            Self::Load(_) | Self::Export(_) => None,
+        }
+    }
 }
 
 impl fmt::Display for Candidate {
@@ -134,12 +168,12 @@ pub enum Obstacle {
 }
 
 impl Obstacle {
-    /// Whether a smaller pass might start.
-    pub fn is_for_memory(&self) -> bool {
-        matches!(
-            self,
-            Self::Own(Wait { need: Some(Need { lack: Lack::Memory(_), .. }), .. }) | Self::Imminent
-        )
+    /// What running work would have to give up, unless only time can help.
+    pub fn need(&self) -> Option<&Need> {
+        match self {
+            Self::Own(wait) | Self::Snapshot(wait) => wait.need.as_ref(),
+            Self::Building | Self::Width(_) | Self::Imminent => None,
+        }
     }
 }
 

@@ -10,10 +10,11 @@ use std::time::Duration;
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 
-use super::decision::{Decision, Obstacle, Verdict, Wait};
+use super::decision::{Candidate, Decision, Obstacle, Verdict, Wait};
+use super::forecast::{ENDLESS, Forecasts};
 use super::measurements::Shape;
-use super::outlook::{Offer, Outlook, Waiting};
-use super::passes::{self, Priority};
+use super::outlook::{Offer, Outlook};
+use super::passes::{self, Urgency};
 use super::plan::Plan;
 use super::portions::{LEAST_SECONDS, Share};
 use super::queue::{Queue, Queued};
@@ -22,11 +23,13 @@ use crate::runs::Layout;
 use crate::view::View;
 use crate::work::Pass;
 
-/// How long a batch waits for the number of groups that it asked for. The jobs before it may never end, and it must
-/// still be possible to make room for it within a minute.
+/// How long a batch waits for the number of groups that it asked for. The jobs before it may never end.
 const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(52);
 /// A job is held back for a less busy group only if that is expected to be free within so many seconds.
 const PATIENCE_FOR_A_GROUP: f64 = 60.0;
+
+/// Batches that are submitted within so many milliseconds of each other are planned as one night.
+const TOGETHER: u64 = 30_000;
 
 /// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
 /// started now.
@@ -38,8 +41,9 @@ pub struct Dispatcher<'a> {
     pub queue: &'a Queue,
     pub snapshot: RunId,
     pub plan: &'a Plan,
-    /// Whether the work has waited too long to wait for room for the groups that it asked for.
-    pub has_claim: bool,
+    pub forecasts: &'a Forecasts,
+    /// Overdue work waits neither for a slot, nor for room for the groups that it asked for.
+    pub is_overdue: bool,
     /// Worked out at most once, however many jobs are tried.
     pub outlook: &'a OnceCell<Outlook>,
 }
@@ -85,79 +89,59 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Forms a pass for the job whose turn it is, or else for others of its batch: for a much longer pass, which must not
-    /// start late, or for one that fits in the memory that is too little for the job.
-    pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
-        let place = self.place(job.id)?;
-        let form = |job: &Queued, priority| match place {
-            Place::Ring(_)
-                if priority == Priority::Normal
-                    && !slots::has_slot_beside_groups(self.view, &job.job.user) =>
-            {
+    /// Forms a pass around a job.
+    pub fn form(&self, job: &Queued) -> Result<Decision, Verdict> {
+        match self.place(job.id)? {
+            Place::Ring(_) if !self.is_overdue && !slots::has_slot_beside_groups(self.view, &job.job.user) => {
                 Err(Obstacle::Width(vec![job.id]).into())
             }
             Place::Ring(layout) => {
                 let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
-                let Outlook { share: seconds, ref offers, .. } = *self.outlook();
-                let share = Share { shape, seconds, backlog: offers[0].backlog, has_peers: false, takers: 1 };
-                self.form_on(layout, job, priority, share)
+                let share = Share { shape, seconds: self.outlook().share, has_peers: false, takers: 1 };
+                self.form_on(layout, job, share)
             }
-            Place::Groups => self.form_in_a_group(job, priority),
-        };
-        if priority == Priority::Overdue || !job.options.sharing {
-            return form(job, priority);
-        }
-        let form_another = |other| form(other, Priority::Normal).ok();
-        let mut others = self.others_in_its_batch(job).peekable();
-        let own = self.plan.measured.effort([job.demand]);
-        let own = self.plan.measured.time(&job.job.algorithm, own, self.outlook().offers[0].shape).alone();
-        let long = LEAST_SECONDS.max(LONG * self.outlook().share);
-        let must_start_early = |pass: &Waiting| pass.is_untried || pass.seconds >= long.max(2.0 * own);
-        if let Some((_, longer)) = others.next_if(|(pass, _)| must_start_early(pass))
-            && let Some(decision) = form_another(longer)
-        {
-            return Ok(decision);
-        }
-        match form(job, Priority::Normal) {
-            Err(Verdict::Wait(obstacle)) if obstacle.is_for_memory() => {
-                others.find_map(|(_, other)| form_another(other)).ok_or(obstacle.into())
-            }
-            outcome => outcome,
+            Place::Groups => self.form_in_a_group(job),
         }
     }
 
-    /// For each algorithm in this job's batch, the first job of its longest pass. The longest come first.
-    fn others_in_its_batch(&self, job: &Queued) -> impl Iterator<Item = (Waiting, &'a Queued)> {
-        let Self { view, queue, .. } = *self;
+    /// The first jobs of the passes that would end the night late if they started after this job, the most pressing first.
+    pub fn must_start_before(&self, job: JobId) -> Vec<JobId> {
+        let Self { view, queue, plan, .. } = *self;
+        let Some(job) = queue.get(&view.tables.jobs[job]).filter(|job| job.options.sharing) else {
+            return Vec::new();
+        };
+        let outlook = self.outlook();
+        let own = plan.measured.effort([job.demand]);
+        let own = plan.measured.time(&job.job.algorithm, own, outlook.offers[0].shape).alone();
+        let long = LEAST_SECONDS.max(LONG * outlook.share).max(2.0 * own);
         // A user who has had all the slots that are due does not get more through another's turn.
         let busy = slots::busy_users(view);
         let has_slot_for_the_busy = slots::has_slot(view, true);
         let mut algorithms = BTreeSet::new();
-        let waiting = self.outlook().waiting.iter();
-        waiting.filter_map(move |&pass| Some((pass, queue.piece(view, pass.first)?))).filter(
-            move |(_, other)| {
-                other.batch == job.batch
-                    && (has_slot_for_the_busy || !busy.contains(&other.job.user))
-                    && algorithms.insert(&other.job.algorithm)
-            },
-        )
+        let early = outlook.waiting.iter().filter(|pass| pass.is_untried || pass.seconds >= long);
+        let early = early.filter_map(|pass| Some((pass, queue.piece(view, pass.first)?))).filter(|(pass, other)| {
+            (other.batch == job.batch || (pass.seconds < ENDLESS && came_together(view, other.id, job.id)))
+                && other.options.sharing
+                && (has_slot_for_the_busy || !busy.contains(&other.job.user))
+                && algorithms.insert(&other.job.algorithm)
+        });
+        early.map(|(_, other)| other.id).collect()
     }
 
-    fn form_in_a_group(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
+    fn form_in_a_group(&self, job: &Queued) -> Result<Decision, Verdict> {
         let outlook = self.outlook();
         let is_busy = slots::busy_users(self.view).contains(&job.job.user);
         let is_willing = |(offer, layout): &(Offer, &Layout)| {
             let has_slot = slots::has_slot_on(self.view, layout.group.nodes(), is_busy);
-            priority == Priority::Overdue || (has_slot && !self.has_its_share(*offer, layout, job))
+            self.is_overdue || (has_slot && !self.has_its_share(*offer, layout, job))
         };
         let takers =
             outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();
         // Towards the end, groups that have nothing to do are better used than left to wait for the busy ones.
         let seconds = outlook.share.min(outlook.queued / takers as f64);
         let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
-            let Offer { shape, backlog, .. } = offer;
-            let share = Share { shape, seconds, backlog, has_peers: true, takers };
-            self.form_on(layout, job, priority, share)
+            let share = Share { shape: offer.shape, seconds, has_peers: true, takers };
+            self.form_on(layout, job, share)
         });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
     }
@@ -167,15 +151,14 @@ impl<'a> Dispatcher<'a> {
         let view = self.view;
         let beside =
             view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(layout.group.nodes()));
-        // A batch is dealt for its own end, and that must not keep another batch from its turn.
-        let serves_its_batch =
-            beside.flat_map(|(pass, _)| pass.jobs()).any(|other| view.tables.jobs[other].batch == job.batch);
+        // A night is dealt for its own end, and that must not keep a later batch from its turn.
+        let serves_its_night = beside.flat_map(|(pass, _)| pass.jobs()).any(|other| came_together(view, other, job.id));
         let Outlook { offers, share, queued_turns, .. } = self.outlook();
         let least = offers[0].backlog;
         // On one host passes have no waits to fill. So the last ones go to whichever group is really free first.
         let takes_one_at_a_time =
             *queued_turns < 2 * offers.len() && view.members.roster().share_a_host(layout.group.nodes());
-        serves_its_batch
+        serves_its_night
             && least <= PATIENCE_FOR_A_GROUP
             && (takes_one_at_a_time || offer.backlog > least.max(*share))
     }
@@ -184,10 +167,11 @@ impl<'a> Dispatcher<'a> {
         &self,
         layout: &Layout,
         job: &Queued,
-        priority: Priority,
         share: Share,
     ) -> Result<Decision, Verdict> {
-        passes::form(self.view, self.queue, &self.plan.measured, job, layout, priority, share)
+        let Self { view, queue, plan, forecasts, is_overdue, .. } = *self;
+        let is_beside_long_work = forecasts.is_any_long_for(view, layout.group.nodes(), &Candidate::Job(job.id));
+        passes::form(view, queue, &plan.measured, job, layout, Urgency { is_overdue, is_beside_long_work }, share)
     }
 
     /// Where a job should run, or else the next step towards a layout for it.
@@ -210,7 +194,7 @@ impl<'a> Dispatcher<'a> {
         match (layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()), ring) {
             // Running work leaves no room to form a group, and may go on for ever.
             (Err(Verdict::Wait(Obstacle::Snapshot(wait))), Some(ring)) => {
-                match options.groups.is_none() || self.has_claim {
+                match options.groups.is_none() || self.is_overdue {
                     true => Ok(Place::Ring(ring)),
                     false => Err(Obstacle::Own(wait).into()),
                 }
@@ -227,6 +211,11 @@ impl<'a> Dispatcher<'a> {
     fn offers(&self) -> impl Iterator<Item = (Offer, &'a Layout)> {
         self.outlook().offers.iter().filter_map(|&offer| Some((offer, self.view.runs.layout(offer.layout?))))
     }
+}
+
+fn came_together(view: View, one: JobId, other: JobId) -> bool {
+    let submitted_at = |id| view.tables.jobs.batch_of(&view.tables.jobs[id]).submitted_at;
+    submitted_at(one).abs_diff(submitted_at(other)) <= TOGETHER
 }
 
 /// The first outcome that is not a reason to wait, or else the first reason.

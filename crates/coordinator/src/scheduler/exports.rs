@@ -49,7 +49,7 @@ pub fn waiting(view: View<'_>) -> impl Iterator<Item = &ExportKey> {
     })
 }
 
-/// Starts one of those that has a claim.
+/// Starts one of those that is overdue.
 pub(super) fn start(view: View, key: &ExportKey) -> Result<Decision, Verdict> {
     match next_step(view, view.exports.get(key).expect("a candidate is open")) {
         Step::Start { assignment, writers, memory } => {

@@ -1,7 +1,7 @@
 //! Policy for loads: when one starts, where its shards go, how much memory it gets, and which passes need not wait for its end.
 //!
 //! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
-//! that, and neither does one that has been suspended. Users' loads run side by side only by a claim, so that they seldom
+//! that, and neither does one that has been suspended. Users' loads run side by side only when they are overdue, so that they seldom
 //! shut jobs out. Only one that has not fitted in its part waits for all of it.
 //!
 //! A load whose mount hangs may never end, so nothing waits for it. It is suspended as soon as its memory is wanted.
@@ -36,8 +36,7 @@ pub fn is_under_way(view: View, load: &Load) -> bool {
 /// An attempt at a load whose mount hangs, if an `obstacle` is a lack of memory. Work on a `snapshot` that is the preview
 /// of such a load cannot end anyway, so nothing is suspended for that.
 pub fn hung_in_the_way(view: View, obstacle: &Obstacle, snapshot: Option<RunId>) -> Option<RunId> {
-    let (Obstacle::Own(wait) | Obstacle::Snapshot(wait)) = obstacle else { return None };
-    let lacks_memory = matches!(wait.need, Some(Need { lack: Lack::Memory(_), .. }));
+    let lacks_memory = matches!(obstacle.need(), Some(Need { lack: Lack::Memory(_), .. }));
     let own_load = snapshot.and_then(|snapshot| view.loads.previewed_as(snapshot));
     if !lacks_memory || own_load.is_some_and(|load| !is_under_way(view, load)) {
         return None;
@@ -45,7 +44,7 @@ pub fn hung_in_the_way(view: View, obstacle: &Obstacle, snapshot: Option<RunId>)
     view.runs.attempts().find(|attempt| view.mount_holding_up(attempt).is_some()).map(|attempt| attempt.run)
 }
 
-pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdict> {
+pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verdict> {
     let members = view.members;
     if let Some(reason) = members.obstacle_to_storing(true) {
         let may_be_starting = members.is_forming() || members.may_be_booting();
@@ -66,7 +65,7 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
         return Err(Obstacle::Own(Wait::for_time(reason)).into());
     }
     let is_ahead = |other: &Load| {
-        other.user.is_some() && (!has_claim || other.user == load.user) && is_under_way(view, other)
+        other.user.is_some() && (!is_overdue || other.user == load.user) && is_under_way(view, other)
     };
     if load.user.is_some() && view.loads.iter().any(is_ahead) {
         return Err(Obstacle::Own(Wait::for_time("it waits for its turn, while another load runs")).into());

@@ -13,6 +13,7 @@ use super::narrowing::{self, Narrower};
 use super::portions::Share;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
+use crate::effort::MANY_SWEEPS;
 use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::work::Pass;
@@ -20,15 +21,13 @@ use crate::work::Pass;
 /// To start beside others, a pass runs with this many times fewer lanes at most.
 const NARROWING: usize = 2;
 
-/// A job of more sweeps than this is very long.
-const MANY_SWEEPS: f64 = 1000.0;
-
-/// Which free slots a new pass may take.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Priority {
-    Normal,
-    /// It has a claim, or later work has been let past it, so it starts as soon as it fits.
-    Overdue,
+/// How pressing a new pass is.
+#[derive(Clone, Copy)]
+pub struct Urgency {
+    /// Then it takes any free slot.
+    pub is_overdue: bool,
+    /// Whether running work may keep its memory for long. Then the pass makes do with what is free.
+    pub is_beside_long_work: bool,
 }
 
 /// Whether a pass could go on as it is on this layout, if nothing else ran there.
@@ -131,7 +130,7 @@ pub fn form(
     measured: &Measurements,
     first: &Queued,
     layout: &Layout,
-    priority: Priority,
+    urgency: Urgency,
     share: Share,
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
@@ -142,8 +141,8 @@ pub fn form(
         wait_for_memory(view, layout, admitted)?;
         return Ok(Decision::StartPass(Lanes::fill(first, &[], &room, 1).into_pass(), admitted));
     }
-    // A job that is alone in the queue, or overdue, may be just as urgent as an express.
-    let is_one_of_many = priority == Priority::Normal && queue.len_on(first.snapshot) > 1;
+    // A job that is alone in the queue, or would wait long, may be just as urgent as an express.
+    let is_one_of_many = !urgency.is_beside_long_work && queue.len_on(first.snapshot) > 1;
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
     let room = room.reduced_to(room.bytes - kept);
     let free = free_memory(view, layout).saturating_sub(kept);
@@ -188,20 +187,12 @@ pub fn form(
             && copies == alone.copies
             && NARROWING * narrow.breadth() >= lanes.breadth())
         {
-            wait_for(alone)?;
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
-            if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
-                return Err(Obstacle::Imminent.into());
-            }
-            // Within a batch a thin pass may only fill idle time, or the next pass would find no room either.
-            let is_filler = may_narrow && share.is_within_backlog(first, &narrow, measured);
-            if !is_filler && slots::serves(view, layout, first.batch) {
-                wait_for(lanes.grant())?;
-            }
+            wait_for(if urgency.is_beside_long_work { alone } else { lanes.grant() })?;
         }
         lanes = narrow;
     }
-    if priority != Priority::Overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
+    if !urgency.is_overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
     {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }

@@ -72,6 +72,10 @@ impl Plans {
         made.map(|(&snapshot, plan)| (snapshot, plan))
     }
 
+    pub fn measured(&self, snapshot: RunId) -> Option<&Measurements> {
+        self.by_snapshot.get(&snapshot).map(|plan| &plan.measured)
+    }
+
     pub fn measurements(&mut self, snapshot: RunId) -> &mut Measurements {
         &mut self.by_snapshot.entry(snapshot).or_default().measured
     }

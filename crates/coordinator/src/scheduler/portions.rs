@@ -21,8 +21,6 @@ const TOLERANCE: f64 = 1.25;
 pub struct Share {
     pub shape: Shape,
     pub seconds: f64,
-    /// The seconds of it that are running already.
-    pub backlog: f64,
     /// Whether there are other groups.
     pub has_peers: bool,
     /// How many groups run no pass, this one included.
@@ -46,12 +44,6 @@ impl Share {
         let least = if self.takers > 1 { 0.0 } else { LEAST_SECONDS };
         let turns = ((PART * self.seconds).max(least) / turn) as usize;
         effort.width.saturating_mul(turns.max(1))
-    }
-
-    /// Whether a pass would end before those that are running.
-    pub fn is_within_backlog(self, first: &Queued, pass: &Lanes, measured: &Measurements) -> bool {
-        measured.time(&first.job.algorithm, measured.effort(pass.demands()), self.shape).alone()
-            <= self.backlog
     }
 
     /// Into how many pieces a job should be split, if a pass may have so many `lanes`.

@@ -1,81 +1,52 @@
-//! What a round remembers from one decision to the next, and what keeps candidates from dropping each other's layouts for ever.
+//! What a round remembers from one decision to the next: what has been found unable to start, and what that forbids.
 //!
-//! Once a layout has been dropped that other work waits to use, memory is *contested*. Then nothing is built or dropped
-//! behind a candidate that only waits for a build to end, or for a layout to be no longer new. Both come to pass, so that
-//! candidate starts, which ends the contest. Work ages meanwhile, and with a claim it may [use memory that is ample](contends).
+//! Candidates keep their order until one starts. So if none takes the layout that an earlier one waits on, or the memory
+//! that it will need when its layout is built, the first starts in the end, and they do not drop each other's layouts for ever.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use phantom_protocol::RunId;
 
-use super::ages::Waiter;
 use super::decision::{Candidate, Decision, Lack, Need, Obstacle, Verdict, Wait};
-use super::queue::{Queue, User};
-use super::{loads, snapshot_of};
-use crate::runs::{Layout, Work};
+use super::loads;
+use super::queue::User;
+use crate::runs::Work;
 use crate::view::View;
 
-/// For so long a layout that has been built is kept for the work that it was built for.
-const NEW: Duration = Duration::from_secs(1);
 /// With so many times its memory free, a build is unlikely to take what other work needs.
 const TIMES_THE_BUILD: u64 = 4;
 
-/// What has been found unable to start so far.
 #[derive(Default)]
 pub struct Round {
     pub(super) has_begun: bool,
-    pub(super) claims: BTreeSet<Waiter>,
+    /// The overdue candidates that have been considered as such.
+    pub(super) overdue: BTreeSet<Candidate>,
     pub(super) passed_over: BTreeSet<Candidate>,
     pub(super) snapshots: BTreeSet<RunId>,
     /// A user's jobs of one algorithm.
     pub(super) kinds: BTreeSet<(User, String)>,
+    /// Whether overdue work waits for memory that a load may hold. A further load could keep it waiting for ever.
+    pub(super) awaits_a_load: bool,
     /// The snapshots on whose layouts any of those wait for running work.
     awaited: BTreeSet<RunId>,
-    /// Whether any of those waits for a layout that is being built, or is new.
-    pub(super) awaits_layouts: bool,
+    /// Whether any of those waits for a layout that is being built.
+    awaits_a_build: bool,
 }
 
 impl Round {
-    /// Takes in what the policies have concluded about a candidate. It may not drop a layout that other work is about to
-    /// use, or the two would build and drop each other's for as long as neither can start.
+    /// Takes in what the policies have concluded about a candidate, and refuses what would harm an earlier one.
     pub(super) fn settle(
         &mut self,
         view: View,
-        queue: &Queue,
-        is_contested: &mut bool,
         candidate: &Candidate,
-        has_claim: bool,
         outcome: Result<Decision, Verdict>,
     ) -> Result<Decision, Obstacle> {
-        let own =
-            matches!(candidate, Candidate::Job(_) | Candidate::Pass(_)).then(|| snapshot_of(view, candidate));
-        let refusal = || Obstacle::Own(Wait::for_time("it waits for memory that other work is about to use"));
+        let own = candidate.snapshot(view);
         match loads::unless_premature(view, outcome) {
-            Ok(decision) | Err(Verdict::Do(decision)) => {
-                match decision {
-                    _ if *is_contested
-                        && self.awaits_layouts
-                        && contends(view, queue, &decision, has_claim) =>
-                    {
-                        return Err(refusal());
-                    }
-                    Decision::DropLayout(id) if own != Some(view.runs.layout(id).snapshot) => {
-                        let layout = view.runs.layout(id);
-                        if self.awaited.contains(&layout.snapshot) {
-                            return Err(refusal());
-                        }
-                        if is_new(view, layout) && !has_claim {
-                            self.awaits_layouts = true;
-                            return Err(refusal());
-                        }
-                        *is_contested |= has_waiting_work(view, queue, layout.snapshot);
-                    }
-                    _ if decision.begins_a_turn() => *is_contested &= self.awaits_layouts,
-                    _ => {}
-                }
-                Ok(decision)
+            Ok(decision) | Err(Verdict::Do(decision)) if self.forbids(view, &decision, own) => {
+                Err(Obstacle::Own(Wait::for_time("it waits for memory that other work is about to use")))
             }
+            Ok(decision) | Err(Verdict::Do(decision)) => Ok(decision),
             Err(Verdict::Wait(obstacle)) if let Some(run) = loads::hung_in_the_way(view, &obstacle, own) => {
                 // A load takes its preview with it, on which the round may have planned.
                 *self = Self::default();
@@ -85,46 +56,31 @@ impl Round {
                 let is_for_running_work =
                     !matches!(obstacle, Obstacle::Own(Wait { need: None, .. }) | Obstacle::Snapshot(_));
                 self.awaited.extend(own.filter(|_| is_for_running_work));
-                self.awaits_layouts |= is_for_a_build(view, &obstacle);
+                self.awaits_a_build |= is_for_a_build(view, &obstacle);
                 Err(obstacle)
             }
         }
     }
-}
 
-/// Whether a decision is held back in a contest. A build may take long, so a claim need not wait for one if it hardly
-/// touches the contested memory. That cannot go in a circle: only claims are before it, and those spare no new layout.
-fn contends(view: View, queue: &Queue, decision: &Decision, has_claim: bool) -> bool {
-    match decision {
-        Decision::BuildLayout { assignment, memory, .. } => {
-            let free = view.runs.ledger().free(assignment, view.members.roster());
-            !has_claim || *memory > free / TIMES_THE_BUILD
+    fn forbids(&self, view: View, decision: &Decision, own: Option<RunId>) -> bool {
+        match decision {
+            Decision::BuildLayout { assignment, memory, .. } => {
+                let free = view.runs.ledger().free(assignment, view.members.roster());
+                self.awaits_a_build && *memory > free / TIMES_THE_BUILD
+            }
+            Decision::DropLayout(id) => {
+                let snapshot = view.runs.layout(*id).snapshot;
+                own != Some(snapshot) && self.awaited.contains(&snapshot)
+            }
+            Decision::StartLoad { memory, .. } => self.awaits_a_load && memory.is_some(),
+            _ => false,
         }
-        Decision::DropLayout(id) => {
-            !has_claim || has_waiting_work(view, queue, view.runs.layout(*id).snapshot)
-        }
-        _ => false,
     }
-}
-
-fn is_new(view: View, layout: &Layout) -> bool {
-    // One that a load has left was not built for any work.
-    layout.id.0 != layout.snapshot && view.cx.now() < layout.built_at + NEW
-}
-
-/// Whether a snapshot has a queued job or an interrupted pass.
-pub fn has_waiting_work(view: View, queue: &Queue, snapshot: RunId) -> bool {
-    queue.len_on(snapshot) > 0 || view.waiting_passes().any(|pass| pass.record.snapshot == snapshot)
 }
 
 /// Whether an obstacle is a layout that is being built, or may be the memory that one takes.
 fn is_for_a_build(view: View, obstacle: &Obstacle) -> bool {
-    match obstacle {
-        Obstacle::Building => true,
-        Obstacle::Own(wait) | Obstacle::Snapshot(wait) => {
-            matches!(wait.need, Some(Need { lack: Lack::Memory(_), .. }))
-                && view.runs.attempts().any(|attempt| matches!(attempt.work, Work::Layout(_)))
-        }
-        Obstacle::Imminent | Obstacle::Width(_) => false,
-    }
+    let is_building = || view.runs.attempts().any(|attempt| matches!(attempt.work, Work::Layout(_)));
+    matches!(obstacle, Obstacle::Building)
+        || (matches!(obstacle.need(), Some(Need { lack: Lack::Memory(_), .. })) && is_building())
 }

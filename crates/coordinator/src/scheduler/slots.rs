@@ -123,11 +123,6 @@ pub fn has_no_express(view: View) -> bool {
     view.runs.attempts().filter_map(Attempt::pass).all(|(_, progress)| !progress.is_express)
 }
 
-/// Whether any pass started so lately that it may be about to end.
-pub fn has_short_pass(view: View) -> bool {
-    view.running_passes().any(|(_, attempt)| !is_long(view, attempt))
-}
-
 /// Whether a batch's new pass of so many bytes a node would add much to the peak of memory, and buy little time.
 pub fn is_extravagant(view: View, layout: &Layout, batch: BatchId, bytes: u64) -> bool {
     let nodes = layout.group.nodes();
@@ -136,11 +131,6 @@ pub fn is_extravagant(view: View, layout: &Layout, batch: BatchId, bytes: u64) -
     let enough = if nodes.len() > 1 { BUSY_ON_ONE_HOST } else { BUSY };
     let is_beyond_usual = held > 0 && held + bytes > usual;
     is_beyond_usual && view.members.roster().share_a_host(nodes) && busy(view, nodes) >= enough
-}
-
-/// Whether a pass of this batch is computing on a layout.
-pub fn serves(view: View, layout: &Layout, batch: BatchId) -> bool {
-    passes_of(view, layout, batch).next().is_some()
 }
 
 fn passes_of<'a>(view: View<'a>, layout: &Layout, batch: BatchId) -> impl Iterator<Item = &'a Attempt> {

@@ -1,247 +1,206 @@
-//! When and how the [`victims`] of a need are suspended.
+//! The one way to take memory from running work, and the budget for it.
 //!
-//! A pass first has its *turn*. Then it is asked for a checkpoint, and is stopped once it has committed one that is
-//! later than where it began. So each turn takes it forward, and it ends however often it is suspended.
+//! An attempt is asked to keep what it has done, and is stopped once it has: a pass at a checkpoint that is later than where
+//! it began, an export when it has staged a file, and a load while it reads. So each turn takes it forward.
 //!
-//! A load, an export, and a pass that shows no sign of saving go on until the claim is late, and are then stopped with
-//! whatever they have kept. If that is nothing, their [`turns`](super::turns) grow.
+//! The budget earns a [`SHARE`] of the time for which the cluster works. A suspension is paid for beforehand by its
+//! expected cost, and the difference is settled when its saving and its restoring have been timed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use phantom_ingest::EDGES_READ;
 use phantom_protocol::RunId;
 
-use super::ages::Age;
-use super::decision::{Decision, Need};
-use super::turns::Turns;
-use super::victims::{self, Reluctance};
-use crate::runs::{Attempt, Work};
+use super::decision::Decision;
+use crate::runs::{Attempt, Progress, Work};
 use crate::view::View;
 
-/// How long an attempt runs before it may be suspended, unless many wait.
-pub const TURN: Duration = Duration::from_secs(20);
-/// However many wait, unless [less](Pressure::first_turn) gives them all a first turn in time.
-pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
+/// The most of the cluster's time that saving and restoring for turns may take.
+pub const SHARE: f64 = 0.05;
+/// The budget holds no more seconds than this, unless a suspension waits for more.
+const MOST_CREDIT: f64 = 30.0;
+/// Until its saving has been timed, work is expected to send this part of its memory each way, in at least so many seconds.
+const SAVED_PART: f64 = 0.25;
+const LEAST_SECONDS: f64 = 0.25;
+
+/// How long an attempt runs before it may be suspended.
+const TURN: Duration = Duration::from_secs(30);
+/// An attempt that has kept nothing so long after it was asked is stopped anyway. Its next one has twice the time.
+const TIME_TO_KEEP: Duration = Duration::from_secs(2 * 60);
 /// A member gives up a checkpoint if its routes change while it saves, so the request is repeated.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A request that has not been repeated for so long is no longer meant.
 const LAPSE: Duration = Duration::from_secs(5);
-/// How long a pass has to show that it is on its way to a checkpoint. One that takes longer to save is *slow*.
-const TIME_TO_ANSWER: Duration = Duration::from_secs(8);
-/// A pass that has not saved by then is stopped whatever it shows, unless it is protected.
-const TIME_TO_SAVE: Duration = Duration::from_secs(2 * 60);
-/// The members agree on a checkpoint at a barrier, and the engine may put it off for a few more.
-const SUPERSTEPS_TO_SAVE: u64 = 4;
-/// Cores that work for less than this share of the time compute no superstep.
-const IDLE: f64 = 0.02;
 
-/// How hard a waiting piece of work presses on those in its way.
-#[derive(Clone, Copy)]
-pub struct Pressure {
-    /// How long they may run before they are suspended.
-    pub turn: Duration,
-    /// How long a pass may run that has just begun, if that must be less for a line of users to be served in time.
-    pub first_turn: Option<Duration>,
-    /// Whether it, or a claim behind it, can wait no longer.
-    pub is_late: bool,
-    /// Whether this is the last moment to give it its first turn in time. Nothing else is worth another's unsaved work.
-    pub is_for_newcomer: bool,
-    /// Since when other work has been let past it, which is therefore never a reason to let more past.
-    pub backfilled_since: Option<Duration>,
-}
-
-impl Pressure {
-    /// That of work which has no claim.
-    pub const GENTLE: Self =
-        Self { turn: TURN, first_turn: None, is_late: false, is_for_newcomer: false, backfilled_since: None };
-
-    fn precedes_backfill(self, attempt: &Attempt) -> bool {
-        self.backfilled_since.is_none_or(|since| attempt.started_at < since)
-    }
-
-    fn leaves_its_turn(self, view: View, attempt: &Attempt) -> bool {
-        let is_first = attempt.pass().is_some_and(|(_, it)| it.resumed_from.is_none() && !it.is_express);
-        view.cx.now() < attempt.started_at + self.first_turn.filter(|_| is_first).unwrap_or(self.turn)
-    }
-}
-
-/// What to do next about a need's victims.
-pub enum Step {
-    Do(Decision),
-    /// The room will soon be there, and nothing else may take it.
-    Hold,
-    /// A victim will go on for a while, so other work may as well use what is free.
-    Backfill,
-}
-
-/// When an attempt was asked for a checkpoint, and which superstep it had reached.
 struct Request {
     first: Duration,
-    latest: Duration,
-    reached: u64,
+    latest: Option<Duration>,
+}
+
+/// What is known of work that has been suspended.
+#[derive(Clone, Copy)]
+struct History {
+    /// In seconds, as they were last timed or else as they are expected.
+    saving: f64,
+    restoring: f64,
+    /// Whether its next restoring has been paid for, and has yet to be timed.
+    is_restoring_owed: bool,
+    time_to_keep: Duration,
+    /// The most of a load that any attempt has done.
+    furthest: Option<f64>,
 }
 
 #[derive(Default)]
 pub struct Suspensions {
     requests: BTreeMap<RunId, Request>,
-    turns: Turns,
-    /// How long the pass that was last suspended at a checkpoint took to save it.
-    pub latest_save: Duration,
+    histories: BTreeMap<Work, History>,
+    /// In seconds of the whole cluster. It is negative after a suspension that cost more than was expected.
+    credit: f64,
+    earned_until: Duration,
+    was_working: bool,
+    /// Whether a suspension has waited for credit since the last review.
+    is_saving_up: bool,
 }
 
 impl Suspensions {
-    pub fn victims<'a>(&self, view: View<'a>, need: &Need, pressure: Pressure) -> Vec<&'a Attempt> {
-        let reluctance = |attempt: &Attempt| match attempt.pass() {
-            _ if self.has_saved(view, attempt) && self.requests.contains_key(&attempt.run) => {
-                Reluctance::Going
+    /// Earns credit for the time that has passed, and settles the restorings that have ended.
+    pub fn review(&mut self, view: View) {
+        let now = view.cx.now();
+        let elapsed = now - std::mem::replace(&mut self.earned_until, now);
+        if std::mem::replace(&mut self.was_working, view.runs.attempts().next().is_some()) {
+            let most = if std::mem::take(&mut self.is_saving_up) { f64::INFINITY } else { MOST_CREDIT };
+            self.credit = (self.credit + SHARE * elapsed.as_secs_f64()).min(most.max(self.credit));
+        }
+        self.requests.retain(|&run, request| {
+            view.runs.get(run).is_some() && now < request.latest.unwrap_or(request.first) + LAPSE
+        });
+        self.histories.retain(|work, _| is_open(view, work));
+        for attempt in view.runs.attempts() {
+            if let Some(history) = self.histories.get_mut(&attempt.work).filter(|it| it.is_restoring_owed)
+                && let Some(at) = attempt.pass().and_then(|(_, progress)| progress.first_reached_at)
+                && !self.requests.contains_key(&attempt.run)
+            {
+                let seconds = (at - attempt.started_at).as_secs_f64();
+                self.credit -= (seconds - history.restoring) * part_of_cluster(view, attempt);
+                history.restoring = seconds;
+                history.is_restoring_owed = false;
             }
-            _ if self.is_protected(view, attempt, pressure) => Reluctance::Protected,
-            _ if self.is_slow(view, attempt) => Reluctance::Slow,
-            _ if !attempt.is_computing() || self.requests.contains_key(&attempt.run) => Reluctance::Going,
-            _ => Reluctance::Quick,
-        };
-        victims::choose(view, need, reluctance, |attempt| pressure.leaves_its_turn(view, attempt))
+        }
     }
 
-    /// The next step towards suspending all of these attempts.
-    pub fn next_step(&mut self, view: View, victims: &[&Attempt], pressure: Pressure) -> Step {
-        self.requests.retain(|_, request| view.cx.now() < request.latest + LAPSE);
-        // A hedge lasts seconds, and the memory that it holds is about to be freed.
-        if !view.members.bypassed().is_empty() {
-            return Step::Hold;
-        }
-        let (slow, quick): (Vec<&Attempt>, Vec<_>) =
-            victims.iter().partition(|attempt| self.is_slow(view, attempt));
-        let (passes, others): (Vec<&Attempt>, Vec<_>) =
-            slow.iter().partition(|attempt| attempt.pass().is_some());
-        // The slow ones go first, and loads last of those, so that nothing is stopped long before its room can be used.
-        if !passes.is_empty() || others.iter().any(|attempt| !self.must_stop(view, attempt, pressure)) {
-            let is_waited_for = |attempt: &&Attempt| {
-                self.is_protected(view, attempt, pressure)
-                    || (pressure.precedes_backfill(attempt) && !self.must_stop(view, attempt, pressure))
-            };
-            let wait = if slow.iter().any(is_waited_for) { Step::Backfill } else { Step::Hold };
-            return passes.iter().find_map(|pass| self.suspend(view, pass, pressure)).map_or(wait, Step::Do);
-        }
-        // The memory of an express is about to be freed too.
-        let is_express = |attempt: &Attempt| attempt.pass().is_some_and(|(_, progress)| progress.is_express);
-        let (early, due): (Vec<&Attempt>, Vec<_>) =
-            quick.iter().partition(|attempt| pressure.leaves_its_turn(view, attempt));
-        if early.iter().any(|attempt| !is_express(attempt)) {
-            return Step::Hold;
-        }
-        let mut due = others.into_iter().chain(due);
-        due.find_map(|victim| self.suspend(view, victim, pressure)).map_or(Step::Hold, Step::Do)
+    /// The seconds that an attempt is expected to take to save, and later to restore.
+    pub fn cost(&self, view: View, attempt: &Attempt) -> f64 {
+        let history = self.history(view, attempt);
+        history.saving + history.restoring
     }
 
-    /// Has up to so many more passes save, beside those that do already, so that a line of claims is served side by side.
-    pub fn ask_ahead(
-        &mut self,
-        view: View,
-        need: &Need,
-        pressure: Pressure,
-        most: usize,
-    ) -> Option<Decision> {
-        let mut passes = victims::in_the_way(view, need);
-        passes.retain(|attempt| attempt.is_computing() && !pressure.leaves_its_turn(view, attempt));
-        let (asked, unasked): (Vec<_>, Vec<_>) =
-            passes.into_iter().partition(|attempt| self.requests.contains_key(&attempt.run));
-        unasked.first().filter(|_| asked.len() <= most).and_then(|attempt| self.ask(view, attempt))
+    /// For how long an attempt has been asked to keep its work, if it has.
+    pub fn asked_for(&self, view: View, attempt: &Attempt) -> Option<Duration> {
+        self.requests.get(&attempt.run).map(|request| view.cx.now() - request.first)
     }
 
-    fn suspend(&mut self, view: View, attempt: &Attempt, pressure: Pressure) -> Option<Decision> {
-        if self.has_saved(view, attempt) {
-            self.latest_save = self.saving_for(view, attempt);
-        } else if self.must_stop(view, attempt, pressure) {
-            self.turns.note_stop(view, attempt, pressure.is_for_newcomer);
-        } else {
-            return self.ask(view, attempt);
+    /// Whether the budget allows suspending all of these. If not, it saves up until it does.
+    pub fn affords(&mut self, view: View, victims: &[&Attempt]) -> bool {
+        let unpaid = victims.iter().filter(|victim| !self.requests.contains_key(&victim.run));
+        let cost: f64 = unpaid.map(|victim| self.cost(view, victim) * part_of_cluster(view, victim)).sum();
+        // Later deadlines must not spend what an earlier one saves up.
+        self.is_saving_up |= cost > self.credit.max(0.0);
+        cost == 0.0 || !self.is_saving_up
+    }
+
+    /// The next step towards suspending an attempt, unless that is to wait for it.
+    pub fn next_step(&mut self, view: View, attempt: &Attempt) -> Option<Decision> {
+        let now = view.cx.now();
+        let part = part_of_cluster(view, attempt);
+        let mut history = self.history(view, attempt);
+        let request = self.requests.entry(attempt.run).or_insert_with(|| {
+            self.credit -= (history.saving + history.restoring) * part;
+            Request { first: now, latest: None }
+        });
+        let is_storing = attempt.pass().is_some_and(|(id, progress)| {
+            progress.saving > view.passes[id].record.checkpoint.map_or(0, |checkpoint| checkpoint.number)
+        });
+        let time_to_keep = history.time_to_keep * if is_storing { 2 } else { 1 };
+        if !has_kept(view, attempt, request.first, history.furthest) {
+            if now < request.first + time_to_keep {
+                let is_due = request.latest.is_none_or(|at| now >= at + ASK_AGAIN);
+                request.latest = if is_due { Some(now) } else { request.latest };
+                return attempt.pass().filter(|_| is_due).map(|(id, _)| Decision::AskToSave(id));
+            }
+            history.time_to_keep *= 2;
+        } else if let Some((id, progress)) = attempt.pass() {
+            let seconds = view.passes[id].saved_at.saturating_sub(progress.saving_since).as_secs_f64();
+            self.credit -= (seconds - history.saving) * part;
+            history.saving = seconds;
+            history.is_restoring_owed = true;
         }
+        if let Progress::Load(load) = &attempt.progress {
+            history.furthest = Some(load.fraction.max(history.furthest.unwrap_or(0.0)));
+        }
+        self.histories.insert(attempt.work.clone(), history);
         self.requests.remove(&attempt.run);
         Some(Decision::Suspend(attempt.run))
     }
 
-    fn ask(&mut self, view: View, attempt: &Attempt) -> Option<Decision> {
-        let now = view.cx.now();
-        let (id, progress) = attempt.pass()?;
-        if self.requests.get(&attempt.run).is_some_and(|request| now < request.latest + ASK_AGAIN) {
-            return None;
-        }
-        let first = Request { first: now, latest: now, reached: progress.reached };
-        self.requests.entry(attempt.run).or_insert(first).latest = now;
-        Some(Decision::AskToSave(id))
-    }
-
-    /// Whether an attempt at a pass can be stopped with next to no loss.
-    fn has_saved(&self, view: View, attempt: &Attempt) -> bool {
-        let Some((id, progress)) = attempt.pass() else { return false };
-        let pass = &view.passes[id];
-        let asked_at = self.requests.get(&attempt.run).map(|request| request.first);
-        let began_at = progress.resumed_from.map_or(0, |checkpoint| checkpoint.number);
-        // One that only stores its outputs would have to compute them again.
-        progress.is_computing
-            && pass.record.checkpoint.is_some_and(|checkpoint| {
-                let is_recent =
-                    checkpoint.number >= progress.reached || asked_at.is_some_and(|at| pass.saved_at >= at);
-                checkpoint.number > began_at && is_recent
-            })
-    }
-
-    /// Whether an attempt is to be stopped without a new checkpoint.
-    fn must_stop(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
-        let is_out_of_time = match attempt.pass() {
-            Some(_) if self.saving_for(view, attempt) >= TIME_TO_SAVE => true,
-            Some(_) => {
-                pressure.is_late
-                    && self.is_slow(view, attempt)
-                    && !self.is_on_its_way(view, attempt, pressure)
+    fn history(&self, view: View, attempt: &Attempt) -> History {
+        self.histories.get(&attempt.work).copied().unwrap_or_else(|| {
+            let link = view.members.roster().link_among(view.members.ring().nodes());
+            let seconds = (SAVED_PART * attempt.memory as f64 / link.bytes_a_second).max(LEAST_SECONDS);
+            History {
+                saving: seconds,
+                restoring: seconds,
+                is_restoring_owed: false,
+                time_to_keep: TIME_TO_KEEP,
+                furthest: None,
             }
-            None => pressure.is_late && !pressure.leaves_its_turn(view, attempt),
-        };
-        is_out_of_time && !self.is_protected(view, attempt, pressure)
+        })
     }
+}
 
-    /// Whether a pass stores a checkpoint or its outputs, or computes the few supersteps after which it can. The first
-    /// superstep of a turn is given up for a newcomer, but only once: from then on it is known to be the time to save.
-    fn is_on_its_way(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
-        let Some((id, progress)) = attempt.pass() else { return false };
-        let record = &view.passes[id].record;
-        let saved = record.checkpoint.map_or(0, |checkpoint| checkpoint.number);
-        let is_due_soon = self
-            .requests
-            .get(&attempt.run)
-            .is_some_and(|request| progress.reached <= request.reached + SUPERSTEPS_TO_SAVE);
-        let is_worth_saving = progress.reached > saved
-            || !pressure.is_for_newcomer
-            || self.turns.has_lost_a_turn(&attempt.work);
-        let is_in_long_superstep = is_due_soon && is_worth_saving && progress.busy >= IDLE;
-        // Nothing that is stored on a preview counts until its load has ended.
-        view.loads.previewed_as(record.snapshot).is_none()
-            && (!progress.is_computing || progress.saving > saved || is_in_long_superstep)
+/// Whether an attempt has had its turn, and can keep its work.
+pub fn may_yield(view: View, attempt: &Attempt) -> bool {
+    view.cx.now() >= attempt.started_at + TURN && can_keep(view, attempt)
+}
+
+/// A load keeps only the edges that it has read, and only with integer ids. Any other is left to end, which it does.
+pub fn can_keep(view: View, attempt: &Attempt) -> bool {
+    match (&attempt.work, &attempt.progress) {
+        (Work::Load(key), Progress::Load(load)) => {
+            load.fraction < EDGES_READ && view.loads.get(key).is_some_and(|it| !it.source.has_text_ids())
+        }
+        _ => true,
     }
+}
 
-    fn is_protected(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
-        self.turns.protects(view, attempt, pressure.is_for_newcomer)
+/// Whether an attempt has got further than the last, and can be stopped with next to no loss.
+fn has_kept(view: View, attempt: &Attempt, asked_at: Duration, furthest: Option<f64>) -> bool {
+    match (&attempt.work, &attempt.progress) {
+        (Work::Pass(id), Progress::Pass(progress)) => {
+            let pass = &view.passes[*id];
+            let began_at = progress.resumed_from.map_or(0, |checkpoint| checkpoint.number);
+            // One that only stores its outputs would have to compute them again.
+            progress.is_computing
+                && pass.record.checkpoint.is_some_and(|checkpoint| {
+                    checkpoint.number > began_at
+                        && (checkpoint.number >= progress.reached || pass.saved_at >= asked_at)
+                })
+        }
+        (Work::Export(key), _) => view.exports.get(key).is_some_and(|it| it.fruitless_attempts == 0),
+        (_, Progress::Load(load)) => Some(load.fraction) > furthest,
+        _ => false,
     }
+}
 
-    /// For how long an attempt at this work would be protected.
-    pub fn long_turn(&self, work: &Work) -> Duration {
-        self.turns.protection(work)
-    }
+fn part_of_cluster(view: View, attempt: &Attempt) -> f64 {
+    (attempt.group.nodes().len() as f64 / view.members.ring().nodes().len() as f64).min(1.0)
+}
 
-    /// How much longer any of a claim's victims is protected from it, however late it gets.
-    pub fn protected_for(&self, view: View, victims: &[&Attempt], claim: &Age) -> Duration {
-        let is_for_newcomer = claim.is_at_stake(self.latest_save);
-        let protected = victims.iter().filter(|victim| self.turns.protects(view, victim, is_for_newcomer));
-        let left = |victim: &&Attempt| self.long_turn(&victim.work) - (view.cx.now() - victim.started_at);
-        protected.map(left).max().unwrap_or_default()
-    }
-
-    fn is_slow(&self, view: View, attempt: &Attempt) -> bool {
-        attempt.pass().is_none() || self.saving_for(view, attempt) >= TIME_TO_ANSWER
-    }
-
-    fn saving_for(&self, view: View, attempt: &Attempt) -> Duration {
-        self.requests.get(&attempt.run).map_or(Duration::ZERO, |request| view.cx.now() - request.first)
+fn is_open(view: View, work: &Work) -> bool {
+    match work {
+        Work::Pass(id) => view.passes.get(*id).is_some(),
+        Work::Load(key) => view.loads.get(key).is_some(),
+        Work::Export(key) => view.exports.get(key).is_some(),
+        Work::Layout(_) | Work::Sum(_) => false,
     }
 }

@@ -250,6 +250,7 @@ impl Checkpoints {
         {
             parts::restore(label, &**keeper, context, containers).await.ok_or(Stop::ForeignCheckpoint)?;
             self.mode = Mode::Live;
+            keeper.progress(superstep);
             self.last_superstep = superstep;
         }
         let is_next = |steps: u64| superstep - self.last_superstep >= steps.max(1);

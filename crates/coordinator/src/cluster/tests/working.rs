@@ -134,6 +134,9 @@ impl Working {
             saving: None,
         });
         attempt.seconds += 1;
+        if order.resume.is_some() && attempt.seconds == *restoring {
+            rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
+        }
         attempt.is_asked_to_save |= is_asked_to_save;
         let is_at_barrier = attempt.seconds == attempt.barrier_at;
         if is_at_barrier {
