@@ -42,8 +42,10 @@ pub fn describe_batch(report: &BatchReport) -> String {
     let slowest = time(report.p99_wait_seconds);
     let busy = report.busy.map_or("not known".into(), |busy| format!("{:.0}%", 100.0 * busy));
     format!(
-        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  busy         {busy}\n  wait         median {median}, slowest 1% {slowest}\n",
+        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  busy         {busy}\n  checkpoints  {}, {} suspensions\n  wait         median {median}, slowest 1% {slowest}\n",
         describe_cost(cost),
+        size(report.checkpoint_bytes),
+        report.suspensions,
     )
 }
 

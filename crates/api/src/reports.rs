@@ -99,6 +99,14 @@ pub struct BatchReport {
     /// meanwhile it is of the time since then, and it is null if none of the batch's time is known.
     #[serde(default)]
     pub busy: Option<f64>,
+    /// How often a pass with any of its jobs was suspended to make room for other work. If the leader changed meanwhile,
+    /// it counts from then.
+    #[serde(default)]
+    pub suspensions: u64,
+    /// The bytes of the checkpoints that those passes stored, for whatever reason, counting one copy. It counts from the
+    /// same time.
+    #[serde(default)]
+    pub checkpoint_bytes: u64,
     /// Where the time went.
     #[serde(default)]
     pub timeline: BatchTimeline,

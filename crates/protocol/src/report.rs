@@ -118,6 +118,8 @@ pub enum Event {
     Answered(Answers, PassReport, RouteVersion),
     /// A pass has begun to store a checkpoint after this superstep. Only rank 0 says.
     Saving(u64),
+    /// A member has stored so many bytes as its part of a checkpoint, counting one copy.
+    Saved(u64),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
     /// As [`Answered`](Self::Answered), for the last lanes of a pass that has ended.

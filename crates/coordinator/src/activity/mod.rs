@@ -9,7 +9,7 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use phantom_api::{BatchId, BatchTimeline, GroupTimeline, Span, SpanState};
+use phantom_api::{BatchId, Span, SpanState};
 use phantom_protocol::RunId;
 
 use self::usage::Usage;
@@ -27,7 +27,7 @@ pub struct Activity {
     pub usage: Usage,
     running: BTreeMap<RunId, Watched>,
     /// The attempts that have ended, for each batch that has had one since its record was last written.
-    ended: BTreeMap<BatchId, Vec<GroupTimeline>>,
+    ended: BTreeMap<BatchId, ActivityRecord>,
 }
 
 /// An attempt that was running when the attempts were last looked at.
@@ -40,6 +40,8 @@ struct Watched {
     jobs: BTreeMap<BatchId, u32>,
     /// Its supersteps, once it is complete.
     completed_in: Option<u64>,
+    was_suspended: bool,
+    checkpoint_bytes: u64,
 }
 
 impl Activity {
@@ -54,13 +56,22 @@ impl Activity {
         }
     }
 
+    pub fn note_suspension(&mut self, run: RunId) {
+        self.running.entry(run).and_modify(|watched| watched.was_suspended = true);
+    }
+
+    /// Notes that a member of an attempt has stored its part of a checkpoint.
+    pub fn note_saved(&mut self, run: RunId, bytes: u64) {
+        self.running.entry(run).and_modify(|watched| watched.checkpoint_bytes += bytes);
+    }
+
     /// Finds the attempts that have begun or ended since the last call.
     pub fn observe(&mut self, view: View) {
         for (_, watched) in self.running.extract_if(.., |&run, _| view.runs.get(run).is_none()) {
             let state = if watched.completed_in.is_some() { SpanState::Complete } else { SpanState::Stopped };
             for batch in watched.jobs.keys().filter_map(|&id| view.tables.jobs.batch(id).ok()) {
-                let rows = self.ended.entry(batch.id).or_insert_with(|| stored_rows(batch));
-                watched.draw(rows, batch, state, view.cx.timestamp());
+                let record = self.ended.entry(batch.id).or_insert_with(|| stored(batch));
+                watched.add_to(record, batch, state, view.cx.timestamp());
             }
         }
         let mut waiting = BTreeMap::new();
@@ -112,19 +123,17 @@ impl Activity {
 
     fn measure(&self, view: View, batch: &BatchRecord) -> ActivityRecord {
         let now = view.cx.timestamp();
-        let mut groups = self.ended.get(&batch.id).cloned().unwrap_or_else(|| stored_rows(batch));
+        let mut record = self.ended.get(&batch.id).cloned().unwrap_or_else(|| stored(batch));
         if view.tables.jobs.has_open_jobs(batch) {
             let running = self.running.values().filter(|watched| watched.jobs.contains_key(&batch.id));
-            running.for_each(|watched| watched.draw(&mut groups, batch, SpanState::Running, now));
+            running.for_each(|watched| watched.add_to(&mut record, batch, SpanState::Running, now));
         }
         let length = view.tables.jobs.end_of(batch, now).saturating_sub(batch.submitted_at);
         let parts = (length / SHORTEST_PART).clamp(1, MOST_PARTS);
         let edge = |part: u64| batch.submitted_at + length * part / parts;
-        let busy = (0..parts).map(|part| self.usage.busy(edge(part)..edge(part + 1))).collect();
-        ActivityRecord {
-            busy: self.usage.busy(edge(0)..edge(parts)),
-            timeline: BatchTimeline { busy, groups },
-        }
+        record.timeline.busy = (0..parts).map(|part| self.usage.busy(edge(part)..edge(part + 1))).collect();
+        record.busy = self.usage.busy(edge(0)..edge(parts));
+        record
     }
 }
 
@@ -138,10 +147,12 @@ impl Watched {
             started_at: view.cx.timestamp_of(attempt.started_at),
             jobs,
             completed_in: None,
+            was_suspended: false,
+            checkpoint_bytes: 0,
         }
     }
 
-    fn draw(&self, rows: &mut Vec<GroupTimeline>, batch: &BatchRecord, state: SpanState, until: u64) {
+    fn add_to(&self, record: &mut ActivityRecord, batch: &BatchRecord, state: SpanState, until: u64) {
         let since_submission = |at: u64| at.saturating_sub(batch.submitted_at) as f64 / 1e3;
         let span = Span {
             work: self.work.clone(),
@@ -152,13 +163,15 @@ impl Watched {
             jobs: self.jobs[&batch.id],
             supersteps: self.completed_in.unwrap_or(0),
         };
-        rows::insert(rows, &self.first_node, self.nodes, span);
+        rows::insert(&mut record.timeline.groups, &self.first_node, self.nodes, span);
+        record.suspensions += u64::from(self.was_suspended);
+        record.checkpoint_bytes += self.checkpoint_bytes;
     }
 }
 
 /// A batch has some already if one of its jobs is run again.
-fn stored_rows(batch: &BatchRecord) -> Vec<GroupTimeline> {
-    batch.activity.as_ref().map(|stored| stored.timeline.groups.clone()).unwrap_or_default()
+fn stored(batch: &BatchRecord) -> ActivityRecord {
+    batch.activity.clone().unwrap_or_default()
 }
 
 fn batches_on(view: View, snapshot: RunId) -> BTreeSet<BatchId> {

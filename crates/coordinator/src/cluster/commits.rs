@@ -16,6 +16,9 @@ use crate::view::View;
 
 impl Cluster {
     pub(super) fn on_run_event(&mut self, run: RunId, node: NodeId, event: Event) {
+        if let Event::Saved(bytes) = event {
+            return self.activity.note_saved(run, bytes);
+        }
         let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the
         // consequence. A stalled attempt's reports are heard when it goes on.

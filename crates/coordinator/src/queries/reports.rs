@@ -64,7 +64,7 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
         figures.iter().rev().take(groups as usize).sum()
     };
     let ended_at = view.tables.jobs.end_of(batch, view.cx.timestamp());
-    let ActivityRecord { busy, timeline } = activity.of_batch(view, batch);
+    let ActivityRecord { busy, timeline, suspensions, checkpoint_bytes } = activity.of_batch(view, batch);
     let mut waits: Vec<_> = jobs.clone().filter_map(|job| wait_of(view, job)).collect();
     waits.sort_by(f64::total_cmp);
     let percentile = |rank: usize| waits.get((waits.len() * rank).div_ceil(100).saturating_sub(1)).copied();
@@ -87,6 +87,8 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
         median_wait_seconds: percentile(50).unwrap_or_default(),
         p99_wait_seconds: percentile(99).unwrap_or_default(),
         busy,
+        suspensions,
+        checkpoint_bytes,
         timeline,
     })
 }

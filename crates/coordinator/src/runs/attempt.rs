@@ -380,6 +380,7 @@ impl Attempt {
             snapshot,
             group,
             censuses,
+            built_at: now,
             used_at: now,
             is_stalled: false,
         })

@@ -19,6 +19,7 @@ pub struct Layout {
     pub censuses: Censuses,
     /// When it was built, or when a pass last started on it.
     pub used_at: Duration,
+    pub built_at: Duration,
     /// Whether a member is silent, so that nothing starts on it.
     pub(super) is_stalled: bool,
 }

@@ -200,7 +200,13 @@ impl Runs {
     }
 
     /// Takes in a member's report. That of a stalled attempt is kept until the attempt goes on.
-    pub fn hear(&mut self, run: RunId, node: NodeId, event: Event, now: Duration) -> Option<(Work, Milestone)> {
+    pub fn hear(
+        &mut self,
+        run: RunId,
+        node: NodeId,
+        event: Event,
+        now: Duration,
+    ) -> Option<(Work, Milestone)> {
         let attempt = self.attempts.get_mut(&run)?;
         if let Some(deferred) = &mut attempt.deferred {
             deferred.push((node, event));

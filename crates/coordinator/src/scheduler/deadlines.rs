@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use phantom_protocol::RunId;
+
 use super::decision::{Candidate, Decision};
 use super::forecast::Forecasts;
 use super::queue::{Queue, User};
@@ -16,6 +18,8 @@ use crate::work::Load;
 
 /// In milliseconds, the patience of a line that has nothing running, while anything [long](Forecasts::is_long_for) runs.
 const PATIENCE: u64 = 30_000;
+/// The same for a pass that has had a turn already.
+const PATIENCE_TO_RESUME: u64 = 2 * 60_000;
 /// The patience of any line. Until then, work that keeps to its forecasts runs in the order that ends it soonest.
 const LONGEST_PATIENCE: u64 = 5 * 60_000;
 /// How many of a user's batches have deadlines. There are several because the oldest may be unable to run at all.
@@ -46,8 +50,8 @@ struct Waiter {
     since: u64,
     /// Set once it has passed, and kept until one of its lines starts something.
     deadline: Option<u64>,
-    /// Since when other work may have been let past it.
-    passed_since: Option<Duration>,
+    /// The latest attempt when it was first found to lack room.
+    passed_after: Option<RunId>,
 }
 
 #[derive(Default)]
@@ -83,19 +87,22 @@ impl Deadlines {
                 lines: Vec::new(),
                 since: self.waits_since(view, &candidate, is_first_look),
                 deadline: None,
-                passed_since: None,
+                passed_after: None,
             });
             waiter.lines = lines_of(view, &candidate);
             let after = |moment: fn(&Served) -> u64, patience| {
                 let moments = waiter.lines.iter().map(|line| self.served.get(line).map_or(0, moment));
                 Some(moments.min()?.max(waiter.since) + patience).filter(|&deadline| deadline <= now)
             };
-            let sooner = after(|served| served.ran_at, PATIENCE);
+            let patience =
+                if matches!(candidate, Candidate::Pass(_)) { PATIENCE_TO_RESUME } else { PATIENCE };
+            let sooner = after(|served| served.ran_at, patience);
             let later = after(|served| served.had_turn_at, LONGEST_PATIENCE);
-            waiter.deadline = waiter
-                .deadline
-                .or_else(|| sooner.filter(|_| later.is_some() || forecasts.is_any_long_for(view, ring, &candidate)))
-                .or(later);
+            // A new leader does not know what has been long.
+            let applies = |_: &u64| {
+                later.is_some() || is_first_look || forecasts.is_any_long_for(view, ring, &candidate)
+            };
+            waiter.deadline = waiter.deadline.or_else(|| sooner.filter(applies)).or(later);
             self.waiters.insert(candidate, waiter);
         }
     }
@@ -132,13 +139,14 @@ impl Deadlines {
 
     /// The earliest deadline first.
     pub fn overdue(&self) -> Vec<Candidate> {
-        let overdue = self.waiters.iter().filter_map(|(candidate, it)| Some((it.deadline?, it.since, candidate)));
+        let overdue =
+            self.waiters.iter().filter_map(|(candidate, it)| Some((it.deadline?, it.since, candidate)));
         BTreeSet::from_iter(overdue).into_iter().map(|(.., candidate)| candidate.clone()).collect()
     }
 
-    /// Since when other work may have been let past an overdue candidate that lacks room. The first call says now.
-    pub fn passed_since(&mut self, candidate: &Candidate, now: Duration) -> Duration {
-        self.waiters.get_mut(candidate).map_or(now, |waiter| *waiter.passed_since.get_or_insert(now))
+    /// The attempt after which all have been let past an overdue candidate. The first call makes that the `latest`.
+    pub fn passed_after(&mut self, candidate: &Candidate, latest: RunId) -> RunId {
+        self.waiters.get_mut(candidate).map_or(latest, |waiter| *waiter.passed_after.get_or_insert(latest))
     }
 
     /// Takes in a decision, and the overdue candidate that it was made for, if any.
@@ -155,11 +163,12 @@ impl Deadlines {
             served.lines.into_iter().for_each(|line| self.served.entry(line).or_default().had_turn_at = now);
             // What starts for an earlier deadline has not been let past the later ones.
             let later = self.waiters.values_mut().filter(|waiter| waiter.deadline >= served.deadline);
-            later.for_each(|waiter| waiter.passed_since = None);
+            later.for_each(|waiter| waiter.passed_after = None);
         }
         let lines = BTreeSet::from_iter(started.iter().flat_map(|work| lines_of(view, work)));
         started.iter().for_each(|work| drop(self.waiters.remove(work)));
-        for waiter in self.waiters.values_mut().filter(|it| it.lines.iter().any(|line| lines.contains(line))) {
+        for waiter in self.waiters.values_mut().filter(|it| it.lines.iter().any(|line| lines.contains(line)))
+        {
             waiter.deadline = None;
         }
         lines.into_iter().for_each(|line| self.served.entry(line).or_default().ran_at = now);
@@ -169,7 +178,9 @@ impl Deadlines {
 fn lines_of(view: View, candidate: &Candidate) -> Vec<Line> {
     match candidate {
         Candidate::Load(key) => Vec::from_iter(view.loads.get(key).map(|it| Line::Loads(it.user.clone()))),
-        Candidate::Export(key) => Vec::from_iter(view.exports.get(key).map(|it| Line::Exports(it.user.clone()))),
+        Candidate::Export(key) => {
+            Vec::from_iter(view.exports.get(key).map(|it| Line::Exports(it.user.clone())))
+        }
         Candidate::Job(_) | Candidate::Pass(_) => {
             let users = candidate.jobs(view).into_iter().map(|job| &view.tables.jobs[job].line.user);
             BTreeSet::from_iter(users).into_iter().cloned().map(Line::Jobs).collect()

@@ -71,7 +71,9 @@ impl Decision {
     /// The jobs, the interrupted pass, the load or the export that it starts an attempt at.
     pub(super) fn started(&self) -> Vec<Candidate> {
         match self {
-            Self::StartPass(pass, _) => pass.jobs_by_lane.iter().flatten().copied().map(Candidate::Job).collect(),
+            Self::StartPass(pass, _) => {
+                pass.jobs_by_lane.iter().flatten().copied().map(Candidate::Job).collect()
+            }
             Self::ResumePass(id, _) => vec![Candidate::Pass(*id)],
             Self::StartLoad { load, .. } => vec![Candidate::Load(load.clone())],
             Self::StartExport { export, .. } => vec![Candidate::Export(export.clone())],

@@ -92,7 +92,9 @@ impl<'a> Dispatcher<'a> {
     /// Forms a pass around a job.
     pub fn form(&self, job: &Queued) -> Result<Decision, Verdict> {
         match self.place(job.id)? {
-            Place::Ring(_) if !self.is_overdue && !slots::has_slot_beside_groups(self.view, &job.job.user) => {
+            Place::Ring(_)
+                if !self.is_overdue && !slots::has_slot_beside_groups(self.view, &job.job.user) =>
+            {
                 Err(Obstacle::Width(vec![job.id]).into())
             }
             Place::Ring(layout) => {
@@ -119,12 +121,14 @@ impl<'a> Dispatcher<'a> {
         let has_slot_for_the_busy = slots::has_slot(view, true);
         let mut algorithms = BTreeSet::new();
         let early = outlook.waiting.iter().filter(|pass| pass.is_untried || pass.seconds >= long);
-        let early = early.filter_map(|pass| Some((pass, queue.piece(view, pass.first)?))).filter(|(pass, other)| {
-            (other.batch == job.batch || (pass.seconds < ENDLESS && came_together(view, other.id, job.id)))
-                && other.options.sharing
-                && (has_slot_for_the_busy || !busy.contains(&other.job.user))
-                && algorithms.insert(&other.job.algorithm)
-        });
+        let early =
+            early.filter_map(|pass| Some((pass, queue.piece(view, pass.first)?))).filter(|(pass, other)| {
+                (other.batch == job.batch
+                    || (pass.seconds < ENDLESS && came_together(view, other.id, job.id)))
+                    && other.options.sharing
+                    && (has_slot_for_the_busy || !busy.contains(&other.job.user))
+                    && algorithms.insert(&other.job.algorithm)
+            });
         early.map(|(_, other)| other.id).collect()
     }
 
@@ -152,7 +156,8 @@ impl<'a> Dispatcher<'a> {
         let beside =
             view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(layout.group.nodes()));
         // A night is dealt for its own end, and that must not keep a later batch from its turn.
-        let serves_its_night = beside.flat_map(|(pass, _)| pass.jobs()).any(|other| came_together(view, other, job.id));
+        let serves_its_night =
+            beside.flat_map(|(pass, _)| pass.jobs()).any(|other| came_together(view, other, job.id));
         let Outlook { offers, share, queued_turns, .. } = self.outlook();
         let least = offers[0].backlog;
         // On one host passes have no waits to fill. So the last ones go to whichever group is really free first.
@@ -163,15 +168,19 @@ impl<'a> Dispatcher<'a> {
             && (takes_one_at_a_time || offer.backlog > least.max(*share))
     }
 
-    fn form_on(
-        &self,
-        layout: &Layout,
-        job: &Queued,
-        share: Share,
-    ) -> Result<Decision, Verdict> {
+    fn form_on(&self, layout: &Layout, job: &Queued, share: Share) -> Result<Decision, Verdict> {
         let Self { view, queue, plan, forecasts, is_overdue, .. } = *self;
-        let is_beside_long_work = forecasts.is_any_long_for(view, layout.group.nodes(), &Candidate::Job(job.id));
-        passes::form(view, queue, &plan.measured, job, layout, Urgency { is_overdue, is_beside_long_work }, share)
+        let is_beside_long_work =
+            forecasts.is_any_long_for(view, layout.group.nodes(), &Candidate::Job(job.id));
+        passes::form(
+            view,
+            queue,
+            &plan.measured,
+            job,
+            layout,
+            Urgency { is_overdue, is_beside_long_work },
+            share,
+        )
     }
 
     /// Where a job should run, or else the next step towards a layout for it.
@@ -213,9 +222,12 @@ impl<'a> Dispatcher<'a> {
     }
 }
 
+/// Whether two jobs are of one batch, or of several users' batches that make one night.
 fn came_together(view: View, one: JobId, other: JobId) -> bool {
-    let submitted_at = |id| view.tables.jobs.batch_of(&view.tables.jobs[id]).submitted_at;
-    submitted_at(one).abs_diff(submitted_at(other)) <= TOGETHER
+    let [one, other] = [one, other].map(|id| &view.tables.jobs[id]);
+    let submitted_at = |job| view.tables.jobs.batch_of(job).submitted_at;
+    one.batch == other.batch
+        || (one.line.user != other.line.user && submitted_at(one).abs_diff(submitted_at(other)) <= TOGETHER)
 }
 
 /// The first outcome that is not a reason to wait, or else the first reason.

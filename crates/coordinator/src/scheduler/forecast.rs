@@ -21,6 +21,8 @@ use crate::view::View;
 const SOON: f64 = 60.0;
 /// A job of many sweeps whose forecast passes so many seconds is taken to have no end.
 pub const ENDLESS: f64 = 3600.0;
+/// No sweep takes fewer seconds, however small its graph.
+const QUICKEST_SWEEP: f64 = 1e-5;
 /// A pass keeps to its forecast until it has taken so many times that, and so long. The first forecasts are rough.
 const TIMES_THE_FORECAST: f64 = 8.0;
 const LEAST_OVERRUN: Duration = Duration::from_secs(5 * 60);
@@ -50,8 +52,8 @@ impl Forecasts {
             let shape = Shape::of(view, pass.record.snapshot, attempt.group.nodes());
             let seconds = drafts::time_of(pass, progress, shape, measured).alone();
             let mut open = pass.record.open_lanes().filter_map(|(lane, _)| progress.demands.get(&lane));
-            let has_many_sweeps = open.any(|demand| demand.sweeps > MANY_SWEEPS);
-            if has_many_sweeps && seconds > ENDLESS {
+            let is_endless = |sweeps| sweeps > MANY_SWEEPS && seconds.max(sweeps * QUICKEST_SWEEP) > ENDLESS;
+            if open.any(|demand| is_endless(demand.sweeps)) {
                 return Forecast { left: f64::INFINITY, cost, is_kept_to: false };
             }
             // A pass that shares the cores is served for only a part of the time.

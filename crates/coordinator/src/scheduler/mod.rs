@@ -49,9 +49,6 @@ mod round;
 mod slots;
 mod suspension;
 
-use std::ops::ControlFlow::Break;
-use std::time::Duration;
-
 use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
@@ -79,8 +76,8 @@ pub struct Scheduler {
     plans: Plans,
     deadlines: Deadlines,
     suspensions: Suspensions,
-    /// The first candidate that has found too little room without being overdue, and since when it has waited for that.
-    first_in_line: Option<(Candidate, Duration)>,
+    /// The first candidate that has found too little room without being overdue, and the latest attempt at that time.
+    first_in_line: Option<(Candidate, RunId)>,
     /// Whether the latest round has kept what is free for overdue work.
     is_holding: bool,
     reasons: Reasons,
@@ -166,14 +163,17 @@ impl Scheduler {
         if self.first_in_line.as_ref().is_some_and(|(first, _)| !self.is_waiting(view, first)) {
             self.first_in_line = None;
         }
-        // Expresses go first, except past overdue work. That gets the first look whenever none of them runs, so that they
-        // cannot starve it.
-        if let Break(decision) = Search::new(self, view, round, &forecasts).among_the_overdue() {
+        // Expresses pass everything. But work for which room is kept gets the first look whenever none of them runs, so that
+        // they cannot starve it.
+        let mut search = Search::new(self, view, round, &forecasts);
+        if let Some(decision) =
+            search.among_the_overdue().break_value().or_else(|| search.first_in_line().break_value())
+        {
             return decision.or_else(|| slots::has_no_express(view).then(|| self.start_express(view))?);
         }
-        self.start_express(view).or_else(|| match Search::new(self, view, round, &forecasts).among_the_rest() {
-            Break(decision) => decision,
-            _ => self.help(view),
+        self.start_express(view).or_else(|| {
+            let decision = Search::new(self, view, round, &forecasts).among_the_rest().break_value();
+            decision.unwrap_or_else(|| self.help(view))
         })
     }
 
@@ -190,11 +190,14 @@ impl Scheduler {
 
     fn help(&self, view: View) -> Option<Decision> {
         let is_drained = |snapshot| {
-            self.queue.len_on(snapshot) == 0 && view.waiting_passes().all(|pass| pass.record.snapshot != snapshot)
+            self.queue.len_on(snapshot) == 0
+                && view.waiting_passes().all(|pass| pass.record.snapshot != snapshot)
         };
         let mut plans = self.plans.in_force().filter(|&(snapshot, _)| is_drained(snapshot));
         // What is idle is first for work that waits for memory.
-        plans.find_map(|(snapshot, plan)| self.first_in_line.is_none().then(|| help::decide(view, snapshot, plan))?)
+        plans.find_map(|(snapshot, plan)| {
+            self.first_in_line.is_none().then(|| help::decide(view, snapshot, plan))?
+        })
     }
 
     fn is_waiting(&self, view: View, candidate: &Candidate) -> bool {
@@ -215,7 +218,13 @@ impl Scheduler {
     }
 
     /// Ends the waits of all that a decision starts. A new pass costs the candidate's user a turn, whoever is in it.
-    fn note_decision(&mut self, view: View, decision: &Decision, candidate: Option<&Candidate>, is_overdue: bool) {
+    fn note_decision(
+        &mut self,
+        view: View,
+        decision: &Decision,
+        candidate: Option<&Candidate>,
+        is_overdue: bool,
+    ) {
         self.deadlines.note(view, decision, candidate.filter(|_| is_overdue));
         if is_overdue && !decision.started().is_empty() {
             // This was not let past the first in line, who may also be of a batch that now has its one pass.

@@ -38,7 +38,12 @@ pub struct Search<'a> {
 type End = ControlFlow<Option<Decision>>;
 
 impl<'a> Search<'a> {
-    pub fn new(scheduler: &'a mut Scheduler, view: View<'a>, round: &'a mut Round, forecasts: &'a Forecasts) -> Self {
+    pub fn new(
+        scheduler: &'a mut Scheduler,
+        view: View<'a>,
+        round: &'a mut Round,
+        forecasts: &'a Forecasts,
+    ) -> Self {
         Self { scheduler, view, round, forecasts, outlooks: BTreeMap::new() }
     }
 
@@ -48,43 +53,57 @@ impl<'a> Search<'a> {
         for candidate in self.scheduler.deadlines.overdue() {
             let must_follow = matches!(candidate, Candidate::Job(id)
                 if self.scheduler.queued(view, id).is_some_and(|job| taken.contains(&job.batch)));
-            if must_follow || self.round.overdue.contains(&candidate) || !self.scheduler.is_waiting(view, &candidate) {
+            if must_follow
+                || self.round.overdue.contains(&candidate)
+                || !self.scheduler.is_waiting(view, &candidate)
+            {
                 continue;
             }
             if let Some(need) = self.consider(&candidate, true)?.need() {
                 let is_loading = view.runs.attempts().any(|attempt| matches!(attempt.work, Work::Load(_)));
                 self.round.awaits_a_load |= is_loading && matches!(need.lack, Lack::Memory(_));
-                let passed_since = self.scheduler.deadlines.passed_since(&candidate, view.cx.now());
-                self.make_room(Lacking { candidate: &candidate, need, passed_since, is_overdue: true })?;
+                let passed_after = self.scheduler.deadlines.passed_after(&candidate, room::latest_run(view));
+                self.make_room(Lacking { candidate: &candidate, need, passed_after, is_overdue: true })?;
             }
             self.round.overdue.insert(candidate);
         }
         Continue(())
     }
 
+    pub fn first_in_line(&mut self) -> End {
+        let first = self.scheduler.first_in_line.as_ref().map(|(candidate, _)| candidate.clone());
+        first.filter(|it| !self.round.passed_over.contains(it)).map_or(Continue(()), |it| self.in_turn(it))
+    }
+
     pub fn among_the_rest(&mut self) -> End {
-        let view = self.view;
         while let Some(candidate) = self.next_candidate() {
-            let obstacle = self.consider(&candidate, false)?;
-            self.pass_over(&candidate, &obstacle)?;
-            let first = &mut self.scheduler.first_in_line;
-            let held = first.take_if(|(other, _)| *other == candidate);
-            // A place is never taken by work that comes later, so there is nothing to wait in line for.
-            match obstacle.need().filter(|need| first.is_none() && need.lack != Lack::Place) {
-                Some(need) => {
-                    let passed_since = held.map_or(view.cx.now(), |(_, since)| since);
-                    *first = Some((candidate.clone(), passed_since));
-                    self.make_room(Lacking { candidate: &candidate, need, passed_since, is_overdue: false })?;
-                }
-                None if first.is_none() && matches!(obstacle, Obstacle::Building) => *first = held,
-                None => {}
-            }
+            self.in_turn(candidate)?;
         }
         Continue(())
     }
 
+    /// Considers a candidate that is not overdue. If it lacks room, it is first in line unless another is.
+    fn in_turn(&mut self, candidate: Candidate) -> End {
+        let obstacle = self.consider(&candidate, false)?;
+        self.pass_over(&candidate, &obstacle)?;
+        let first = &mut self.scheduler.first_in_line;
+        let held = first.take_if(|(other, _)| *other == candidate);
+        // A place is never taken by work that comes later, so there is nothing to wait in line for.
+        let Some(need) = obstacle.need().filter(|need| first.is_none() && need.lack != Lack::Place) else {
+            *first = first.take().or(held.filter(|_| matches!(obstacle, Obstacle::Building)));
+            return Continue(());
+        };
+        let passed_after = held.map_or(room::latest_run(self.view), |(_, run)| run);
+        *first = Some((candidate.clone(), passed_after));
+        self.make_room(Lacking { candidate: &candidate, need, passed_after, is_overdue: false })
+    }
+
     /// Ends the search with the candidate's next step, or says what keeps it from one.
-    fn consider(&mut self, candidate: &Candidate, is_overdue: bool) -> ControlFlow<Option<Decision>, Obstacle> {
+    fn consider(
+        &mut self,
+        candidate: &Candidate,
+        is_overdue: bool,
+    ) -> ControlFlow<Option<Decision>, Obstacle> {
         let outcome = self.ask_policy(candidate, is_overdue);
         match self.round.settle(self.view, candidate, outcome) {
             Ok(decision) => {
@@ -146,7 +165,9 @@ impl<'a> Search<'a> {
         let kind_of = |id: &JobId| Some(kind(&scheduler.queued(*view, *id)?.job));
         match (obstacle, candidate) {
             (Obstacle::Imminent, _) => return Break(None),
-            (Obstacle::Building | Obstacle::Snapshot(_), _) => round.snapshots.extend(candidate.snapshot(*view)),
+            (Obstacle::Building | Obstacle::Snapshot(_), _) => {
+                round.snapshots.extend(candidate.snapshot(*view))
+            }
             (Obstacle::Width(jobs), _) => round.kinds.extend(jobs.iter().filter_map(kind_of)),
             (Obstacle::Own(_), Candidate::Job(id)) if round.passed_over.len() >= PASSED_OVER => {
                 round.kinds.extend(kind_of(id));
@@ -158,12 +179,11 @@ impl<'a> Search<'a> {
     }
 
     fn next_candidate(&mut self) -> Option<Candidate> {
-        let Self { view, scheduler, round, .. } = self;
-        let first = scheduler.first_in_line.iter().map(|(candidate, _)| candidate.clone());
+        let Self { view, round, .. } = self;
         let loads = loads::waiting(*view).into_iter().map(|load| Candidate::Load(load.key.clone()));
         let passes = view.waiting_passes().filter(|pass| !round.snapshots.contains(&pass.record.snapshot));
         let passes = passes.map(|pass| Candidate::Pass(pass.record.id));
-        let candidate = first.chain(loads).chain(passes).find(|it| !round.passed_over.contains(it));
+        let candidate = loads.chain(passes).find(|it| !round.passed_over.contains(it));
         candidate.or_else(|| {
             let job = self.next_job()?;
             let snapshot = self.view.tables.jobs[job].snapshot;

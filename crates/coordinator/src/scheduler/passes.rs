@@ -192,8 +192,7 @@ pub fn form(
         }
         lanes = narrow;
     }
-    if !urgency.is_overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
-    {
+    if !urgency.is_overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes) {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
     let pieces =

@@ -39,7 +39,8 @@ impl Scheduler {
             }
             _ => false,
         });
-        let own = self.reasons.by_candidate.get(&Candidate::Job(job.id)).or(of_its_pass.map(|(_, reason)| reason));
+        let own =
+            self.reasons.by_candidate.get(&Candidate::Job(job.id)).or(of_its_pass.map(|(_, reason)| reason));
         own.or_else(|| self.reasons.by_snapshot.get(&job.snapshot))
     }
 
@@ -64,9 +65,7 @@ impl Scheduler {
     fn why_nothing_starts(&self, view: View) -> String {
         match &self.first_in_line {
             _ if !view.members.is_steady() => "the cluster is recovering from a failure".into(),
-            _ if self.is_holding => {
-                "it waits for its turn, after work that has waited longer".into()
-            }
+            _ if self.is_holding => "it waits for its turn, after work that has waited longer".into(),
             Some((first, _)) => {
                 format!("it waits for its turn, and {first} is first in line for memory")
             }

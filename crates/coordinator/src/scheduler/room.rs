@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use phantom_protocol::RunId;
+
 use super::decision::{Candidate, Decision, Lack, Need};
 use super::forecast::{Forecasts, takes_turns};
 use super::slots;
@@ -21,8 +23,8 @@ const QUICK_SAVE: Duration = Duration::from_secs(10);
 pub struct Lacking<'a> {
     pub candidate: &'a Candidate,
     pub need: &'a Need,
-    /// Passes that began later have been let past it, and are no reason to let more past.
-    pub passed_since: Duration,
+    /// Attempts that began after this one have been let past it, and are no reason to let more past.
+    pub passed_after: RunId,
     pub is_overdue: bool,
 }
 
@@ -36,12 +38,13 @@ pub enum Ruling {
 }
 
 pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &mut Suspensions) -> Ruling {
-    let Lacking { candidate, need, passed_since, is_overdue } = lacking;
+    let Lacking { candidate, need, passed_after, is_overdue } = lacking;
     let is_asked = |attempt: &Attempt| suspensions.asked_for(view, attempt).is_some();
     let is_long = |attempt: &Attempt| is_asked(attempt) || forecasts.is_long_for(view, attempt, candidate);
     let is_ready = |it: &Attempt| is_long(it) && (is_asked(it) || suspension::may_yield(view, it));
-    let is_later = |attempt: &Attempt| attempt.started_at > passed_since && suspension::can_keep(view, attempt);
-    let is_leaving = |attempt: &Attempt| is_later(attempt) && !is_long(attempt) && !forecasts.is_long(attempt);
+    let is_later = |attempt: &Attempt| attempt.run > passed_after && suspension::can_keep(view, attempt);
+    let is_leaving =
+        |attempt: &Attempt| is_later(attempt) && !is_long(attempt) && !forecasts.is_long(attempt);
     let without = |goes: &dyn Fn(&Attempt) -> bool| {
         let mut attempts = in_the_way(view, need);
         attempts.retain(|attempt| goes(attempt));
@@ -59,7 +62,8 @@ pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &m
     // As few go as must: first those that are going anyway, then passes of the users who have most, and the oldest of those.
     let passes = passes_of_users(view);
     let fewest = |attempt: &Attempt| users_of(view, attempt).into_iter().map(|user| passes[user]).min();
-    victims.sort_by_cached_key(|&it| (is_long(it) && !is_asked(it), !is_ready(it), Reverse(fewest(it)), it.run));
+    victims
+        .sort_by_cached_key(|&it| (is_long(it) && !is_asked(it), Reverse(fewest(it)), !is_ready(it), it.run));
     for position in (0..victims.len()).rev() {
         let spared = victims.remove(position);
         if !is_met_without(view, need, &victims) {
@@ -68,7 +72,8 @@ pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &m
     }
     let are_ready = victims.iter().all(|victim| is_ready(victim));
     let is_slow = |it: &Attempt| !is_later(it) && suspensions.asked_for(view, it) >= Some(QUICK_SAVE);
-    let otherwise = if victims.iter().any(|victim| is_slow(victim)) { Ruling::Backfill } else { Ruling::Hold };
+    let otherwise =
+        if victims.iter().any(|victim| is_slow(victim)) { Ruling::Backfill } else { Ruling::Hold };
     victims.retain(|victim| is_long(victim));
     if !suspensions.affords(view, &victims) {
         return Ruling::Backfill;
@@ -79,9 +84,17 @@ pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &m
     victims.into_iter().find_map(|victim| suspensions.next_step(view, victim)).map_or(otherwise, Ruling::Do)
 }
 
+/// What a candidate's [`passed_after`](Lacking::passed_after) is if it begins to lack room now.
+pub fn latest_run(view: View) -> RunId {
+    view.runs.attempts().last().map_or(RunId(0), |attempt| attempt.run)
+}
+
 /// The passes, loads and exports that run on any of a need's nodes.
 fn in_the_way<'a>(view: View<'a>, need: &Need) -> Vec<&'a Attempt> {
-    view.runs.attempts().filter(|attempt| takes_turns(attempt) && attempt.group.overlaps(&need.nodes)).collect()
+    view.runs
+        .attempts()
+        .filter(|attempt| takes_turns(attempt) && attempt.group.overlaps(&need.nodes))
+        .collect()
 }
 
 /// Whether a need would be met if the `leaving` attempts ended, and the layouts that no other uses were dropped.

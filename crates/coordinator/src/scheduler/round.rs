@@ -4,6 +4,7 @@
 //! that it will need when its layout is built, the first starts in the end, and they do not drop each other's layouts for ever.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use phantom_protocol::RunId;
 
@@ -13,6 +14,8 @@ use super::queue::User;
 use crate::runs::Work;
 use crate::view::View;
 
+/// For so long a layout that has been built is kept for the work that it was built for.
+const NEW: Duration = Duration::from_secs(1);
 /// With so many times its memory free, a build is unlikely to take what other work needs.
 const TIMES_THE_BUILD: u64 = 4;
 
@@ -29,7 +32,7 @@ pub struct Round {
     pub(super) awaits_a_load: bool,
     /// The snapshots on whose layouts any of those wait for running work.
     awaited: BTreeSet<RunId>,
-    /// Whether any of those waits for a layout that is being built.
+    /// Whether any of those waits for a layout that is being built, or is new.
     awaits_a_build: bool,
 }
 
@@ -43,10 +46,12 @@ impl Round {
     ) -> Result<Decision, Obstacle> {
         let own = candidate.snapshot(view);
         match loads::unless_premature(view, outcome) {
-            Ok(decision) | Err(Verdict::Do(decision)) if self.forbids(view, &decision, own) => {
-                Err(Obstacle::Own(Wait::for_time("it waits for memory that other work is about to use")))
-            }
-            Ok(decision) | Err(Verdict::Do(decision)) => Ok(decision),
+            Ok(decision) | Err(Verdict::Do(decision)) => match self.forbids(view, candidate, &decision) {
+                true => {
+                    Err(Obstacle::Own(Wait::for_time("it waits for memory that other work is about to use")))
+                }
+                false => Ok(decision),
+            },
             Err(Verdict::Wait(obstacle)) if let Some(run) = loads::hung_in_the_way(view, &obstacle, own) => {
                 // A load takes its preview with it, on which the round may have planned.
                 *self = Self::default();
@@ -62,17 +67,21 @@ impl Round {
         }
     }
 
-    fn forbids(&self, view: View, decision: &Decision, own: Option<RunId>) -> bool {
+    fn forbids(&mut self, view: View, candidate: &Candidate, decision: &Decision) -> bool {
         match decision {
+            Decision::FailLoad(..) => false,
+            _ if self.awaits_a_load && matches!(candidate, Candidate::Load(_)) => true,
             Decision::BuildLayout { assignment, memory, .. } => {
                 let free = view.runs.ledger().free(assignment, view.members.roster());
                 self.awaits_a_build && *memory > free / TIMES_THE_BUILD
             }
-            Decision::DropLayout(id) => {
-                let snapshot = view.runs.layout(*id).snapshot;
-                own != Some(snapshot) && self.awaited.contains(&snapshot)
+            Decision::DropLayout(id) if candidate.snapshot(view) != Some(view.runs.layout(*id).snapshot) => {
+                let layout = view.runs.layout(*id);
+                // One that a load has left was not built for any work.
+                let is_new = layout.id.0 != layout.snapshot && view.cx.now() < layout.built_at + NEW;
+                self.awaits_a_build |= is_new;
+                is_new || self.awaited.contains(&layout.snapshot)
             }
-            Decision::StartLoad { memory, .. } => self.awaits_a_load && memory.is_some(),
             _ => false,
         }
     }

@@ -36,6 +36,8 @@ const LAPSE: Duration = Duration::from_secs(5);
 struct Request {
     first: Duration,
     latest: Option<Duration>,
+    /// When a pass began to store the checkpoint that answers it. Another may begin as soon as that is stored.
+    storing_since: Option<Duration>,
 }
 
 /// What is known of work that has been suspended.
@@ -55,6 +57,8 @@ struct History {
 pub struct Suspensions {
     requests: BTreeMap<RunId, Request>,
     histories: BTreeMap<Work, History>,
+    /// The memory and the history of the pass that was timed last.
+    latest: Option<(u64, History)>,
     /// In seconds of the whole cluster. It is negative after a suspension that cost more than was expected.
     credit: f64,
     earned_until: Duration,
@@ -85,6 +89,7 @@ impl Suspensions {
                 self.credit -= (seconds - history.restoring) * part_of_cluster(view, attempt);
                 history.restoring = seconds;
                 history.is_restoring_owed = false;
+                self.latest = Some((attempt.memory, *history));
             }
         }
     }
@@ -116,12 +121,14 @@ impl Suspensions {
         let mut history = self.history(view, attempt);
         let request = self.requests.entry(attempt.run).or_insert_with(|| {
             self.credit -= (history.saving + history.restoring) * part;
-            Request { first: now, latest: None }
+            Request { first: now, latest: None, storing_since: None }
         });
-        let is_storing = attempt.pass().is_some_and(|(id, progress)| {
-            progress.saving > view.passes[id].record.checkpoint.map_or(0, |checkpoint| checkpoint.number)
-        });
-        let time_to_keep = history.time_to_keep * if is_storing { 2 } else { 1 };
+        if let Some((id, progress)) = attempt.pass()
+            && progress.saving > view.passes[id].record.checkpoint.map_or(0, |checkpoint| checkpoint.number)
+        {
+            request.storing_since.get_or_insert(progress.saving_since);
+        }
+        let time_to_keep = history.time_to_keep * if request.storing_since.is_some() { 2 } else { 1 };
         if !has_kept(view, attempt, request.first, history.furthest) {
             if now < request.first + time_to_keep {
                 let is_due = request.latest.is_none_or(|at| now >= at + ASK_AGAIN);
@@ -130,10 +137,15 @@ impl Suspensions {
             }
             history.time_to_keep *= 2;
         } else if let Some((id, progress)) = attempt.pass() {
-            let seconds = view.passes[id].saved_at.saturating_sub(progress.saving_since).as_secs_f64();
-            self.credit -= (seconds - history.saving) * part;
-            history.saving = seconds;
-            history.is_restoring_owed = true;
+            let since = request.storing_since.unwrap_or(progress.saving_since);
+            let seconds = view.passes[id].saved_at.saturating_sub(since).as_secs_f64();
+            let restoring = match self.histories.contains_key(&attempt.work) {
+                true => history.restoring,
+                false => history.restoring.max(seconds),
+            };
+            self.credit -= (seconds + restoring - history.saving - history.restoring) * part;
+            history = History { saving: seconds, restoring, is_restoring_owed: true, ..history };
+            self.latest = Some((attempt.memory, history));
         }
         if let Progress::Load(load) = &attempt.progress {
             history.furthest = Some(load.fraction.max(history.furthest.unwrap_or(0.0)));
@@ -147,9 +159,14 @@ impl Suspensions {
         self.histories.get(&attempt.work).copied().unwrap_or_else(|| {
             let link = view.members.roster().link_among(view.members.ring().nodes());
             let seconds = (SAVED_PART * attempt.memory as f64 / link.bytes_a_second).max(LEAST_SECONDS);
+            // Work that is no smaller than the last is no quicker. How much slower is not known, since a part of the time is fixed.
+            let like_latest = |time: fn(History) -> f64| {
+                let scaled = |(memory, it)| time(it) * (attempt.memory as f64 / memory as f64).min(1.0);
+                self.latest.map_or(0.0, scaled).max(seconds)
+            };
             History {
-                saving: seconds,
-                restoring: seconds,
+                saving: like_latest(|history| history.saving),
+                restoring: like_latest(|history| history.restoring),
                 is_restoring_owed: false,
                 time_to_keep: TIME_TO_KEEP,
                 furthest: None,

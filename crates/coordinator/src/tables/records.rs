@@ -217,10 +217,14 @@ pub struct BatchRecord {
 }
 
 /// Where a batch's time went.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ActivityRecord {
     pub busy: Option<f64>,
     pub timeline: BatchTimeline,
+    #[serde(default)]
+    pub suspensions: u64,
+    #[serde(default)]
+    pub checkpoint_bytes: u64,
 }
 
 /// How a batch asked for its jobs to be run.

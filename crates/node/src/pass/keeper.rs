@@ -194,6 +194,7 @@ async fn store_checkpoint(
     }
     upload.finish().await?;
     let seconds = began.elapsed().as_secs_f64();
+    run.report(Event::Saved(bytes as u64));
     info!(run = %run.id, superstep, bytes, stalled, seconds, "a checkpoint is stored");
     Ok(true)
 }

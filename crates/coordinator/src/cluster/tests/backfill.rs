@@ -25,7 +25,6 @@ fn backfilled() -> Rig {
     rig.submit(vec![lone(0, "ann")]);
     rig.submit(vec![large("eve")]);
     rig.submit(vec![lone(1, "bob")]);
-    assert!(rig.job(3).waiting.unwrap().contains("job 2"));
     rig.wait(4);
     assert_eq!(rig.running(), [1, 3]);
     assert!(rig.job(2).waiting.unwrap().contains("of memory"));
@@ -48,7 +47,12 @@ fn a_backfilled_job_that_does_not_end_makes_room_and_resumes_from_its_checkpoint
     let mut rig = backfilled();
     rig.finish();
     rig.checkpoint(5, 0..2);
-    rig.wait(31);
+    rig.submit(vec![lone(2, "cat")]);
+    assert!(rig.job(4).waiting.unwrap().contains("job 2"));
+    rig.act(|cluster| cluster.cancel(JobId(4))).unwrap();
+    rig.wait(55);
+    assert_eq!(rig.running(), [3]);
+    rig.wait(3);
     assert_eq!(rig.running(), [2]);
     rig.finish();
     assert_eq!((rig.running(), rig.job(3).resumed_from), (vec![3], vec![5]));
@@ -57,9 +61,10 @@ fn a_backfilled_job_that_does_not_end_makes_room_and_resumes_from_its_checkpoint
 #[test]
 fn an_earlier_job_that_neither_ends_nor_saves_makes_room_all_the_same() {
     let mut rig = backfilled();
-    rig.wait(40);
+    // They are long after a minute, and then have two to save.
+    rig.wait(170);
     assert_eq!(rig.running(), [1, 3]);
-    rig.wait(15);
+    rig.wait(10);
     assert_eq!(rig.running(), [2]);
 }
 

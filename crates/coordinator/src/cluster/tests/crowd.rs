@@ -1,11 +1,12 @@
-//! Under random events every visitor gets a turn in time, and work that is suspended ends.
+//! Under random events every visitor gets a turn as soon as is promised, work that is suspended ends, and turns keep to
+//! their budget.
 
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use super::waits::{PROMISED, large, need, ranks, small, with_room};
-use super::working::{ENDLESS, Working};
+use super::working::{ENDLESS, SAVING, Working};
 use super::*;
 
 /// What a user with nothing running has asked for.
@@ -24,7 +25,8 @@ struct Crowd {
     is_stormy: bool,
     /// The changes of leader that are to come, the last first.
     handovers: Vec<Duration>,
-    visits: Vec<(Visit, Duration)>,
+    /// Each with the seconds within which it is promised its turn.
+    visits: Vec<(Visit, u64)>,
 }
 
 impl Crowd {
@@ -51,8 +53,17 @@ impl Crowd {
         self.working.submit(["g", "h"].choose(&mut self.random).unwrap(), jobs, groups)
     }
 
+    /// Promises a visit its turn after one for each user who waits already, one for what runs, and one for what is let past it.
+    fn expect(&mut self, visit: Visit) {
+        let jobs = self.working.rig.cluster.job_statuses().into_iter();
+        let is_ahead = |job: &JobStatus| !matches!(visit, Visit::Job(own) if own == job.id.0);
+        let users = jobs.filter(|job| job.state == JobState::Queued && is_ahead(job)).map(|job| job.user);
+        let errands = self.working.errands.iter().filter(|errand| !errand.has_ended).count();
+        let ahead = std::collections::BTreeSet::from_iter(users).len() + errands + self.visits.len();
+        self.visits.push((visit, (ahead as u64 + 2) * PROMISED));
+    }
+
     fn disturb(&mut self) {
-        let now = self.working.rig.now;
         let user = *["ann", "bob", "eve"].choose(&mut self.random).unwrap();
         let is_greedy = |job: &JobStatus| job.user.as_deref() == Some(user);
         match self.random.random_range(0..120) {
@@ -64,10 +75,11 @@ impl Crowd {
             3..5 if self.visits.len() < 2 => {
                 let length = self.random.random_range(1..40);
                 let job = self.submit(&format!("visitor{}", self.jobs), 1, length);
-                self.visits.push((Visit::Job(job), now));
+                self.expect(Visit::Job(job));
             }
             5 if self.visits.len() < 2 && !self.is_stormy => {
-                self.visits.push((Visit::Export(self.working.export()), now))
+                let export = self.working.export();
+                self.expect(Visit::Export(export));
             }
             6 | 7 => {
                 let jobs = self.working.rig.cluster.job_statuses().into_iter().filter(is_greedy);
@@ -101,7 +113,7 @@ impl Crowd {
             1 if has_room => {
                 working.begin_export(&user, random.random_range(1..30), random.random_range(1..15))
             }
-            // Leaders follow each other more quickly than anything comes to have a claim.
+            // Leaders follow each other more quickly than anything becomes overdue.
             2 if random.random() && handovers.is_empty() && working.rig.sessions.len() > 1 => {
                 let period = Duration::from_secs(random.random_range(12..30));
                 return handovers
@@ -109,10 +121,10 @@ impl Crowd {
             }
             _ => return,
         };
-        visits.push((Visit::Errand(errand), now));
         let name = working.errands[errand].name.clone();
-        if name.starts_with("load") && random.random() {
-            working.submit(&name, vec![(small(0, "early"), 5), (large(0, "early"), 20)], 0);
+        self.expect(Visit::Errand(errand));
+        if name.starts_with("load") && self.random.random() {
+            self.working.submit(&name, vec![(small(0, "early"), 5), (large(0, "early"), 20)], 0);
         }
     }
 
@@ -124,10 +136,22 @@ impl Crowd {
             Visit::Export(key) => !working.end_export(key),
             Visit::Errand(errand) => working.errands[*errand].attempts == 0,
         });
-        match visits.iter().find(|&&(_, since)| (working.rig.now - since).as_secs() > PROMISED) {
-            Some((Visit::Job(job), _)) => Err(format!("job {job} waits: {:?}", working.rig.job(*job))),
+        visits.iter_mut().for_each(|(_, left)| *left -= 1);
+        // Each running pass may have had its first checkpoint cost more than was foreseen.
+        if working.overhead > working.rig.now.as_secs_f64() / 20.0 + (12 * SAVING) as f64 {
+            return Err(format!("turns have taken {} s of {:?}", working.overhead, working.rig.now));
+        }
+        match visits.iter().find(|&&(_, left)| left == 0) {
+            Some((Visit::Job(job), _)) => {
+                Err(format!("job {job} waits at {:?}: {:?}", working.rig.now, working.rig.job(*job).waiting))
+            }
             Some((Visit::Export(_), _)) => Err("an export waits".into()),
-            Some((Visit::Errand(errand), _)) => Err(format!("load or export {errand} waits")),
+            Some((Visit::Errand(errand), _)) => Err(format!(
+                "{} waits at {:?}: {:?}",
+                working.errands[*errand].name,
+                working.rig.now,
+                working.rig.cluster.load_statuses()
+            )),
             None => Ok(()),
         }
     }
@@ -143,12 +167,14 @@ impl Crowd {
             }
             if self.handovers.pop_if(|at| *at <= self.working.rig.now).is_some() {
                 self.working.hand_over();
+                // What runs begins its turn again.
+                self.visits.iter_mut().for_each(|(_, left)| *left += PROMISED);
             }
             self.working.work(1);
             self.check_visits()?;
             if second == 200 {
                 long = Some(self.submit("patient", 1, LENGTH));
-                self.visits.push((Visit::Job(long.unwrap()), self.working.rig.now));
+                self.expect(Visit::Job(long.unwrap()));
             }
             let Some(job) = long.map(|job| self.working.rig.job(job)) else { continue };
             if job.state == JobState::Done {

@@ -154,11 +154,11 @@ fn a_pass_of_half_the_width_but_no_less_takes_idle_cores_and_the_memory_that_a_w
 }
 
 #[test]
-fn a_thin_pass_of_the_same_batch_starts_only_on_idle_cores_and_if_it_will_end_first() {
-    let passes = |later_iterations: u64, busy| {
+fn no_thin_pass_starts_beside_work_that_will_soon_end_whoever_it_is_for() {
+    let passes = |batches: usize, busy| {
         let rank = |number: usize| {
-            let iterations = if number < 8 { 100_000 } else { later_iterations };
-            json!({"name": format!("r{number}"), "algorithm": "pagerank", "sources": [number], "iterations": iterations})
+            let user = format!("user{number}");
+            json!({"name": format!("r{number}"), "user": user, "algorithm": "pagerank", "sources": [number], "iterations": 10_000})
         };
         let jobs =
             Vec::from_iter((0..16).map(|number| phantom_format::jobs::parse_job(&rank(number)).unwrap()));
@@ -166,12 +166,15 @@ fn a_thin_pass_of_the_same_batch_starts_only_on_idle_cores_and_if_it_will_end_fi
         let bytes = |jobs| config().algorithms.memory(jobs, &census(), Default::default());
         let room = bytes(&jobs[..8]) + bytes(&jobs[8..9]) * 9 / 8;
         let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
-        rig.submit_to("g", (0..16).map(rank).collect(), 1);
-        rig.wait(5);
+        rig.submit_to("g", (0..if batches == 1 { 16 } else { 8 }).map(rank).collect(), 1);
+        if batches > 1 {
+            rig.submit_to("g", (8..16).map(rank).collect(), 1);
+        }
+        rig.wait(40);
         rig.stay_busy(busy);
         rig.passes.len()
     };
-    assert_eq!([passes(1, 0.3), passes(1, 0.95), passes(100_000, 0.3)], [2, 1, 1]);
+    assert_eq!([passes(1, 0.3), passes(1, 0.95), passes(2, 0.3), passes(2, 0.95)], [1; 4]);
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod late_tries;
 mod leeway;
 mod moves;
 mod narrowing;
+mod nights;
 mod outages;
 mod pieces;
 mod pretended;

@@ -2,7 +2,7 @@
 
 use phantom_protocol::memory::Shares;
 
-use super::waits::{PROMISED, endless, with_room};
+use super::waits::{PATIENCE_TO_RESUME, PROMISED, endless, with_room};
 use super::*;
 
 const JOBS: u64 = 8;
@@ -181,7 +181,7 @@ fn jobs_that_must_start_again_apart_keep_the_turn_that_their_pass_has_waited_for
     working.hand_over();
     working.work(1);
     assert_eq!(working.rig.running(), [1]);
-    let waited = working.seconds_until(PROMISED, |working| working.rig.running().contains(&2));
+    let waited = working.seconds_until(PATIENCE_TO_RESUME + 5, |working| working.rig.running().contains(&2));
     assert!(waited.is_some(), "the turn is late");
     assert_eq!(working.rig.job(2).resumed_from, [0]);
 }

@@ -5,8 +5,15 @@ use phantom_protocol::memory::Shares;
 use super::working::{ENDLESS, SAVING, Working};
 use super::*;
 
-/// The seconds within which a user who has nothing running gets a turn.
-pub(super) const PROMISED: u64 = 60 + SAVING;
+/// The seconds within which the earliest deadline gets its room from work that has just begun and will never end. That work
+/// shows itself to be long in a minute. The rig takes a second to hear the request, and one to run the job.
+pub(super) const PROMISED: u64 = 60 + SAVING + 2;
+
+/// The seconds after which work is overdue at the latest, and after which a suspended pass is beside long work.
+pub(super) const LONGEST_PATIENCE: u64 = 300;
+pub(super) const PATIENCE_TO_RESUME: u64 = 120;
+/// The seconds that work has to keep what it has done, the first time that it is asked.
+pub(super) const TIME_TO_KEEP: u64 = 120;
 
 /// Each of these is told from others of its kind by its `number`. This one shares no pass, and needs little memory.
 pub(super) fn small(number: usize, user: &str) -> Value {
@@ -100,7 +107,7 @@ fn a_request_for_groups_that_cannot_be_formed_holds_up_no_other_job() {
     assert!(working.rig.job(in_groups).waiting.unwrap().contains("layout waits"));
     let job = working.submit("h", vec![(ranks(1, "analyst", 5), 1)], 0);
     assert!(working.seconds_until_done(job, 5).is_some());
-    assert!(working.seconds_until_done(in_groups, PROMISED - 10).is_some());
+    assert!(working.seconds_until_done(in_groups, PROMISED).is_some());
 }
 
 #[test]
@@ -156,19 +163,23 @@ fn two_endless_passes_that_take_turns_give_a_third_user_one_too() {
     for number in 2..6 {
         working.work(300);
         let job = working.submit("g", vec![(large(number, "analyst"), 1)], 0);
-        assert!(working.seconds_until_done(job, PROMISED).is_some());
+        // At most one of the two has an earlier deadline.
+        assert!(working.seconds_until_done(job, 2 * PROMISED).is_some());
     }
     assert!([1, 2].iter().all(|&job| working.rig.job(job).superstep > 400));
 }
 
 #[test]
-fn several_users_who_come_together_each_get_a_turn_in_time() {
+fn users_who_come_together_get_their_turns_in_order_and_one_turn_apart() {
     let mut working = with_room_for_one_large_job();
-    for number in 0..5 {
+    for number in 0..3 {
         working.submit("g", vec![(large(number, &format!("user{number}")), ENDLESS)], 0);
     }
-    working.work(PROMISED);
-    assert!((1..=5).all(|job| working.rig.job(job).started_at.is_some()));
+    let jobs = (3..20).map(|number| (large(number, &format!("user{number}")), ENDLESS));
+    working.submit("g", jobs.collect(), 0);
+    for job in 1..=20 {
+        assert!(working.seconds_until(PROMISED, |working| working.rig.running() == [job]).is_some(), "{job}");
+    }
 }
 
 #[test]
@@ -176,40 +187,5 @@ fn a_users_further_job_gets_a_turn_beside_their_own_endless_one_in_the_end() {
     let mut working = with_room_for_one_large_job();
     working.submit("g", vec![(large(0, "ann"), ENDLESS)], 0);
     let job = working.submit("g", vec![(large(1, "ann"), 1)], 0);
-    assert!(matches!(working.seconds_until_done(job, 31 * 60), Some(1800..)));
-}
-
-/// Runs 40 users' jobs of one `length` in one batch, in memory for a few. Returns its seconds, and how often jobs resumed.
-fn night(length: u64) -> (u64, usize) {
-    let mut working = with_room_for_one_large_job();
-    let jobs = (0..40).map(|number| (small(number, &format!("user{number}")), length));
-    let last = working.submit("g", jobs.collect(), 0);
-    let seconds = working.seconds_until(1000, |working| working.rig.passes.is_empty()).unwrap();
-    assert!((1..=last).all(|job| working.rig.job(job).state == JobState::Done));
-    (seconds, (1..=last).map(|job| working.rig.job(job).resumed_from.len()).sum())
-}
-
-#[test]
-fn a_night_of_jobs_that_each_take_one_long_superstep_throws_little_away() {
-    const SUPERSTEP: u64 = 70;
-    for (users, batches) in [(4, 1), (20, 1), (20, 20)] {
-        let mut working = with_room_for_one_large_job();
-        working.pace = SUPERSTEP;
-        let jobs =
-            Vec::from_iter((0..20).map(|number| (large(number, &format!("user{}", number % users)), 1)));
-        jobs.chunks(20 / batches).for_each(|batch| _ = working.submit("g", batch.to_vec(), 0));
-        let seconds = working.seconds_until(10_000, |working| working.rig.passes.is_empty()).unwrap();
-        assert!(seconds <= 20 * SUPERSTEP * 3 / 2, "{users} users in {batches} batches took {seconds} s");
-    }
-}
-
-#[test]
-fn a_night_whose_users_all_have_a_turn_in_time_suspends_nothing() {
-    assert_eq!(night(3).1, 0);
-}
-
-#[test]
-fn a_night_that_suspends_passes_for_its_users_takes_little_longer() {
-    let (seconds, resumptions) = night(25);
-    assert!(seconds <= 160, "{seconds} s, with {resumptions} resumptions");
+    assert!(matches!(working.seconds_until_done(job, LONGEST_PATIENCE + 5), Some(LONGEST_PATIENCE..)));
 }

@@ -12,6 +12,8 @@ use crate::runs::Work;
 
 /// What [`Working::saving`] usually is.
 pub const SAVING: u64 = 2;
+/// The size of a member's part of a checkpoint.
+pub const PART_BYTES: u64 = 1000;
 pub const ENDLESS: u64 = u64::MAX;
 
 struct Attempt {
@@ -36,6 +38,8 @@ pub struct Working {
     /// The seconds that a superstep takes, for the jobs that are submitted from now on.
     pub pace: u64,
     pub errands: Vec<Errand>,
+    /// The seconds that passes have spent on storing checkpoints and on reading them, each by its part of the nodes.
+    pub overhead: f64,
     /// By name, how many supersteps each job takes, and at what pace.
     lengths: BTreeMap<String, (u64, u64)>,
     attempts: BTreeMap<RunId, Attempt>,
@@ -50,6 +54,7 @@ impl Working {
             restoring: 0,
             pace: 1,
             errands: Vec::new(),
+            overhead: 0.0,
             lengths: BTreeMap::new(),
             attempts: BTreeMap::new(),
         }
@@ -121,7 +126,7 @@ impl Working {
     }
 
     fn take_second(&mut self, run: RunId, is_asked_to_save: bool) {
-        let Self { rig, saves_nothing, saving, restoring, lengths, attempts, .. } = self;
+        let Self { rig, saves_nothing, saving, restoring, overhead, lengths, attempts, .. } = self;
         let Some(orders) = rig.passes.get(&run).cloned() else { return };
         let (&first, order) = orders.first_key_value().unwrap();
         let pace = order.jobs.iter().map(|job| lengths[&job.name].1).max().unwrap();
@@ -138,6 +143,9 @@ impl Working {
             rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
         }
         attempt.is_asked_to_save |= is_asked_to_save;
+        if attempt.saving.is_some() || (order.resume.is_some() && attempt.seconds <= *restoring) {
+            *overhead += orders.len() as f64 / rig.sessions.len() as f64;
+        }
         let is_at_barrier = attempt.seconds == attempt.barrier_at;
         if is_at_barrier {
             attempt.superstep += 1;
@@ -166,6 +174,7 @@ impl Working {
             }
             if let Some((superstep, answered, _)) = saved {
                 rig.store(run.checkpoint(superstep), 1, &order.routes);
+                rig.tell(node, Report::Run(run, Event::Saved(PART_BYTES)));
                 rig.tell(node, Report::Run(run, Event::Checkpointed(superstep, answered, rig.version(run))));
             }
         }

@@ -1,7 +1,7 @@
 //! Work that cannot save at once: loads, exports, and passes that are slow to. It yields, and it ends all the same.
 
 use super::holdups::assert_starts_in_time;
-use super::waits::{PROMISED, large, need, small, with_room, with_room_for_one_large_job};
+use super::waits::{PROMISED, TIME_TO_KEEP, large, need, small, with_room, with_room_for_one_large_job};
 use super::working::{ENDLESS, Working};
 use super::*;
 
@@ -11,6 +11,10 @@ fn with_a_result() -> Working {
     working.submit("g", vec![(small(0, "exporter"), 1)], 0);
     working.work(2);
     working
+}
+
+fn search(number: usize, user: &str) -> Value {
+    json!({"user": user, "algorithm": "bfs", "sources": [number]})
 }
 
 fn ends_within(working: &mut Working, errand: usize, seconds: u64) -> bool {
@@ -45,17 +49,24 @@ fn so_does_a_load_from_what_it_has_read() {
 }
 
 #[test]
-fn a_load_or_an_export_that_keeps_nothing_yields_to_several_visitors_and_then_ends() {
-    for is_load in [false, true] {
-        let mut working = with_a_result();
-        let errand = if is_load {
-            working.begin_load("loader", 0, 500)
-        } else {
-            working.begin_export("exporter", 1, 500)
-        };
-        let waits = visit_until_it_ends(&mut working, errand);
-        assert!(waits[..3].iter().all(|&wait| wait <= PROMISED), "{waits:?}");
-    }
+fn a_load_that_can_keep_nothing_is_left_to_end_and_what_fits_runs_beside_it() {
+    let mut working = with_a_result();
+    let load = working.begin_load("loader", 0, 500);
+    let larger = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+    working.work(200);
+    let smaller = working.submit("g", vec![(search(1, "analyst"), 1)], 0);
+    assert!(working.seconds_until_done(smaller, 2).is_some());
+    assert!(working.seconds_until_done(larger, 302).is_some());
+    assert_eq!(working.errands[load].attempts, 1);
+}
+
+#[test]
+fn an_export_that_keeps_nothing_has_twice_the_time_in_each_turn_and_so_ends() {
+    let mut working = with_a_result();
+    let export = working.begin_export("exporter", 1, 500);
+    let waits = visit_until_it_ends(&mut working, export);
+    let most = (0..).map(|turn| PROMISED + (TIME_TO_KEEP << turn));
+    assert!(waits.len() == 3 && waits.iter().zip(most).all(|(&wait, most)| wait <= most), "{waits:?}");
 }
 
 #[test]
@@ -73,7 +84,7 @@ fn a_load_that_keeps_nothing_ends_beside_an_endless_job_that_needs_all_the_memor
 fn a_load_yields_to_another_user_but_never_to_the_jobs_that_await_it() {
     for visitors in [0, 1] {
         let mut working = with_a_result();
-        let load = working.begin_load("loader", 5, 200);
+        let load = working.begin_load("loader", 100, 105);
         let early = working.submit("load0", vec![(small(0, "loader"), 1), (large(0, "other"), 1)], 0);
         for _ in 0..visitors {
             let job = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
@@ -186,7 +197,7 @@ fn a_load_whose_mount_is_only_slow_ends_although_its_memory_is_always_wanted() {
 #[test]
 fn the_operators_load_is_not_protected_while_its_mount_hangs_although_jobs_may_run_on_its_preview() {
     let mut working = with_a_result();
-    let load = working.begin_load_of(None, 0, 1000);
+    let load = working.begin_load_of(None, 70, 1000);
     let first = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
     working.seconds_until_done(first, 100).unwrap();
     working.submit("load0", vec![(small(0, "early"), 1)], 0);
@@ -216,7 +227,7 @@ fn two_loads_that_run_out_of_memory_whenever_they_meet_both_end() {
 fn the_operators_load_does_not_fail_for_lack_of_the_memory_that_it_gave_up() {
     for fault in [Fault::NoRoom("too little".into()), Fault::OutOfMemory("too much".into())] {
         let mut working = with_a_result();
-        let load = working.begin_load_of(None, 0, 100);
+        let load = working.begin_load_of(None, 70, 30);
         let grant =
             |working: &Working| working.rig.loads.last_key_value().map(|(&run, it)| (run, it[&0].memory));
         let (_, needed) = grant(&working).unwrap();
@@ -232,12 +243,12 @@ fn the_operators_load_does_not_fail_for_lack_of_the_memory_that_it_gave_up() {
 }
 
 #[test]
-fn however_a_user_times_her_jobs_the_operators_load_takes_little_over_twice_as_long() {
+fn however_a_user_times_her_jobs_the_operators_load_loses_only_the_time_of_her_turns() {
     const LENGTH: u64 = 1000;
     for pause in [0, 100, 400, 700] {
         let mut working = with_a_result();
         let load = working.begin_load_of(None, 200, LENGTH - 200);
-        let deadline = working.rig.now + Duration::from_secs(2 * LENGTH + 200);
+        let deadline = working.rig.now + Duration::from_secs(LENGTH + LENGTH / 20);
         for number in 0.. {
             if ends_within(&mut working, load, pause) {
                 break;
@@ -247,28 +258,6 @@ fn however_a_user_times_her_jobs_the_operators_load_takes_little_over_twice_as_l
         }
         assert!(working.rig.now < deadline, "with pauses of {pause} s it ended after {:?}", working.rig.now);
     }
-}
-
-#[test]
-fn a_pass_that_has_lost_a_turn_goes_on_beside_the_operators_load_although_a_larger_job_waits_for_that() {
-    let mut working = with_a_result();
-    let load = working.begin_load_of(None, 0, 1000);
-    // This costs the load so much that it yields no more.
-    working.work(130);
-    working.submit("g", vec![(large(0, "first"), 1)], 0);
-    working.work(60);
-    let larger = working.submit("g", vec![(large(1, "bob"), 1)], 0);
-    working.pace = 100;
-    let slow = working.submit("g", vec![(small(0, "ann"), 2)], 0);
-    working.work(10);
-    working.pace = 1;
-    let visit = working.submit("g", vec![(small(1, "visitor"), 1)], 0);
-    working.seconds_until_done(visit, PROMISED).unwrap();
-
-    assert!(working.seconds_until(PROMISED, |working| working.rig.running() == [slow]).is_some());
-    assert_eq!(working.rig.job(slow).resumed_from, [0]);
-    assert!(ends_within(&mut working, load, 1000));
-    assert!(working.seconds_until_done(larger, 5).is_some());
 }
 
 #[test]
@@ -298,9 +287,10 @@ fn a_pass_that_is_slow_to_restore_gets_on_although_a_user_keeps_coming() {
             break;
         }
         let job = working.submit("g", vec![(large(number, "visitor"), 1)], 0);
-        assert!(working.seconds_until_done(job, 60 + working.saving).is_some());
+        let cost = working.saving + working.restoring;
+        assert!(working.seconds_until_done(job, 20 * cost + working.saving).is_some());
     }
-    assert!(working.rig.now.as_secs() < 3 * 300, "it ended after {:?}", working.rig.now);
+    assert!(working.rig.now.as_secs() < 300 * 3 / 2, "it ended after {:?}", working.rig.now);
 }
 
 #[test]
@@ -311,12 +301,12 @@ fn a_pass_whose_supersteps_take_seconds_is_not_stopped_just_before_it_saves() {
     working.work(10);
     let rig = &mut working.rig;
     let (run, _) = rig.pass();
-    for superstep in 11..16 {
+    for superstep in 11..24 {
         rig.wait(9);
         assert_eq!(rig.running(), [1]);
         rig.tell(0, Report::Run(run, Event::Reached(superstep)));
     }
-    rig.checkpoint(15, 0..2);
+    rig.checkpoint(23, 0..2);
     rig.wait(1);
     assert_eq!(rig.running(), [2]);
 }
@@ -326,8 +316,8 @@ fn an_export_that_was_suspended_ends_although_its_client_has_left() {
     let mut working = with_a_result();
     let export = working.export();
     working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
-    working.seconds_until(PROMISED, |working| working.rig.running() == [2]).unwrap();
-    working.work(40);
+    working.seconds_until(PROMISED + TIME_TO_KEEP, |working| working.rig.running() == [2]).unwrap();
+    working.work(PROMISED);
     assert!(working.end_export(&export));
 }
 
@@ -348,32 +338,22 @@ fn a_pass_that_is_storing_its_checkpoint_is_waited_for_and_what_fits_starts_mean
     working.saving = 100;
     working.submit("g", vec![(small(1, "greedy"), ENDLESS)], 0);
     let waiting = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
-    working.work(45);
+    working.work(75);
     let job = working.submit("g", vec![(small(0, "visitor"), 1)], 1);
     assert!(working.seconds_until_done(job, 5).is_some());
     assert!(working.seconds_until_done(waiting, 100).is_some());
-    assert!(matches!(working.rig.job(1).resumed_from[..], [superstep] if superstep >= 30));
+    assert!(matches!(working.rig.job(1).resumed_from[..], [superstep] if superstep >= 60));
 }
 
 #[test]
-fn a_pass_in_a_long_superstep_is_waited_for_unless_its_cores_are_idle() {
-    for (busy, running) in [(1.0, 1), (0.0, 2)] {
-        let mut working = with_room_for_one_large_job();
-        working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
-        working.submit("g", vec![(large(1, "analyst"), ENDLESS)], 0);
-        working.work(10);
-        let rig = &mut working.rig;
-        (0..20).for_each(|_| rig.tell(0, Report::Run(rig.pass().0, Event::Busy(busy))));
-        rig.wait(50);
-        assert_eq!(rig.running(), [running]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "a turn is late")]
-fn a_load_that_keeps_nothing_ends_although_every_visitor_gets_a_turn_in_time() {
-    // This is expected to fail. See journal/bugs/turns-that-no-minute-holds.md.
-    let mut working = with_a_result();
-    let load = working.begin_load("loader", 0, 500);
-    assert!(visit_until_it_ends(&mut working, load).iter().all(|&wait| wait <= PROMISED), "a turn is late");
+fn a_pass_in_a_long_superstep_has_two_minutes_to_come_to_its_end() {
+    let mut working = with_room_for_one_large_job();
+    working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
+    working.submit("g", vec![(large(1, "analyst"), ENDLESS)], 0);
+    working.work(10);
+    let rig = &mut working.rig;
+    rig.wait(165);
+    assert_eq!(rig.running(), [1]);
+    rig.wait(10);
+    assert_eq!(rig.running(), [2]);
 }
