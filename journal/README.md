@@ -58,6 +58,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Groups: moving the graph instead of the messages](groups.md)
 - [Dealing work by what the night measures](dealing.md), in place of the forecast
+- [One rule for turns](one-rule-for-turns.md): deadlines, one way to suspend and one budget, in place of a turn within a minute
 - [What holds a batch on real machines](batch-on-machines.md): six designs that gained nothing, and when single machines win
 - [Building a layout fast enough to do it every night](building-layouts.md)
 - [A compressed layout](compressed-layout.md)
@@ -104,7 +105,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
 - [A load's scratch files may pass a quota that is near its estimate](bugs/scratch-passes-a-tight-quota.md)
-- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
@@ -160,6 +160,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A write that etcd forgot was lost if the leader died before it could write it back](bugs/etcd-and-leader-lost-together.md)
 - [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
+- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
 - [A number in text that no float comes near loaded as infinity or zero](bugs/exponent-loses-number.md)
 - [The export of a job that had since failed deleted that job's own table](bugs/export-deletes-own-table.md)

@@ -8,8 +8,8 @@ COORDINATOR_BYTES = 2**30
 """A coordinator has no `--memory`. The honest users' whole workload takes a small part of this."""
 AFTERMATH_SECONDS = 8
 """How long after a machine's fault a timeout that began during it can still expire."""
-TURN_SECONDS = 60 + 30
-"""The minute that is promised, and time to save a checkpoint and to build a layout of graphs so small."""
+TURN_SECONDS = 30 + 30 + 30
+"""A guest's patience, one turn of the attacker's endless work, and time to save and to build a layout."""
 
 
 def nobody_touches_what_is_not_theirs(history: History):

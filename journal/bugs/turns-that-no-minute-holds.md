@@ -1,6 +1,6 @@
 # Some turns cannot be had within a minute
 
-**State:** open.
+**State:** closed, because the turn within a minute is no longer promised. [One rule for turns](../one-rule-for-turns.md) has what took its place.
 
 **How it showed.** In the state machine, in two ways. Of 40 users whose jobs each need all the memory, the last have no turn within a minute. And beside a load
 of 500 s that keeps nothing, visitors who need all the memory have their turns in time at first, and then wait for minutes.

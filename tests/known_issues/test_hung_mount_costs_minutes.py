@@ -60,7 +60,7 @@ def test_a_sound_load_gets_its_turn_within_a_minute_beside_one_that_hangs_after_
     os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:5000"
     cluster.restart_coordinator()
     until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
-    # What a new leader is asked for in its first 10 s has a claim at once.
+    # What a new leader is asked for in its first seconds may be overdue at once.
     time.sleep(10)
     cluster.start("load", "hung", "--edges", "s3://graphs/edges.csv", "--vertices", shared)
     until("the load to start", lambda: cluster.logged("a load starts"))

@@ -19,8 +19,6 @@ BINARY = Path(os.environ.get("PHANTOM_BIN", ROOT / "target/debug/phantom")).reso
 SCRATCH = Path("/run/test")
 """The test's folder. It is in memory, and exists only inside the sandbox."""
 ENDLESS = {"name": "endless", "algorithm": "pagerank", "iterations": 10**9}
-TURN = 90
-"""The seconds in which waiting work must get its turn: a minute, and the time to save a checkpoint."""
 
 
 def write_file(contents: str | bytes, suffix=".csv") -> str:
