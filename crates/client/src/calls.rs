@@ -195,6 +195,11 @@ impl Client {
         self.post(&format!("/v1/jobs/{id}/rows"), request).await
     }
 
+    /// A page of the rows of a snapshot at or among some vertices.
+    pub async fn edges(&self, graph: &str, request: &EdgesRequest) -> Result<Edges> {
+        self.post(&format!("/v1/graphs/{}/edges", escape(graph)), request).await
+    }
+
     /// One blob of a manifest, from whichever holder answers.
     pub async fn blob(&self, blob: &Blob) -> Result<Bytes> {
         self.nodes.fetch(blob).await

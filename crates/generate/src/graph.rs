@@ -96,7 +96,7 @@ impl Graph {
     pub fn edge_chunk(&self, rows: Range<u64>) -> Chunk {
         let (src, dst) =
             rows.map(|row| self.edge(row)).map(|(src, dst)| (self.id(src), self.id(dst))).unzip();
-        Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) }
+        Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), columns: Vec::new() }
     }
 }
 

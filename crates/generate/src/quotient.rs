@@ -95,6 +95,6 @@ impl Lift {
             (fibre(src), fibre(dst))
         };
         let (src, dst) = rows.map(ends).unzip();
-        Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) }
+        Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), columns: Vec::new() }
     }
 }

@@ -228,16 +228,16 @@ impl ShardColumns<'_> {
         Ok(self.keep(Key::Column(self.route.shard, piece), column, bytes))
     }
 
-    async fn piece(&self, piece: Piece) -> Result<Bytes, Fault> {
+    pub async fn piece(&self, piece: Piece) -> Result<Bytes, Fault> {
         let blob = Snapshot::blob(self.snapshot.id, self.route.shard, piece);
         Ok(self.node.replicas.fetch(blob, &self.route.sources).await?)
     }
 
-    fn cached<T: Send + Sync + 'static>(&self, key: Key) -> Option<Arc<T>> {
+    pub fn cached<T: Send + Sync + 'static>(&self, key: Key) -> Option<Arc<T>> {
         self.sharing.then(|| self.node.cache.get(self.snapshot.id, key))?
     }
 
-    fn keep<T: Send + Sync + 'static>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
+    pub fn keep<T: Send + Sync + 'static>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
         let value = Arc::new(value);
         if self.sharing {
             self.node.cache.put(self.snapshot.id, key, value.clone(), bytes);

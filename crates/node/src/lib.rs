@@ -28,6 +28,8 @@ mod cache;
 mod columns;
 mod context;
 mod directory;
+mod edge_rows;
+mod edges;
 mod export;
 mod filters;
 mod gauges;
@@ -90,6 +92,7 @@ pub async fn start(
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
     let server = topology::serve(&node, server);
     let server = rows::serve(&node, directory::serve(&node, server));
+    let server = edges::serve(&node, server);
     let server = hung_mounts::serve(&node, server);
     let server = probe::serve(server).known_as(node.config.address.clone());
     let handle = Node(node.clone());

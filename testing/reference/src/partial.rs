@@ -51,12 +51,12 @@ fn keep_rows(chunk: Chunk, kept: &HashSet<Id>) -> Chunk {
             let columns = columns.iter().map(|column| column.take(rows.iter().copied().map(Some))).collect();
             Chunk::Vertices { ids: take(&ids, &rows), columns }
         }
-        Chunk::Edges { src, dst } => {
+        Chunk::Edges { src, dst, .. } => {
             let rows = rows_of(&src);
             let src = take(&src, &rows);
             let dst = take(&dst, &rows);
             let rows = rows_of(&dst);
-            Chunk::Edges { src: take(&src, &rows), dst: take(&dst, &rows) }
+            Chunk::Edges { src: take(&src, &rows), dst: take(&dst, &rows), columns: Vec::new() }
         }
     }
 }

@@ -1,6 +1,6 @@
-//! A few rows of a result, which the nodes pick so that no others travel.
+//! A few rows of a result or of a snapshot, which the nodes pick so that no others travel.
 
-use phantom_api::{JobId, Result, RowsRequest};
+use phantom_api::{EdgesRequest, JobId, Result, RowsColumn, RowsRequest};
 use phantom_format::columns::{Column, Field};
 
 use super::source::damaged;
@@ -13,12 +13,28 @@ pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<T
     while let Some(rest) = stretches.last().and_then(|last| last.rest_of_path.clone()) {
         stretches.push(client.rows(id, &RowsRequest { path_to: Some(rest), ..request.clone() }).await?);
     }
+    join(&Vec::from_iter(stretches.into_iter().rev().map(|rows| rows.columns)))
+}
 
+/// All the rows of a snapshot that `request` asks for, however many pages they take.
+pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) -> Result<Table> {
+    let mut request = request.clone();
+    let mut pages = Vec::new();
+    loop {
+        let page = client.edges(graph, &request).await?;
+        pages.push(page.columns);
+        request.after = page.next;
+        if request.after.is_none() {
+            return join(&pages);
+        }
+    }
+}
+
+fn join(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
     let mut table = Table { fields: Vec::new(), columns: Vec::new() };
-    for (position, first) in stretches[0].columns.iter().enumerate() {
+    for (position, first) in stretches[0].iter().enumerate() {
         let kind = first.kind.parse().map_err(damaged)?;
-        let pieces =
-            stretches.iter().rev().map(|rows| Column::from_json(kind, &rows.columns.get(position)?.values));
+        let pieces = stretches.iter().map(|columns| Column::from_json(kind, &columns.get(position)?.values));
         let pieces = pieces
             .collect::<Option<Vec<_>>>()
             .ok_or_else(|| damaged("its values do not suit their column"))?;

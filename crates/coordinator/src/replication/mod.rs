@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_protocol::{Fault, Order, RunId, ShardSize, Snapshot};
+use phantom_protocol::{Fault, Order, RunId};
 use phantom_storage::{Kind, Object, Stock};
 
 use self::inventory::{CommitCount, Inventory};
@@ -139,13 +139,12 @@ impl Replication {
     }
 
     pub fn lacks_shards(&self, snapshot: RunId) -> bool {
-        self.is_missing(snapshot.ids()) || self.is_missing(snapshot.body())
+        snapshot.all_series().into_iter().any(|object| self.is_missing(object))
     }
 
     /// Whether a snapshot lacks shards, all of which repair may yet join from damaged copies.
     pub fn is_mending(&self, snapshot: RunId) -> bool {
-        let mut missing =
-            [snapshot.ids(), snapshot.body()].into_iter().filter(|&object| self.is_missing(object));
+        let mut missing = snapshot.all_series().into_iter().filter(|&object| self.is_missing(object));
         self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
     }
 
@@ -174,10 +173,10 @@ impl Replication {
         let id = record.id();
         self.remove_preview(id);
         let shards = &record.shape.shards;
-        self.inventory.insert(id.ids(), id, vec![Snapshot::ID_PIECES; shards.len()].into(), holders);
-        if !record.removed {
-            let pieces = shards.iter().map(|ShardSize(_, pieces)| pieces - Snapshot::ID_PIECES).collect();
-            self.inventory.insert(id.body(), id, pieces, holders);
+        for (object, pieces) in record.shape.objects() {
+            if object == id.ids() || !record.removed {
+                self.inventory.insert(object, id, pieces.into(), holders);
+            }
         }
         self.snapshots.insert(id, Sharding { single_pieces: vec![1; shards.len()].into(), replicas: None });
     }
