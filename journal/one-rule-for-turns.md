@@ -39,4 +39,4 @@ One comparison decides everything: running work is *long* if it is expected to g
 ## What it costs
 
 A visitor beside work that is declared endless starts after 30 s, as before. Beside work that only turns out to be long she waits a minute, and one more turn for each user ahead of her: the last of
-40 users whose endless jobs each need all the memory used to start within a minute, and now starts after 20. A user's load that has read its edges is no longer stopped for anybody.
+40 users whose endless jobs each need all the memory used to start within a minute, and would now start after 20 minutes. A user's load that has read its edges is no longer stopped for anybody.

@@ -139,7 +139,7 @@ impl Working {
             saving: None,
         });
         attempt.seconds += 1;
-        if order.resume.is_some() && attempt.seconds == *restoring {
+        if order.resume.is_some() && attempt.seconds == (*restoring).max(1) {
             rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
         }
         attempt.is_asked_to_save |= is_asked_to_save;

@@ -273,7 +273,8 @@ fn a_load_or_an_export_gets_its_long_turn_among_passes_that_are_slow_to_save() {
         } else {
             working.begin_export("exporter", 1, 150)
         };
-        assert!(ends_within(&mut working, errand, 2000), "is it a load? {is_load}");
+        // The budget must pay for a turn of Bob's and then for this one, at 25 s to save and as much to restore.
+        assert!(ends_within(&mut working, errand, 2 * 20 * 50 + 150), "is it a load? {is_load}");
     }
 }
 
