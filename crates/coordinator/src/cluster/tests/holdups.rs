@@ -168,10 +168,14 @@ fn two_passes_that_are_slow_to_save_take_turns_as_often_as_the_budget_allows() {
     working.saving = 15;
     working.submit("g", vec![(large(0, "ann"), ENDLESS)], 0);
     working.submit("g", vec![(large(1, "bob"), ENDLESS)], 0);
-    for (turn, job) in [2, 1].repeat(10).into_iter().enumerate() {
-        // Until it has been timed, restoring is expected to take as long as saving.
-        let cost = if turn < 3 { 15 + 15 } else { 15 + 1 };
-        assert!(working.seconds_until(20 * cost + 15, |working| working.rig.running() == [job]).is_some());
+    for (job, turns) in [2, 1].repeat(10).into_iter().zip(1..) {
+        working.seconds_until(2000, |working| working.rig.running() == [job]).unwrap();
+        // Until both passes have been timed, restoring is expected to take as long as saving.
+        assert!(
+            working.rig.now.as_secs() <= 20 * ((15 + 1) * turns + 2 * 15),
+            "turn {turns} at {:?}",
+            working.rig.now
+        );
     }
 }
 
