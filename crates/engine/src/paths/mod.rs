@@ -129,6 +129,7 @@ impl ShortestPaths {
             narrowing,
             width,
             full_width,
+            most_jobs: jobs_in_a_round(graph.width()),
             arrivals: 0,
         };
         let searches = |(job, list): (usize, &SourceList)| Searches {
@@ -181,7 +182,7 @@ impl ShortestPaths {
     /// The memory that it takes at a width and a [breadth](crate::Narrowing::breadth), for so many jobs that have at most so
     /// many sources together.
     pub fn needs(jobs: usize, sources: usize, width: usize, breadth: usize) -> Needs {
-        let totals = jobs.min(lanes_for(sources, width)) * size_of::<f64>();
+        let totals = jobs.min(lanes_for(sources, width)).min(jobs_in_a_round(width)) * size_of::<f64>();
         let width = lanes_for(sources, width.min(breadth));
         let lanes = width * (size_of::<f64>() + size_of::<Member>());
         let state = Cost::bytes(lanes + size_of::<Aside>() + 3 * size_of::<Lanes>() + totals);
@@ -197,4 +198,9 @@ impl ShortestPaths {
 
 fn lanes_for(sources: usize, width: usize) -> usize {
     sources.min(width).clamp(1, MOST_SOURCES).next_power_of_two()
+}
+
+/// Each job of a round holds its sums, which take more than half of what a lane does. Few rounds have as many jobs as this.
+fn jobs_in_a_round(width: usize) -> usize {
+    4 + width.min(MOST_SOURCES) / 4
 }

@@ -53,6 +53,8 @@ pub(super) struct Rounds {
     /// How many lanes it has, and how many it would have if it had not been narrowed.
     pub width: usize,
     pub full_width: usize,
+    /// The most jobs that have lanes in one round.
+    pub most_jobs: usize,
     /// How many of the message slots that end here lay on a shortest path in the last step forward.
     pub arrivals: usize,
 }
@@ -111,8 +113,12 @@ impl Rounds {
         order.sort_by_key(|&job| (rounds_of(job), searches[job].size));
         let left = |job: usize| self.started[job]..searches[job].sources.len();
         let all_left = order.iter().map(|&job| left(job).len()).sum::<usize>();
-        let sources = order.into_iter().flat_map(|job| left(job).map(move |source| (job, source)));
-        let lanes = Vec::from_iter(sources.take(all_left.saturating_sub(1) % self.width + 1));
+        let jobs = order.into_iter().filter(|&job| !left(job).is_empty()).take(self.most_jobs);
+        let sources = jobs.flat_map(|job| left(job).map(move |source| (job, source)));
+        let mut lanes = Vec::from_iter(sources.take(self.width));
+        if lanes.len() == self.width {
+            lanes.truncate((all_left - 1) % self.width + 1);
+        }
         let settled = lanes.iter().map(|source| self.owed.remove(source).unwrap_or(NONE_SETTLED)).collect();
         self.course = Course::starting(lanes.iter().map(|&(job, _)| job).collect(), settled);
         self.record.restart(0);
