@@ -4,14 +4,17 @@
 //! of a batch first. A group takes no more than its fair share, and a pass that is longer than a share is divided.
 
 use std::cell::OnceCell;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use phantom_algorithms::Copies;
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 
 use super::decision::{Candidate, Decision, Obstacle, Verdict, Wait};
 use super::forecast::{ENDLESS, Forecasts};
+use super::lanes::Room;
 use super::measurements::Shape;
 use super::outlook::{Offer, Outlook};
 use super::passes::{self, Urgency};
@@ -34,6 +37,9 @@ const TOGETHER: u64 = 30_000;
 /// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
 /// started now.
 const LONG: f64 = 1.0 / 16.0;
+
+/// Of the long passes, those go first of which no more than so many would fit together, the largest before the others.
+const BULKY: u64 = 3;
 
 /// Places one snapshot's passes, for as long as nothing changes.
 pub struct Dispatcher<'a> {
@@ -129,7 +135,24 @@ impl<'a> Dispatcher<'a> {
                     && (has_slot_for_the_busy || !busy.contains(&other.job.user))
                     && algorithms.insert(&other.job.algorithm)
             });
-        early.map(|(_, other)| other.id).collect()
+        // Smaller passes can fill the cores and the memory that a large one leaves, but not if it comes last.
+        let mut early = Vec::from_iter(early);
+        if let Some((_, layout)) = self.offers().next().filter(|_| early.len() > 1) {
+            let room = Room::beside(view, layout);
+            early.sort_by_cached_key(|(pass, _)| {
+                let lanes = Vec::from_iter(
+                    plan.packing
+                        .pass_of(pass.first)
+                        .iter()
+                        .filter_map(|&it| Some(&queue.piece(view, it)?.job)),
+                );
+                Reverse(
+                    Some(view.algorithms.memory(&lanes, &layout.censuses.most, Copies::Stored))
+                        .filter(|&bytes| bytes > room.bytes / BULKY),
+                )
+            });
+        }
+        early.into_iter().map(|(_, other)| other.id).collect()
     }
 
     fn form_in_a_group(&self, job: &Queued) -> Result<Decision, Verdict> {
@@ -251,6 +274,6 @@ pub fn express(view: View, queue: &Queue) -> Option<Decision> {
         layouts::check_storage(view, queued.snapshot).ok()?;
         let mut layouts: Vec<_> = view.runs.layouts_of(queued.snapshot).collect();
         layouts.sort_by_cached_key(|layout| passes_on(layout));
-        layouts.into_iter().find_map(|layout| passes::form_express(view, queued, layout))
+        layouts.into_iter().find_map(|layout| passes::form_express(view, queue, queued, layout))
     })
 }

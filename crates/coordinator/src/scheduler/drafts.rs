@@ -89,6 +89,11 @@ impl Packing {
         }
     }
 
+    /// The pieces that would share a pass with this one, which is among them.
+    pub fn pass_of(&self, piece: Piece) -> &[Piece] {
+        self.passes.iter().find(|pass| pass.contains(&piece)).map_or(&[], Vec::as_slice)
+    }
+
     /// The passes of those of its jobs that are still queued, and the interrupted passes.
     pub fn drafts<'a>(
         &self,

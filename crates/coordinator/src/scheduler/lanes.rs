@@ -1,9 +1,12 @@
 //! How much memory a pass needs on a layout, and filling a new pass with the jobs that can share it.
 
+use std::sync::LazyLock;
+
 use phantom_algorithms::{Copies, MOST_JOBS, Narrowing, Registry};
 use phantom_api::JobId;
-use phantom_format::jobs::{Job, SourceList};
+use phantom_format::jobs::{Job, SourceList, parse_job};
 use phantom_layout::{Census, Mirroring};
+use serde_json::json;
 
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
@@ -13,8 +16,11 @@ use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
 
-/// About what a search of a few hops needs.
-const EXPRESS_BYTES_A_VERTEX: u64 = 24;
+/// The largest job that is sure to find room at once.
+static SHORT_SEARCH: LazyLock<Job> = LazyLock::new(|| {
+    let line = json!({"name": "short", "algorithm": "bfs", "sources": [0], "max_depth": 3});
+    parse_job(&line).expect("it is a job")
+});
 /// The leader encodes a pass's jobs once for each member. It adds jobs only while that takes so much in all, or so little
 /// for each.
 const MOST_ORDERS_BYTES: usize = 16 << 20;
@@ -86,7 +92,7 @@ impl Room {
 
     /// What other passes leave free for a short search, unless that would be much of the room.
     pub fn kept_for_an_express(&self) -> u64 {
-        let bytes = EXPRESS_BYTES_A_VERTEX * self.census.vertices;
+        let bytes = self.grant(&[&SHORT_SEARCH]).bytes;
         if bytes <= self.bytes / 8 { bytes } else { 0 }
     }
 
@@ -99,7 +105,8 @@ impl Room {
     /// It is not raised beyond half the room, which later work may need, nor beyond a slot's part while other work waits.
     pub fn with_spare_memory(&self, grant: Grant, lanes: &[&Job], free: u64, others_wait: bool) -> Grant {
         let optional = self.algorithms.footprint(lanes, &self.census, grant.copies, grant.width).optional;
-        let raised = grant.bytes + optional.min(free.saturating_sub(grant.bytes) / 2);
+        let raised =
+            grant.bytes + optional.min(free.saturating_sub(grant.bytes + self.kept_for_an_express()) / 2);
         let most = self.bytes / if others_wait { SLOTS_WHEN_IDLE as u64 } else { 2 };
         Grant { bytes: raised.min(most).max(grant.bytes), ..grant }
     }

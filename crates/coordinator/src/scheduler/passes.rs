@@ -1,6 +1,7 @@
 //! Policy for passes on one layout: whether an interrupted one resumes as it is, and which jobs form a new one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
@@ -235,12 +236,25 @@ fn can_overlap(view: View, layout: &Layout, lanes: &Lanes) -> bool {
         && !view.members.roster().share_a_host(layout.group.nodes())
 }
 
-/// A pass for this job alone, if it can start at once beside whatever is running.
-pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decision> {
+/// A pass for an express and one of each other user who waits, if it can start at once beside whatever is running.
+pub fn form_express(view: View, queue: &Queue, job: &Queued, layout: &Layout) -> Option<Decision> {
     wait_for_running_passes(view, layout, [job.id].into_iter(), true).ok()?;
-    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 1);
-    let grant = Grant { is_express: true, ..lanes.grant() };
-    (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
+    let room = Room::beside(view, layout);
+    let free = free_memory(view, layout);
+    let alone = room.grant(&[&job.job]);
+    let mut users = BTreeSet::from([&job.job.user]);
+    let others = queue.expresses().filter(|other| {
+        may_join(view, job, other)
+            && slots::has_express_slot(view, &other.job.user)
+            && users.insert(&other.job.user)
+            && can_share(view, job, other)
+    });
+    (alone.bytes <= free).then(|| {
+        let others = Vec::from_iter(others.take(alone.width));
+        let lanes = Lanes::fill(job, &others, &room.reduced_to(free), alone.width);
+        let grant = Grant { is_express: true, ..lanes.grant() };
+        Decision::StartPass(lanes.into_pass(), grant)
+    })
 }
 
 /// Whether a pass that is too large for the ring comes near enough to fitting for the shunned nodes to be worth a try.
@@ -261,17 +275,7 @@ fn enlarge(layout: &Layout) -> Decision {
 /// very same edges. Then the longest go first, so that the lanes of a pass end together and the short ones are left to
 /// fill other passes. Among equals everyone's first job comes before anyone's second.
 fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: &Queued) -> Vec<&'a Queued> {
-    let crashes = view.members.crashes();
-    if !first.options.sharing || crashes.is_isolated(first.id) {
-        return Vec::new();
-    }
-    let may_join = |other: &&Queued| {
-        other.piece() != first.piece()
-            && other.snapshot == first.snapshot
-            && other.options == first.options
-            && other.job.algorithm == first.job.algorithm
-            && !crashes.is_isolated(other.id)
-    };
+    let may_join = |other: &&Queued| may_join(view, first, other);
     let users = queue.in_turn(&slots::busy_users(view)).into_iter();
     let mut ranked: Vec<_> = users.flat_map(|(_, jobs)| jobs.front().filter(may_join).enumerate()).collect();
     ranked.sort_by_cached_key(|&(position, other)| {
@@ -279,10 +283,23 @@ fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: 
         // The bits of numbers that are not negative sort as the numbers do.
         (has_other_filter, Reverse(measured.sweeps(other.demand).to_bits()), position)
     });
-    let can_join = |other: &&Queued| {
-        other.question == first.question || view.algorithms.can_share(&[&first.job], &other.job)
-    };
-    ranked.into_iter().map(|(_, queued)| queued).filter(can_join).collect()
+    ranked.into_iter().map(|(_, queued)| queued).filter(|other| can_share(view, first, other)).collect()
+}
+
+/// Whether nothing but their algorithm can keep two queued jobs from sharing a pass.
+fn may_join(view: View, first: &Queued, other: &Queued) -> bool {
+    let crashes = view.members.crashes();
+    first.options.sharing
+        && other.piece() != first.piece()
+        && other.snapshot == first.snapshot
+        && other.options == first.options
+        && other.job.algorithm == first.job.algorithm
+        && !crashes.is_isolated(first.id)
+        && !crashes.is_isolated(other.id)
+}
+
+fn can_share(view: View, first: &Queued, other: &Queued) -> bool {
+    other.question == first.question || view.algorithms.can_share(&[&first.job], &other.job)
 }
 
 /// Whether a pass's jobs must run apart, to show which is at fault. A pass that has a checkpoint first runs alone as it
