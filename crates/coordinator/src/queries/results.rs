@@ -7,11 +7,13 @@ use phantom_api::{
     MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Result,
 };
 use phantom_format::graph::Piece;
-use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};
+use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
 use phantom_storage::{BlobId, Object};
 
 use crate::export_plan::{EndedJob, Subject};
+use crate::ids::NodeId;
 use crate::placement::ByShard;
+use crate::rights::{self, Rights};
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
 use crate::view::View;
 
@@ -39,8 +41,14 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
     Err(ErrorKind::Conflict.because(format!("job {} {state}", job.id)))
 }
 
-/// A job's result with the properties named in `with`, if all of that can be read. Its algorithm names its `columns`.
-pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<StoredResult> {
+/// A job's result with the properties named in `with`, if `user` can read all of that. Its algorithm names its `columns`.
+pub fn stored(
+    view: View,
+    id: JobId,
+    columns: &[&str],
+    with: &[String],
+    user: Option<&str>,
+) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
     let (output, _) = output_of(job)?;
     if is_missing(view, job) {
@@ -53,27 +61,43 @@ pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Resul
         );
     }
     let record = &view.tables.snapshots[job.snapshot];
-    let properties = properties(view, record, with)?;
+    let properties = properties(view, record, with, user)?;
     let columns = columns.iter().map(|&name| name.to_owned()).collect();
     Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
 }
 
-/// The blobs of that.
-pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with)?;
+/// The blobs of that. A shard's own would show the ids of all its vertices, so a user who has no grant is given cut ones.
+pub fn manifest(
+    view: View,
+    id: JobId,
+    columns: &[&str],
+    with: &[String],
+    user: Option<&str>,
+) -> Result<Manifest> {
+    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with, user)?;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
     let of_body = holders(snapshot.id.body());
-    let blob = |id: BlobId, holders: &ByShard| {
-        let roster = view.members.roster();
-        let mut nodes = holders[id.shard as usize].clone();
-        // Clients ask the first holder first.
-        nodes.sort_by_key(|&node| (roster.is_hung(node), roster.is_slow(node)));
-        let urls = nodes.into_iter().map(|node| roster.process(node).url.clone());
-        Blob { name: blob_name(id), holders: urls.collect() }
+    let blob =
+        |id: BlobId, holders: &ByShard| locate(view, blob_name(id), holders[id.shard as usize].clone());
+    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[snapshot.id]).is_some();
+    let is_cut = !is_granted && answer.rows < snapshot.vertices();
+    let cut_part = |shard: u32| {
+        let mut nodes = of_output[shard as usize].clone();
+        nodes.retain(|node| of_ids[shard as usize].contains(node));
+        if nodes.is_empty() {
+            return Err(
+                ErrorKind::Unavailable.because(format!("job {id}: its copies are being moved; try again"))
+            );
+        }
+        let part = output.blob(shard, 0);
+        let cut = |whole| locate(view, CutBlob { whole, part }.name(), nodes.clone());
+        let id_piece = |piece| cut(Snapshot::blob(snapshot.id, shard, piece));
+        let ids = snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]);
+        Ok(ManifestPart { output: cut(part), keys: id_piece(Piece::KEYS), ids, with: Vec::new() })
     };
     let part = |shard| {
         let id_piece = |piece| blob(Snapshot::blob(snapshot.id, shard, piece), &of_ids);
@@ -85,8 +109,17 @@ pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Res
             with: properties.iter().map(chunks).collect(),
         }
     };
-    let parts = (0..snapshot.shards.len() as u32).map(part).collect();
+    let shards = 0..snapshot.shards.len() as u32;
+    let parts =
+        if is_cut { shards.map(cut_part).collect::<Result<_>>()? } else { shards.map(part).collect() };
     Ok(Manifest { columns, rows: answer.rows, parts })
+}
+
+fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
+    let roster = view.members.roster();
+    // Clients ask the first holder first.
+    holders.sort_by_key(|&node| (roster.is_hung(node), roster.is_slow(node)));
+    Blob { name, holders: holders.into_iter().map(|node| roster.process(node).url.clone()).collect() }
 }
 
 /// Refuses a manifest that would be too long to put together under the leader's lock.
@@ -140,7 +173,12 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     }
     // Jobs that have no result may have outlived their snapshot.
     let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);
-    let properties = record.map(|record| properties(view, record, &request.with)).transpose()?;
+    let user = request.user.as_deref();
+    if let Some(record) = record.filter(|_| request.join) {
+        // It has a row for every vertex, and so tells more than the results do.
+        rights_beyond_results(view, record, user)?;
+    }
+    let properties = record.map(|record| properties(view, record, &request.with, user)).transpose()?;
     Ok(Subject {
         cluster: view.tables.root.cluster(),
         graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
@@ -183,11 +221,26 @@ pub fn absence(is_lost: bool) -> ErrorKind {
     if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
 }
 
-/// The positions of some properties, if they can be read.
-fn properties(view: View, snapshot: &SnapshotRecord, names: &[String]) -> Result<Vec<usize>> {
+/// A user's results are theirs whatever they have been granted, but the rest of the snapshot is not.
+fn rights_beyond_results(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Result<Rights> {
+    rights::to_snapshot(view, user, snapshot).ok_or_else(|| {
+        ErrorKind::Forbidden
+            .because("you have no grant of the job's snapshot, so leave out `with` and `join`")
+    })
+}
+
+/// The positions of some properties, if `user` can read them.
+fn properties(
+    view: View,
+    snapshot: &SnapshotRecord,
+    names: &[String],
+    user: Option<&str>,
+) -> Result<Vec<usize>> {
     if names.is_empty() {
         return Ok(Vec::new());
     }
+    let rights = rights_beyond_results(view, snapshot, user)?;
+    names.iter().try_for_each(|name| rights.check_column(name))?;
     let id = snapshot.id();
     if snapshot.removed {
         return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));
