@@ -14,7 +14,7 @@ pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 3 };
 /// The catalogue in any store or backup: its head, its log, and the coordinator's records in that log.
 pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 7 };
 /// The `cluster.json` in the folder of a local cluster.
-pub const LOCAL_CLUSTER: Format = Format { name: "local cluster", oldest: 1, current: 2 };
+pub const LOCAL_CLUSTER: Format = Format { name: "local cluster", oldest: 1, current: 3 };
 /// Everything that nodes and coordinators send each other. Both ends must have the same version.
 pub const WIRE: u8 = 10;
 
