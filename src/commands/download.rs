@@ -21,7 +21,7 @@ pub fn destination(text: &str) -> Result<PathBuf> {
 
 /// Parses the folder of a command that cannot write to S3.
 pub fn local_destination(text: &str) -> Result<PathBuf> {
-    let is_url = phantom_store::is_s3(text) || output::check_destination(text).is_err();
+    let is_url = text.starts_with("s3://") || output::check_destination(text).is_err();
     anyhow::ensure!(!is_url, "this command writes only to a folder on a disk");
     Ok(text.into())
 }

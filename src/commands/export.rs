@@ -35,9 +35,7 @@ pub struct Args {
 impl Args {
     pub async fn run(mut self, client: &Client, console: &Console) -> Result<()> {
         phantom_publish::output::check_destination(&self.to)?;
-        if !phantom_store::is_s3(&self.to) {
-            self.to = std::path::absolute(&self.to)?.display().to_string();
-        }
+        self.to = phantom_store::of(&self.to).absolute(&self.to)?;
         let (wanted, removed) = self.wanted(client).await?;
         let without_removed = |consequence: &str| match self.batch.filter(|_| removed > 0) {
             Some(batch) => Err(ErrorKind::NotFound.because(format!(

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Gathered, Outbox, Result};
-use phantom_store::watching_access;
 use phantom_tables::{self as tables, Digest, Original};
 
 use crate::loader::{Loader, Rounds};
@@ -101,8 +100,8 @@ async fn for_each<'a, T: Copy + Sync>(
 ) -> Result<()> {
     let task = |item: usize, _: &Outbox| {
         let (file, part) = items[item];
-        let (outcome, has_failed) = loader.input.call(file.path(), || watching_access(|| work(file, part)));
-        outcome.map_err(|error| classify(error, has_failed, &loader.address))
+        let outcome = loader.input.call(file.path(), || work(file, part));
+        outcome.map_err(|error| classify(error, &loader.address))
     };
     let mut paths = Vec::from_iter(items.iter().map(|(file, _)| file.path().to_owned()));
     paths.dedup();

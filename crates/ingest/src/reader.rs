@@ -5,7 +5,6 @@
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Result};
 use phantom_runtime::mounts::Reader;
-use phantom_store::watching_access;
 use phantom_tables::{self as tables, Chunk};
 use phantom_transport::Address;
 
@@ -42,17 +41,17 @@ pub fn open(loader: &Loader, split: usize, columns: Columns) -> Chunks {
     let allowance = loader.budget.for_decoding(loader.workers.threads());
     let path = loader.source.path(split).unwrap_or_default().to_owned();
     let read = || loader.source.read(split, columns, allowance, &loader.notes);
-    let (chunks, is_inaccessible) = loader.input.call(&path, || watching_access(read));
+    let chunks = loader.input.call(&path, read);
     let input = loader.input.clone();
     let address = loader.address.clone();
-    Box::new(OpenSplit { chunks: Some(chunks), path, input, address, is_inaccessible })
+    Box::new(OpenSplit { chunks: Some(chunks), path, input, address })
 }
 
 /// What to make of an error that the node at `address` has met in a file.
-pub fn classify(error: tables::Error, is_inaccessible: bool, address: &Address) -> Error {
+pub fn classify(error: tables::Error, address: &Address) -> Error {
     match error {
         tables::Error::Memory(reason) => Error::Memory(reason),
-        other if is_inaccessible => Error::Inaccessible(address.clone(), other.to_string()),
+        other @ tables::Error::Access { .. } => Error::Inaccessible(address.clone(), other.to_string()),
         other => Error::Input(other.to_string()),
     }
 }
@@ -64,8 +63,6 @@ struct OpenSplit {
     path: String,
     input: Reader,
     address: Address,
-    /// Whether a call on the file has failed. Its error may come only after the chunks that were read before it.
-    is_inaccessible: bool,
 }
 
 impl Iterator for OpenSplit {
@@ -78,10 +75,9 @@ impl Iterator for OpenSplit {
             self.chunks = Some(chunks);
             Some(chunk)
         };
-        let (chunk, has_failed) = self.input.call(&self.path, || watching_access(next));
-        self.is_inaccessible |= has_failed;
+        let chunk = self.input.call(&self.path, next);
         self.input.note_rows();
-        Some(chunk?.map_err(|error| classify(error, self.is_inaccessible, &self.address)))
+        Some(chunk?.map_err(|error| classify(error, &self.address)))
     }
 }
 

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_publish::staging::{Folder, StagedFile};
+use phantom_publish::staging::Folder;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
+use phantom_store::NewFile;
 use tokio::runtime::Handle;
 
 /// Bytes are passed on once there are so many.
@@ -78,7 +79,7 @@ impl Caller {
 /// Abandoning a file is a call on its destination too.
 struct OpenFile {
     /// The lock only lets a driver hold a reference to it across an await.
-    file: Mutex<Option<StagedFile>>,
+    file: Mutex<Option<Box<dyn NewFile>>>,
     caller: Caller,
 }
 

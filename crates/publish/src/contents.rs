@@ -3,12 +3,12 @@
 use std::io;
 
 use super::origin::{Origin, Shape};
-use super::place::{Entry, Kind, Place, for_each};
 use super::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, RESULT_FILE, STAGED_PREFIX, SUCCESS_FILE, surroundings, turn,
 };
 use crate::owners;
 use phantom_store::Error;
+use phantom_store::{Entry, Kind, Place};
 
 /// What follows the name of a file that is set aside. DuckDB looks into hidden folders, and would read `*.parquet` there.
 pub const ASIDE_SUFFIX: &str = ".phantom-aside";
@@ -95,7 +95,7 @@ impl Contents {
         let mut contents = Self::default();
         let mut marker = None;
         let mut others = Vec::new();
-        for (entry, origin) in entries.iter().zip(for_each(place, entries, origin)?) {
+        for (entry, origin) in entries.iter().zip(place.for_each(entries, origin)?) {
             let name = entry.name.clone();
             let has_version = exported_part(&name).is_some_and(|(named, _)| Some(named) == version);
             let is_buried = is_download(&name) && turn::is_tombstone(place, entry)?;
@@ -105,7 +105,8 @@ impl Contents {
                 }
                 Kind::File if is_staged(&name) => contents.staged.push(name),
                 Kind::File if is_draft(&name) => {
-                    contents.drafts.extend((!is_being_written(place, &name)).then_some(name));
+                    // A download locks its draft for as long as it runs.
+                    contents.drafts.extend((!place.store().is_locked(&place.reach(&name))).then_some(name));
                 }
                 Kind::Folder if turn::is_turn(&name) => contents.has_turns = true,
                 _ if name == SUCCESS_FILE => marker = Some(entry),
@@ -169,11 +170,4 @@ fn is_draft(name: &str) -> bool {
     name.strip_prefix(DRAFT_PREFIX).is_some_and(|suffix| {
         suffix.len() == DRAFT_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
     })
-}
-
-/// A download locks its draft for as long as it runs.
-fn is_being_written(place: &Place, draft: &str) -> bool {
-    let is_locked =
-        |file: std::fs::File| matches!(file.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock));
-    !place.is_s3() && place.open_file(draft).is_ok_and(is_locked)
 }

@@ -3,8 +3,7 @@
 //! A table is first written whole under hidden names. Its publisher then takes a `turn`, in which it surveys the folder's
 //! `contents`, removes the marker, exchanges the files, and writes the marker. So the marker stands only beside one whole
 //! table. `origin` reads from a file's footer whether Phantom wrote it, and nothing else is ever removed. `surroundings`
-//! refuses folders where a reader would mix the table with another, `logs` those that a lake's table owns, and `place`
-//! hides whether all this is on a disk.
+//! refuses folders where a reader would mix the table with another, and `logs` those that a lake's table owns.
 //!
 //! Downloads come here through [`output`], and exports through [`staging`]. [`owners`] says which user may export where.
 
@@ -13,7 +12,6 @@ mod logs;
 mod origin;
 pub mod output;
 pub mod owners;
-mod place;
 pub mod staging;
 mod surroundings;
 #[cfg(test)]
@@ -22,18 +20,15 @@ mod turn;
 
 use std::io;
 
-use rustix::io::Errno;
-
 use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
 use logs::refuse_logged_table;
 pub use origin::{Origin, Shape};
 pub use phantom_tables::LABEL_KEY;
-use place::{Kind, Place, for_each};
 use surroundings::{refuse_enclosing_table, refuse_partitions};
 pub use turn::{ATTEMPTS, Outcome, pause_before};
 use turn::{Change, Source, Turn};
 
-use phantom_store::{Error, Outage};
+use phantom_store::{Cause, Error};
 
 /// The empty file that is written last. Schedulers and Spark take it to mean that a folder is complete.
 pub const SUCCESS_FILE: &str = "_SUCCESS";
@@ -47,14 +42,7 @@ pub const DRAFT_SUFFIX_LENGTH: usize = 6;
 const STAGED_PREFIX: &str = ".staged-";
 
 fn cannot_write(path: &str, error: io::Error) -> Error {
-    match Outage::behind(&error) {
-        Some(outage) => Error::Outage(path.to_owned(), outage.clone()),
-        // Other connections and files have the process's descriptors for now.
-        None if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
-            Error::Outage(path.to_owned(), Outage { reason: error.to_string(), has_answered: true })
-        }
-        None => Error::at(path, format!("cannot write there: {error}")),
-    }
+    Error::at(path, Cause::from(error).after("cannot write there"))
 }
 
 /// The error of a publisher that has used up its [`ATTEMPTS`].

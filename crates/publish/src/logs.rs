@@ -5,14 +5,15 @@
 //! table is changed.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use phantom_store::Error;
-use phantom_tables::logged_table_at;
+use phantom_tables::{LOG_NAMES, logged_table_among};
 
 use crate::cannot_write;
-use crate::place::{Place, for_each};
+use crate::origin::is_parquet_at;
+use phantom_store::Place;
 
 /// The file in which Arrow and Dask list the files and row groups of a Parquet dataset.
 const SUMMARY: &str = "_metadata";
@@ -20,7 +21,7 @@ const SUMMARY: &str = "_metadata";
 /// Fails if `place`, which need not exist, is the root of a table with a log, or lies anywhere inside one.
 pub fn refuse_logged_table(place: &Place) -> Result<(), Error> {
     let roots = Vec::from_iter(folders_around(place));
-    let tables = for_each(place, &roots, |root| table_at(root));
+    let tables = place.for_each(&roots, |root| table_at(root));
     let tables = tables.map_err(|error| cannot_write(&place.path, error))?;
     let Some((root, table)) = roots.iter().zip(tables).find_map(|(root, table)| Some((root, table?))) else {
         return Ok(());
@@ -33,10 +34,12 @@ pub fn refuse_logged_table(place: &Place) -> Result<(), Error> {
 }
 
 fn table_at(root: &Path) -> io::Result<Option<&'static str>> {
-    if let Some(table) = logged_table_at(root)? {
+    let root = Place::at(&root.to_string_lossy());
+    let present = root.store().narrow(&root.show(""), &[&LOG_NAMES[..], &[SUMMARY]].concat())?;
+    if let Some(table) = logged_table_among(&root.path, &present)? {
         return Ok(Some(table));
     }
-    let has_summary = crate::origin::is_parquet_at(&Place::at(&root.to_string_lossy()), SUMMARY)?;
+    let has_summary = present.contains(&SUMMARY) && is_parquet_at(&root, SUMMARY)?;
     Ok(has_summary.then_some("a Parquet dataset with a `_metadata` file"))
 }
 
@@ -47,11 +50,9 @@ fn folders_around(place: &Place) -> BTreeSet<PathBuf> {
         let folders = path.ancestors().take_while(|it| *it != Path::new("s3:") && !it.ends_with(".."));
         Vec::from_iter(folders.map(Path::to_owned))
     };
-    if place.is_s3() {
-        return upwards(Path::new(&place.path)).into_iter().collect();
-    }
-    let spelled = std::path::absolute(place.show("")).unwrap_or_default();
-    let reached = std::path::absolute(place.reach("")).unwrap_or_default();
-    let resolved = reached.ancestors().find_map(|folder| fs::canonicalize(folder).ok()).unwrap_or_default();
-    upwards(&spelled).into_iter().chain(upwards(&resolved)).collect()
+    let store = place.store();
+    let spelled = PathBuf::from(store.absolute(&place.show("")).unwrap_or_default());
+    let reached = PathBuf::from(store.absolute(&place.reach("")).unwrap_or_default());
+    let resolved = reached.ancestors().find_map(|folder| store.resolve(folder.to_str()?).ok());
+    upwards(&spelled).into_iter().chain(upwards(&resolved.unwrap_or_default())).collect()
 }

@@ -4,9 +4,9 @@ use std::io;
 
 use serde_json::Value;
 
-use super::place::{Entry, Kind, Place};
 use phantom_store::Error;
 use phantom_store::file::{File, Handle};
+use phantom_store::{Entry, Kind, Outage, Place};
 
 /// A Parquet file ends with the length of its footer, and then one of these.
 const MAGIC: [&[u8]; 2] = [b"PAR1", b"PARE"];
@@ -114,8 +114,7 @@ pub(super) fn is_parquet_at(place: &Place, name: &str) -> io::Result<bool> {
         }
         false => Ok(false),
     };
-    find()
-        .or_else(|error| if phantom_store::Outage::behind(&error).is_some() { Err(error) } else { Ok(false) })
+    find().or_else(|error| if Outage::behind(&error).is_some() { Err(error) } else { Ok(false) })
 }
 
 fn footer_length(place: &Place, entry: &Entry) -> io::Result<Option<u64>> {

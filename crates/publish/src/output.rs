@@ -5,14 +5,16 @@
 //! fails tonight does not seem to have last night's answer. Until it is known whether there will be one, the table is
 //! only [set aside](set_aside).
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{io, thread};
 
+use rustix::io::Errno;
+
 use crate::{
-    ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Place, Source, Turn, cannot_write, contested,
+    ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Source, Turn, cannot_write, contested,
 };
 pub use crate::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape};
-use phantom_store::{Error, Outage, s3};
+use phantom_store::{Error, Mode, Moves, Outage, Place};
 
 /// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
 const ASIDE_PREFIX: &str = ".earlier-";
@@ -24,7 +26,7 @@ pub fn check_destination(path: &str) -> Result<(), Error> {
             && text.chars().all(|c| c.is_ascii_alphanumeric() || "+-._".contains(c))
     };
     match path.split_once(":/") {
-        Some((scheme, _)) if is_scheme(scheme) && !s3::is_s3(path) => {
+        Some((scheme, _)) if is_scheme(scheme) && !path.starts_with("s3://") => {
             Err(Error::at(path, "Phantom cannot write to such a URL; give a folder, or s3://BUCKET/PREFIX"))
         }
         _ => Ok(()),
@@ -34,6 +36,11 @@ pub fn check_destination(path: &str) -> Result<(), Error> {
 /// Durably makes a private folder, and any that are missing above it.
 pub fn create_folder(path: &str) -> io::Result<()> {
     Place::at(path).create()
+}
+
+/// The `folder` itself, if a draft that is written there can be given its final name. Otherwise any local folder will do.
+pub fn drafts_folder(folder: &str) -> Option<&Path> {
+    (phantom_store::of(folder).moves() == Moves::ByRename).then_some(Path::new(folder))
 }
 
 /// Makes the folder that is to hold a folder for each job. It fails if that is itself a table.
@@ -49,20 +56,22 @@ pub fn create_parent(path: &str) -> Result<(), Error> {
 pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
     let place = Place::at(folder);
     Outage::wait_out(|| crate::refuse_logged_table(&place))?;
-    let absolute = if place.is_s3() { Ok(folder.into()) } else { std::path::absolute(folder) };
+    let absolute = place.store().absolute(folder).map(PathBuf::from);
     if let Some(parent) = absolute.as_deref().ok().and_then(Path::parent).and_then(Path::to_str) {
         Outage::wait_out(|| crate::refuse_enclosing_table(&Place::at(parent)))?;
     }
     survey(&place)?.admit(&place, shape)
 }
 
-/// Makes `draft`, which is whole and has this `label`, the only table in `folder`. Unless that is in S3, the draft is in it.
+/// Makes `draft`, which is whole and has this `label`, the only table in `folder`. The draft is in its [`drafts_folder`].
 pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
     let place = Place::at(folder);
-    change(&place, true, |_, contents| {
+    change(&place, |_, contents| {
         contents.admit(&place, Origin::from_label(label, &[]).shape)?;
-        let name =
-            draft.file_name().filter(|_| !place.is_s3()).map(|name| name.to_string_lossy().into_owned());
+        let name = draft
+            .file_name()
+            .filter(|_| drafts_folder(folder).is_some())
+            .map(|name| name.to_string_lossy().into_owned());
         let source = name.clone().map_or_else(|| Source::Local(draft.into()), Source::Beside);
         // On a file system without locks its own draft seems to be left over.
         let litter = contents.drafts.iter().filter(|&other| Some(other) != name.as_ref()).cloned().collect();
@@ -88,7 +97,7 @@ pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), 
     };
     let contents = survey(&place)?;
     if decide(&contents).is_some() {
-        change(&place, true, |_, contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
+        change(&place, |_, contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
             true => {
                 crate::refuse_logged_table(&place)?;
                 withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error))
@@ -108,7 +117,9 @@ pub fn aside(folder: &str) -> String {
 /// That place, unless it is a link, a file, or a folder with a table that was not set aside there.
 fn own_aside(folder: &str) -> Result<Option<Place>, Error> {
     let place = Place::at(&aside(folder));
-    if !place.is_s3() && std::fs::symlink_metadata(&place.path).is_ok_and(|it| !it.is_dir()) {
+    let is_no_folder =
+        |error: io::Error| matches!(Errno::from_io_error(&error), Some(Errno::LOOP | Errno::NOTDIR));
+    if place.store().hold_folder(&place.path).is_err_and(is_no_folder) {
         return Ok(None);
     }
     let contents = survey(&place)?;
@@ -131,7 +142,7 @@ pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<boo
     let taken = || Error::at(aside(folder), "this is not a folder that Phantom made");
     let aside = own_aside(folder)?.ok_or_else(taken)?;
     aside.create().map_err(|error| cannot_write(&aside.path, error))?;
-    change(&aside, true, |turn, _| Ok(Some(copy_aside(&place, &contents, turn))))?;
+    change(&aside, |turn, _| Ok(Some(copy_aside(&place, &contents, turn))))?;
     withdraw(folder, |origin| origins.contains(&origin)).map(|()| true)
 }
 
@@ -144,10 +155,8 @@ pub fn forget_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<
 pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
     // Another command may remove the folder meanwhile, and a second look then finds nothing to do.
     withdraw(folder, &is_stale).or_else(|_| withdraw(folder, &is_stale))?;
-    if !s3::is_s3(folder) {
-        // This fails, as it should, if the folder holds anything.
-        let _ = std::fs::remove_dir(folder);
-    }
+    // This fails, as it should, if the folder holds anything.
+    let _ = phantom_store::of(folder).remove_folder(folder);
     Ok(())
 }
 
@@ -164,7 +173,8 @@ fn copy_aside(place: &Place, contents: &Contents, turn: &Turn) -> Change {
 /// Whether a disk has no room even for a turn. Nobody else can then publish there either.
 fn is_full(place: &Place) -> bool {
     let lacks_room = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
-    !place.is_s3() && Turn::open(place, true).is_err_and(|error| lacks_room.contains(&error.kind()))
+    place.store().moves() == Moves::ByRename
+        && Turn::open(place, Mode::Private).is_err_and(|error| lacks_room.contains(&error.kind()))
 }
 
 fn withdraw_without_a_turn(place: &Place, contents: &Contents) -> io::Result<()> {
@@ -183,11 +193,10 @@ fn survey(place: &Place) -> Result<Contents, Error> {
 /// A command that still runs is entitled to its turn, however long it has been frozen. After an outage it takes a new one.
 fn change(
     place: &Place,
-    is_private: bool,
     decide: impl Fn(&Turn, &Contents) -> Result<Option<Change>, Error>,
 ) -> Result<(), Error> {
     let take_turn = || {
-        let turn = Turn::open(place, is_private).map_err(|error| cannot_write(&place.path, error))?;
+        let turn = Turn::open(place, Mode::Private).map_err(|error| cannot_write(&place.path, error))?;
         turn.take(None, &decide)
     };
     for attempt in 0..ATTEMPTS {

@@ -10,8 +10,8 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 
-use crate::{Kind, Place, cannot_write};
-use phantom_store::Error;
+use crate::cannot_write;
+use phantom_store::{Error, Kind, Mode, Place};
 
 pub(super) const MARK_PREFIX: &str = ".owner-";
 
@@ -31,7 +31,7 @@ pub fn claim(folder: &str, user: &str) -> Result<bool, Error> {
     let claim = || {
         let root = Place::at(root);
         root.create()?;
-        let place = root.create_child(name, true)?;
+        let place = root.create_child(name, Mode::Private)?;
         let is_marked = || {
             io::Result::Ok(
                 place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File),
@@ -42,7 +42,7 @@ pub fn claim(folder: &str, user: &str) -> Result<bool, Error> {
         }
         let _claiming = CLAIMING.lock();
         if place.entries()?.is_empty() {
-            place.create_empty(&mark, true)?;
+            place.create_empty(&mark, Mode::Private)?;
             place.sync()?;
         }
         is_marked()

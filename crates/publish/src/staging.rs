@@ -8,16 +8,13 @@
 //! right whoever wrote it and whenever, and the folder itself records how far an interrupted export has come.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::io::{self, Write};
+use std::io;
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::{ATTEMPTS, Outcome, contested, pause_before};
-use crate::{
-    Change, Contents, OwnFile, Place, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard,
-};
-use phantom_store::{Error, s3};
+use crate::{Change, Contents, OwnFile, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard};
+use phantom_store::{Error, Mode, NewFile, Place};
 
 /// Where a table goes, and which table it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,10 +62,8 @@ impl Folder {
             return Ok(Vec::new());
         }
         let survey = || {
-            let place = match s3::is_s3(&self.path) {
-                true => Place::at(&self.path),
-                false => self.open_parent()?.create_child(self.name(), self.is_joined)?,
-            };
+            let mode = if self.is_joined { Mode::Private } else { Mode::Inherited };
+            let place = self.open_parent()?.create_child(self.name(), mode)?;
             Ok((Contents::of(&place, Some(&self.version))?, place))
         };
         let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;
@@ -78,18 +73,13 @@ impl Folder {
     }
 
     /// Begins one shard's file. No two writers may give the same `writer` number for a shard.
-    pub fn stage(&self, shard: u32, writer: u64) -> io::Result<StagedFile> {
+    pub fn stage(&self, shard: u32, writer: u64) -> io::Result<Box<dyn NewFile>> {
         let name = format!("{STAGED_PREFIX}{}-{shard:05}", self.version);
         let place = self.open().map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => io::Error::other("the folder is not there; every node must share it"),
             _ => error,
         })?;
-        if place.is_s3() {
-            return Ok(StagedFile(Sink::S3(place.object(&name)?.writer())));
-        }
-        let draft_name = format!("{name}.{writer}");
-        let file = place.create_file(&draft_name, false)?;
-        Ok(StagedFile(Sink::Disk { file, draft: Draft { place, name: draft_name }, name }))
+        place.create_file(&name, &format!(".{writer}"))
     }
 
     /// Takes a turn at the folder, unless it is already as it should be. This changes nothing that readers see.
@@ -107,7 +97,7 @@ impl Folder {
             if is_settled && self.is_in_place(&contents) {
                 return Ok(None);
             }
-            Ok(Some(Publishing { folder: self.clone(), turn: Turn::open(&place, false)? }))
+            Ok(Some(Publishing { folder: self.clone(), turn: Turn::open(&place, Mode::Inherited)? }))
         };
         begin().map_err(|error| cannot_write(&self.path, error))
     }
@@ -117,7 +107,7 @@ impl Folder {
         let Ok(place) = self.open() else { return };
         let mut staged = place.entries().unwrap_or_default();
         staged.retain(|entry| entry.name.starts_with(&format!("{STAGED_PREFIX}{}-", self.version)));
-        let _ = crate::for_each(&place, &staged, |entry| place.remove(&entry.name));
+        let _ = place.for_each(&staged, |entry| place.remove(&entry.name));
     }
 
     /// Whether a file is of no earlier run of the job that has failed. That job's own table may be the last copy of its result.
@@ -166,7 +156,7 @@ impl Folder {
     }
 
     fn open(&self) -> io::Result<Place> {
-        if s3::is_s3(&self.path) { Ok(Place::at(&self.path)) } else { self.open_parent()?.child(self.name()) }
+        self.open_parent()?.child(self.name())
     }
 
     fn open_parent(&self) -> io::Result<Place> {
@@ -177,7 +167,7 @@ impl Folder {
     fn create_parent(&self) -> io::Result<Place> {
         let (root, names) = self.way_to_parent();
         root.create()?;
-        names.into_iter().try_fold(root, |place, name| place.create_child(name, true))
+        names.into_iter().try_fold(root, |place, name| place.create_child(name, Mode::Private))
     }
 
     /// The last folder on the path that may be reached through links, and the names that lead from it to this one's parent.
@@ -223,51 +213,5 @@ impl Publishing {
             Ok(Some(change))
         });
         if lacks_a_file && !has_staged_twice { Ok(Outcome::Overtaken) } else { outcome }
-    }
-}
-
-/// A shard's file while it is written. Unless it is [committed](Self::commit), nothing of it remains.
-pub struct StagedFile(Sink);
-
-enum Sink {
-    Disk { file: fs::File, draft: Draft, name: String },
-    S3(s3::Writer),
-}
-
-/// A file that is not whole yet.
-struct Draft {
-    place: Place,
-    name: String,
-}
-
-impl Drop for Draft {
-    fn drop(&mut self) {
-        let _ = self.place.remove(&self.name);
-    }
-}
-
-impl StagedFile {
-    /// Makes the file durable, and gives it its staged name.
-    pub fn commit(self) -> io::Result<()> {
-        match self.0 {
-            Sink::Disk { file, draft, name } => {
-                file.sync_all()?;
-                fs::rename(draft.place.reach(&draft.name), draft.place.reach(&name))
-            }
-            Sink::S3(writer) => writer.finish(),
-        }
-    }
-}
-
-impl Write for StagedFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match &mut self.0 {
-            Sink::Disk { file, .. } => file.write(bytes),
-            Sink::S3(writer) => writer.write(bytes),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

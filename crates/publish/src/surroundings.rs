@@ -10,8 +10,8 @@ use phantom_format::jobs::WORK_FOLDERS;
 
 use super::contents::is_table_name;
 use super::origin::{Origin, is_parquet};
-use super::place::{Entry, Kind, Place, for_each, if_there};
 use super::{SUCCESS_FILE, cannot_write};
+use phantom_store::{Entry, Kind, Place, if_there};
 use phantom_store::{Error, Outage};
 
 /// A folder with more entries than this below it, or with deeper ones, is refused unread.
@@ -46,7 +46,7 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
             outcome => Ok(if_there(outcome)?.unwrap_or(false)),
         },
     };
-    if let Some(found) = for_each(place, &visible, may_be_rows)?.iter().position(|&it| it) {
+    if let Some(found) = place.for_each(&visible, may_be_rows)?.iter().position(|&it| it) {
         return refusal(visible[found]);
     }
     for folder in visible.iter().filter(|entry| entry.kind == Kind::Folder) {
@@ -97,7 +97,7 @@ pub fn refuse_enclosing_table(place: &Place) -> Result<(), Error> {
 /// Fails if `place`, which is to hold a folder for each job, is the root of another program's table of many folders.
 pub fn refuse_partitions(place: &Place) -> Result<(), Error> {
     let entries = match place.entries() {
-        Err(error) if !place.is_s3() && error.kind() != io::ErrorKind::PermissionDenied => {
+        Err(error) if error.raw_os_error().is_some() && error.kind() != io::ErrorKind::PermissionDenied => {
             return Err(cannot_write(&place.path, error));
         }
         entries => as_far_as_known(place, entries)?,

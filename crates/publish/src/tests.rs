@@ -9,10 +9,10 @@ use phantom_format::columns::{Column, Field, Kind};
 use rustix::io::Errno;
 use serde_json::json;
 
-use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, Place, SUCCESS_FILE};
+use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, SUCCESS_FILE};
 use crate::output;
 use crate::staging::Folder;
-use phantom_store::Error;
+use phantom_store::{Mode, Moves, Place};
 use phantom_tables::ParquetWriter;
 
 const SHARDS: u32 = 2;
@@ -86,7 +86,7 @@ impl Act {
                 .map_or(Outcome::Done, |it| it.finish(false).unwrap());
         };
         output::create_folder(path).unwrap();
-        let drafts = if Place::at(path).is_s3() { std::env::temp_dir() } else { path.into() };
+        let drafts = output::drafts_folder(path).map_or_else(std::env::temp_dir, Into::into);
         let mut draft = tempfile::Builder::new().prefix(output::DRAFT_PREFIX).tempfile_in(drafts).unwrap();
         draft.as_file().lock().unwrap();
         let label = json!({"job": job, "submitted_at": 0});
@@ -203,7 +203,7 @@ fn a_table_that_stays_gets_back_the_marker_that_another_had_begun_to_remove() {
     watch(path, move |call| {
         if call == "remove _SUCCESS" {
             WATCHERS.lock().remove(path);
-            let turn = super::Turn::open(&Place::at(path), true).unwrap();
+            let turn = super::Turn::open(&Place::at(path), Mode::Private).unwrap();
             assert_eq!(turn.take(None, |_, _| Ok(None)), Ok(Outcome::Done));
         }
     });
@@ -259,7 +259,7 @@ fn the_marker_stands_beside_one_whole_table_wherever_its_publisher_is_killed() {
             let own_path = path.to_owned();
             // In S3 the files of one step move at once, so only a sync finds the folder at rest.
             watch(path, move |call| {
-                if call == "sync" || !Place::at(&own_path).is_s3() {
+                if call == "sync" || phantom_store::of(&own_path).moves() == Moves::ByRename {
                     let (has_marker, jobs) = seen(&own_path);
                     let is_whole = !jobs.is_empty() && [earlier.table(), later.table()].contains(&jobs);
                     assert!(is_whole || !has_marker, "{earlier:?}, then {later:?} before `{call}`");
@@ -442,12 +442,8 @@ fn put(path: &str, bytes: &[u8]) {
     let (folder, name) = path.rsplit_once('/').unwrap();
     let place = Place::at(folder);
     place.create().unwrap();
-    if place.is_s3() {
-        let mut writer = place.object(name).unwrap().writer();
-        writer.write_all(bytes).and_then(|()| writer.finish()).unwrap();
-    } else {
-        std::fs::write(path, bytes).unwrap();
-    }
+    let mut file = place.create_file(name, ".new").unwrap();
+    file.write_all(bytes).and_then(|()| file.commit()).unwrap();
 }
 
 #[test]
@@ -518,7 +514,7 @@ fn a_command_that_wakes_at_any_step_of_setting_a_table_aside_takes_no_copy_that_
 fn a_want_of_descriptors_is_waited_out_and_a_refusal_is_not() {
     for (errno, may_pass) in [(Errno::MFILE, true), (Errno::NFILE, true), (Errno::ACCESS, false)] {
         let error = super::cannot_write("out", errno.into());
-        assert_eq!(matches!(error, Error::Outage(_, outage) if outage.has_answered), may_pass, "{errno}");
+        assert_eq!(error.outage().is_some_and(|outage| outage.has_answered), may_pass, "{errno}");
     }
 }
 

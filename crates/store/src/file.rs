@@ -4,23 +4,16 @@
 //! give a snapshot that is part old and part new.
 
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use phantom_runtime::memory::is_overdue;
 use phantom_runtime::mounts::note_answer;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::access::note_failure;
-use crate::outage::note_want;
 use crate::stamp::{self, Stamp};
-use crate::{Digest, Error, s3};
+use crate::{Digest, Error, Ranges, disk};
 
 /// Why a file is not read further.
 pub const CHANGED: &str = "it changed during the load; load it again once it has been written";
@@ -66,23 +59,16 @@ impl File {
 
     /// Opens it. This or a later read fails if it has changed.
     pub fn open(&self) -> Result<Handle, Error> {
-        let open = || {
-            if s3::is_s3(&self.path) {
-                return Ok(Handle::S3(s3::Object::at(&self.path)?, Arc::new(self.clone())));
-            }
-            let file = self.open_on_disk()?;
-            self.check(&file.metadata()?)?;
-            Ok(Handle::Disk(Arc::new(file), Arc::new(self.clone())))
-        };
-        open().inspect_err(note_failure).map_err(|error| Error::at(self, error))
+        let ranges = crate::of(&self.path).open(self).map_err(|error| Error::at(self, error))?;
+        Ok(Handle::Open(Arc::new(Open { ranges, path: self.path.clone(), failure: OnceLock::new() })))
     }
 
     /// Its stamp on this machine, if it has one. It fails if the file can be told from the one that the plan found.
     pub fn stamp_here(&self) -> Result<Option<Stamp>, Error> {
         let Some(planned) = self.stamp else { return Ok(None) };
         // Opening a file makes a network file system ask its server, where a look at the path may not.
-        let metadata = self.open_on_disk().and_then(|file| file.metadata());
-        let metadata = metadata.inspect_err(note_failure).map_err(|error| Error::at(self, error))?;
+        let metadata = disk::open_confined(self).and_then(|file| file.metadata());
+        let metadata = metadata.map_err(|error| Error::at(self, error))?;
         let here = Stamp::of(&self.path, &metadata);
         if planned.is_comparable(&here) {
             return Ok(Some(planned));
@@ -127,23 +113,6 @@ impl File {
         Ok(Digest([words[0], words[1]].map(u64::from_le_bytes)))
     }
 
-    /// The kernel says where the open file lies, so no link that comes or goes meanwhile can mislead the check.
-    fn open_on_disk(&self) -> io::Result<fs::File> {
-        let file = open_regular(&self.path).inspect_err(note_want)?;
-        if let Some(root) = &self.root
-            && !fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?
-                .starts_with(fs::canonicalize(root)?)
-        {
-            return Err(io::Error::other(OUTSIDE));
-        }
-        Ok(file)
-    }
-
-    fn check(&self, metadata: &fs::Metadata) -> io::Result<()> {
-        let is_same = metadata.len() == self.len && self.stamp.is_none_or(|stamp| stamp.matches(metadata));
-        if is_same { Ok(()) } else { Err(io::Error::other(CHANGED)) }
-    }
-
     /// The part of its path that follows `folder`, below which it was listed.
     pub fn below(&self, folder: &str) -> &str {
         self.path[folder.trim_end_matches('/').len()..].trim_start_matches('/')
@@ -155,21 +124,9 @@ impl File {
     }
 }
 
-/// Opens an input file. Opening a FIFO that has been put in its place would block, and pass for a mount that hangs.
-pub fn open_regular(path: &str) -> io::Result<fs::File> {
-    let file = loop {
-        match rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
-            // Another process has a lease on it, which the kernel has begun to break.
-            Err(Errno::WOULDBLOCK) if !is_overdue() => std::thread::sleep(Duration::from_millis(20)),
-            Err(Errno::INTR) => {}
-            opened => break fs::File::from(opened?),
-        }
-    };
-    if !file.metadata()?.is_file() {
-        return Err(io::Error::other(CHANGED));
-    }
-    rustix::fs::fcntl_setfl(&file, OFlags::empty())?;
-    Ok(file)
+/// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
+pub fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_'])
 }
 
 impl fmt::Display for File {
@@ -181,33 +138,30 @@ impl fmt::Display for File {
 /// An open file, which any number of threads may read at once.
 #[derive(Clone)]
 pub enum Handle {
-    /// On a disk.
-    Disk(Arc<fs::File>, Arc<File>),
-    /// In S3.
-    S3(s3::Object, Arc<File>),
+    /// In its store.
+    Open(Arc<Open>),
     /// The bytes of the file from some offset on, which have been [fetched](Handle::fetch).
     Fetched(u64, Bytes),
+}
+
+/// What the clones of a [`Handle`] share.
+pub struct Open {
+    ranges: Box<dyn Ranges>,
+    path: String,
+    /// The error of the first read that failed.
+    failure: OnceLock<Error>,
 }
 
 impl Handle {
     /// Exactly the bytes in `range`.
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.try_to_read(range).inspect_err(note_failure)
-    }
-
-    fn try_to_read(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             _ if range.is_empty() => Ok(Bytes::new()),
             _ if is_overdue() => Err(io::Error::other(STOPPED)),
-            Self::Disk(open, file) => {
-                let mut bytes = vec![0; (range.end - range.start) as usize];
-                let outcome = open.read_exact_at(&mut bytes, range.start);
-                // A write changes the stamp before it changes any byte, so this look comes after the read.
-                file.check(&open.metadata()?)?;
-                note_answer();
-                outcome.map(|()| bytes.into())
+            Self::Open(open) => {
+                let keep = |error: &io::Error| _ = open.failure.set(Error::at(&open.path, error));
+                open.ranges.read(range).inspect(|_| note_answer()).inspect_err(keep)
             }
-            Self::S3(object, file) => object.read(range, file).inspect(|_| note_answer()),
             Self::Fetched(start, bytes) => {
                 Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
             }
@@ -221,7 +175,12 @@ impl Handle {
 
     /// Whether a request costs so much that it pays to read far ahead.
     pub fn is_remote(&self) -> bool {
-        matches!(self, Self::S3(..))
+        matches!(self, Self::Open(open) if open.ranges.is_remote())
+    }
+
+    /// The error of a read that has failed, or else the `error` of a decoder. That passes a read's error on only as text.
+    pub fn cause_of(&self, error: Error) -> Error {
+        if let Self::Open(open) = self { open.failure.get().cloned().unwrap_or(error) } else { error }
     }
 }
 

@@ -1,12 +1,12 @@
 //! Tells a fault of S3 that may pass from a mistake, and says for how long it is waited out.
 
-use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
@@ -17,21 +17,19 @@ const PATIENCE_WITH_A_STRANGER: Duration = Duration::from_secs(10);
 /// A reader waits less long than a writer: a load holds its memory meanwhile, and loses nothing that cannot be read again.
 const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 
-/// Whether the endpoint has served a listing or an upload of this process or has answered a node, and so is not a wrong one.
+/// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
 static IS_ENDPOINT_KNOWN: AtomicBool = AtomicBool::new(false);
-/// How many requests got no answer before that.
-static UNANSWERED_BY_A_STRANGER: AtomicU64 = AtomicU64::new(0);
 
 /// A request to S3 failed, and not by a known mistake. The request may have been served, or may yet be.
 ///
-/// A publisher that has run out of file descriptors is treated alike.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+/// A process that has run out of file descriptors is treated alike.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{reason}")]
 pub struct Outage {
-    /// What went wrong.
-    pub reason: String,
-    /// Whether the endpoint has ever answered this process, or a node that it has asked.
+    reason: String,
+    /// Whether the endpoint has ever answered this process.
     pub has_answered: bool,
+    lacks_descriptors: bool,
 }
 
 impl Outage {
@@ -41,35 +39,31 @@ impl Outage {
     pub const PAUSE: Duration = Duration::from_secs(1);
 
     /// One in which the request `was_answered` in part or with an error, or was not.
-    pub fn new(reason: String, was_answered: bool) -> Self {
-        let has_answered = was_answered || Self::is_endpoint_known();
-        UNANSWERED_BY_A_STRANGER.fetch_add(u64::from(!has_answered), Relaxed);
-        Self { reason, has_answered }
+    pub(crate) fn new(reason: String, was_answered: bool) -> Self {
+        Self {
+            reason,
+            has_answered: was_answered || IS_ENDPOINT_KNOWN.load(Relaxed),
+            lacks_descriptors: false,
+        }
     }
 
-    /// Whether this process waits outages out, because the endpoint is known to be no wrong one.
-    pub fn is_endpoint_known() -> bool {
-        IS_ENDPOINT_KNOWN.load(Relaxed)
-    }
-
-    /// Has it do so from now on.
-    pub fn note_endpoint_known() {
+    /// Has this process wait outages out from now on, because the endpoint is no wrong one.
+    pub(crate) fn note_endpoint_known() {
         IS_ENDPOINT_KNOWN.store(true, Relaxed);
     }
 
-    /// How many of this process's requests have failed with no answer while the endpoint was not known.
-    pub fn unanswered_by_a_stranger() -> u64 {
-        UNANSWERED_BY_A_STRANGER.load(Relaxed)
-    }
-
     /// The outage that caused `error`, if one did.
-    pub fn behind(error: &io::Error) -> Option<&Self> {
-        error.get_ref()?.downcast_ref()
+    pub fn behind(error: &io::Error) -> Option<Self> {
+        // Other connections and files have the process's descriptors for now.
+        if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
+            return Some(Self { reason: error.to_string(), has_answered: true, lacks_descriptors: true });
+        }
+        error.get_ref()?.downcast_ref().cloned()
     }
 
     /// Repeats a `request` that changes nothing, for as long as it meets an outage that may pass. If it is for an object that
     /// `was_listed`, even by another process, the endpoint is taken to be the right one.
-    pub async fn ride_out<T, F>(was_listed: bool, request: impl Fn() -> F) -> io::Result<T>
+    pub(crate) async fn ride_out<T, F>(was_listed: bool, request: impl Fn() -> F) -> io::Result<T>
     where
         F: Future<Output = io::Result<T>>,
     {
@@ -86,7 +80,7 @@ impl Outage {
     }
 
     /// Repeats a `call` that sends no request, for as long as an endpoint that has never answered is waited for.
-    pub fn try_briefly<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    pub(crate) fn try_briefly<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
         repeat(PATIENCE_WITH_A_STRANGER, call, |error| Self::behind(error).is_some())
     }
 
@@ -114,7 +108,7 @@ struct Waits {
 
 impl Waits {
     fn wait_out<T>(&self, step: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-        let is_outage = |error: &Error| matches!(error, Error::Outage(_, it) if it.has_answered);
+        let is_outage = |error: &Error| error.outage().is_some_and(|it| it.has_answered);
         let may_wait = || self.gave_up_at.lock().is_none_or(|at| at.elapsed() >= Outage::PATIENCE);
         let outcome = repeat(self.patience, step, |error| is_outage(error) && may_wait());
         if outcome.as_ref().is_err_and(is_outage) && may_wait() {
@@ -124,25 +118,9 @@ impl Waits {
     }
 }
 
-/// How often the process has had no descriptor for some input. The decoders reduce an error to its text, on several
-/// threads, and a user's file can put any text there.
-static WANTS_OF_DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
-
-/// Takes note of the error of opening a file or a folder of the input.
-pub fn note_want(error: &io::Error) {
-    if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
-        WANTS_OF_DESCRIPTORS.fetch_add(1, Relaxed);
-    }
-}
-
-/// Repeats a `survey` for as long as it fails while the process has no descriptors.
+/// Repeats a `survey` for as long as it fails because the process has no descriptors.
 pub fn await_descriptors<T>(survey: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-    let wants = Cell::new(0);
-    let watched = || {
-        wants.set(WANTS_OF_DESCRIPTORS.load(Relaxed));
-        survey()
-    };
-    repeat(PATIENCE_OF_A_READER, watched, |_| WANTS_OF_DESCRIPTORS.load(Relaxed) > wants.get())
+    repeat(PATIENCE_OF_A_READER, survey, |error| error.outage().is_some_and(|it| it.lacks_descriptors))
 }
 
 /// The `patience` counts from the first failure.
@@ -166,6 +144,8 @@ fn repeat<T, E>(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     #[test]
@@ -174,7 +154,7 @@ mod tests {
         let tries = Cell::new(0);
         let step = || {
             tries.set(tries.get() + 1);
-            Err::<(), _>(Error::Outage("folder".into(), Outage { reason: "busy".into(), has_answered: true }))
+            Err::<(), _>(Error::at("folder", io::Error::other(Outage::new("busy".into(), true))))
         };
         waits.wait_out(step).unwrap_err();
         tries.set(0);

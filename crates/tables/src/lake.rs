@@ -4,15 +4,13 @@
 //! Parquet files, and only a log says which of them count. Reading all the files would give a wrong graph
 //! with no error, so such a table is refused, as is any folder or file inside one.
 
+use std::collections::hash_map::{Entry, HashMap};
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
-use rustix::io::Errno;
-
-use crate::Error;
 use phantom_store::file::File;
-use phantom_store::outage::note_want;
-use phantom_store::{Outage, s3};
+use phantom_store::{Cause, Error, Outage};
+use rustix::io::Errno;
 
 /// The folders that hold a table's log, directly below its root, and what they make of the table.
 const LOG_FOLDERS: [(&str, &str); 4] = [
@@ -22,18 +20,22 @@ const LOG_FOLDERS: [(&str, &str); 4] = [
     ("_versions", "a Lance dataset"),
 ];
 
+/// The names of all folders that may hold a log. The last two are common words, so the names in them decide.
+pub const LOG_NAMES: [&str; 6] =
+    [LOG_FOLDERS[0].0, LOG_FOLDERS[1].0, LOG_FOLDERS[2].0, LOG_FOLDERS[3].0, "metadata", "manifest"];
+
 const ICEBERG: &str = "an Iceberg table";
 const PAIMON: &str = "a Paimon table";
 
 /// Fails if `path`, below which `files` were listed, is a table with a log, holds one, or lies inside one.
-pub fn refuse_tables(path: &str, files: &[File]) -> Result<(), Error> {
+pub fn refuse_tables(path: &str, files: &[File], logs: &mut Logs) -> Result<(), Error> {
     for file in files {
         let name = file.path.rsplit('/').next().unwrap_or_default();
         if let Some(table) = file.below(path).split('/').chain([name]).find_map(table_marked_by) {
             return Err(refusal(&file.path, table));
         }
     }
-    refuse_enclosed(path)
+    logs.refuse_enclosed(path)
 }
 
 /// Fails if a `file` is a link to a `target` whose name shows that it belongs to a table with a log.
@@ -42,9 +44,30 @@ pub fn refuse_target(file: &File, target: &Path) -> Result<(), Error> {
     table.map_or(Ok(()), |table| Err(refusal(&file.path, table)))
 }
 
-/// Fails if `path` lies inside a table with a log.
-pub fn refuse_enclosed(path: &str) -> Result<(), Error> {
-    enclosing_table(path)?.map_or(Ok(()), |table| Err(refusal(path, table)))
+/// The kind of table at each folder that a listing has looked at, by a hash of its path. Many paths have the same above them.
+#[derive(Default)]
+pub struct Logs(HashMap<blake3::Hash, Option<&'static str>>);
+
+impl Logs {
+    /// Fails if `path` lies inside a table with a log.
+    pub fn refuse_enclosed(&mut self, path: &str) -> Result<(), Error> {
+        let store = phantom_store::of(path);
+        // A link may lead into a table from outside it.
+        let resolved = store.resolve(path).unwrap_or_else(|_| path.into());
+        for root in resolved.ancestors().skip(1).take_while(|root| *root != Path::new("s3:")) {
+            let folder = root.to_string_lossy();
+            let table = match self.0.entry(blake3::hash(folder.as_bytes())) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(unknown) => {
+                    let found =
+                        store.narrow(&folder, &LOG_NAMES).and_then(|it| logged_table_among(&folder, &it));
+                    *unknown.insert(found.map_err(|error| undecided(root, error))?)
+                }
+            };
+            table.map_or(Ok(()), |table| Err(refusal(path, table)))?;
+        }
+        Ok(())
+    }
 }
 
 fn refusal(place: &str, table: &str) -> Error {
@@ -101,69 +124,32 @@ fn is_hive_folder(name: &str) -> bool {
         || matches!(parts[..], ["base", last, writer] if is_transaction(last) && writer.strip_prefix('v').is_some_and(is_transaction))
 }
 
-/// The kind of table whose root is one of the folders above `path`.
-fn enclosing_table(path: &str) -> Result<Option<&'static str>, Error> {
-    // A link may lead into a table from outside it.
-    let resolved = fs::canonicalize(path).unwrap_or_else(|_| path.into());
-    for root in resolved.ancestors().skip(1).take_while(|root| *root != Path::new("s3:")) {
-        if let Some(table) = logged_table_at(root).map_err(|error| undecided(root, error))? {
-            return Ok(Some(table));
-        }
-    }
-    Ok(None)
-}
-
-/// The kind of table, such as "a Delta table", whose log lies directly in `root`.
-pub fn logged_table_at(root: &Path) -> io::Result<Option<&'static str>> {
-    for (log, table) in LOG_FOLDERS {
-        if !first_names(&root.join(log))?.is_empty() {
-            return Ok(Some(table));
-        }
-    }
-    // `metadata` and `manifest` are common words, so the names in them decide.
-    for (folder, table) in [("metadata", ICEBERG), ("manifest", PAIMON)] {
-        if first_names(&root.join(folder))?.iter().any(|name| table_marked_by(name) == Some(table)) {
-            return Ok(Some(table));
-        }
-    }
-    Ok(None)
-}
-
-/// The first names in `folder`. There are none if it is missing, or if this process may not look into it. A fault that hides
-/// them is an error.
-pub fn names_in(folder: &Path) -> Result<Vec<String>, Error> {
-    first_names(folder).map_err(|error| undecided(folder, error))
-}
-
-fn first_names(folder: &Path) -> io::Result<Vec<String>> {
+/// The kind of table, such as "a Delta table", whose log lies directly in `root` under one of these [`names`](LOG_NAMES).
+pub fn logged_table_among(root: &str, names: &[&str]) -> io::Result<Option<&'static str>> {
     const MOST_NAMES: usize = 1000;
-    let url = folder.to_string_lossy();
-    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    unless_unreadable(match s3::is_s3(&url) {
-        true => s3::first_names(&url, MOST_NAMES),
-        false => fs::read_dir(folder).and_then(|entries| entries.take(MOST_NAMES).map(name).collect()),
-    })
+    for &name in names.iter().filter(|name| LOG_NAMES.contains(name)) {
+        let folder = format!("{}/{name}", root.trim_end_matches('/'));
+        let inside = unless_unreadable(phantom_store::of(&folder).names(&folder, "", MOST_NAMES))?;
+        let holds = |table| inside.iter().any(|name| table_marked_by(name) == Some(table)).then_some(table);
+        let table = match name {
+            "metadata" => holds(ICEBERG),
+            "manifest" => holds(PAIMON),
+            _ => table_marked_by(name).filter(|_| !inside.is_empty()),
+        };
+        if table.is_some() {
+            return Ok(table);
+        }
+    }
+    Ok(None)
 }
 
-/// A name directly in `folder` that starts with one of `prefixes`, however many others there are.
+/// A name directly in `folder` that starts with one of `prefixes`, however many others there are. There is none if the
+/// folder is missing, or if this process may not look into it. A fault that hides it is an error.
 pub fn name_starting(folder: &Path, prefixes: &[&str]) -> Result<Option<String>, Error> {
     let url = folder.to_string_lossy();
-    let find = || {
-        if s3::is_s3(&url) {
-            return prefixes
-                .iter()
-                .find_map(|prefix| s3::name_starting(&url, prefix).transpose())
-                .transpose();
-        }
-        for entry in fs::read_dir(folder)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
-                return Ok(Some(name));
-            }
-        }
-        Ok(None)
-    };
-    unless_unreadable(find()).map_err(|error| undecided(folder, error))
+    let first =
+        |prefix: &&str| phantom_store::of(&url).names(&url, prefix, 1).map(|mut it| it.pop()).transpose();
+    unless_unreadable(prefixes.iter().find_map(first).transpose()).map_err(|error| undecided(folder, error))
 }
 
 /// What was `found` in a folder, or nothing if that is missing or forbidden.
@@ -174,12 +160,15 @@ fn unless_unreadable<T: Default>(found: io::Result<T>) -> io::Result<T> {
         ) => false,
         errno => errno.is_some() || Outage::behind(error).is_some(),
     };
-    match found.inspect_err(note_want) {
+    match found {
         Err(error) if is_fault(&error) => Err(error),
         found => Ok(found.unwrap_or_default()),
     }
 }
 
 fn undecided(folder: &Path, error: io::Error) -> Error {
-    Error::at(folder.display(), format!("cannot tell whether this belongs to the input's table: {error}"))
+    Error::at(
+        folder.display(),
+        Cause::from(error).after("cannot tell whether this belongs to the input's table"),
+    )
 }

@@ -12,6 +12,7 @@
 //!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
 
 mod csv;
+mod globs;
 mod lake;
 mod listing;
 mod memory;
@@ -32,7 +33,8 @@ use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
-pub use lake::logged_table_at;
+pub use globs::fixed_part;
+pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
 pub use phantom_store::{Digest, Error};

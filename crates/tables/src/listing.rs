@@ -4,27 +4,14 @@
 //! that mark a folder as more than a set of files. Only then are the hidden names left out.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
-use rustix::fs::{Mode, OFlags};
+use phantom_store::file::{File, is_hidden};
+use phantom_store::{Cause, Error, Walk};
 
-use phantom_runtime::mounts::LazyRoots;
-
-use crate::unfinished::Drafts;
-use crate::{Error, lake, unfinished};
-use phantom_store::file::{File, OUTSIDE};
-use phantom_store::outage::note_want;
-use phantom_store::s3;
-
-/// Symbolic links can form a loop, so a walk stops at this depth.
-const DEEPEST_FOLDER: usize = 32;
-
-/// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
-const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
+use crate::globs::{self, Match};
+use crate::lake::{self, Logs};
+use crate::unfinished::{self, Drafts};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
 const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
@@ -32,109 +19,116 @@ const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz
 /// Hadoop stands in for a folder in S3 with an empty object whose name ends in this.
 const FOLDER_MARKER: &str = "_$folder$";
 
-/// The folders that have been listed, by their inodes, and those that may be.
-#[derive(Default)]
-struct Walked {
-    /// If these are given, no folder outside them is listed, since an error might show the names in it.
-    roots: Option<LazyRoots>,
-    drafts: Drafts,
-    /// For the current path.
-    now: BTreeSet<(u64, u64)>,
-    /// For how many paths in all.
-    times: BTreeMap<(u64, u64), usize>,
-}
-
-/// The data files at or below each of `paths`. A file that several paths or links lead to is listed once.
+/// The data files at or below each of `paths`, which may be globs. A file that several paths or links lead to is listed once.
 /// If `roots` are given, each file on a disk is bound to the one that holds it.
 pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
-    let mut seen = BTreeSet::new();
-    let mut files = Vec::new();
-    let mut empty = Vec::new();
-    let roots = roots.map(LazyRoots::existing);
-    let mut walked = Walked { roots, ..Walked::default() };
+    let mut listing = Listing { walk: Walk::within(roots), ..Listing::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
     for path in paths.iter().filter(|&path| listed.insert(Path::new(path))) {
-        let mut found = list_one(path, &mut walked, &mut empty)?;
-        found.retain(|file| seen.insert(identity(file)));
-        if let Some(roots) = walked.roots.as_ref().filter(|_| !s3::is_s3(path)) {
-            confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
-        }
-        refuse_linked(path, &found, &mut walked.drafts)?;
-        files.append(&mut found);
-    }
-    refuse_emptied_beside(&empty, &files)?;
-    Ok(files)
-}
-
-pub fn confine(files: &mut [File], roots: &LazyRoots) -> Option<()> {
-    for file in files {
-        let resolved = fs::canonicalize(&file.path).ok()?;
-        file.root = Some(roots.holding(&resolved)?.to_str()?.to_owned());
-    }
-    Some(())
-}
-
-/// Judges the places to which links below `path` have led, as if they had been named themselves.
-fn refuse_linked(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Error> {
-    let Ok(resolved) = fs::canonicalize(path) else { return Ok(()) };
-    let mut folders = BTreeMap::<PathBuf, Vec<File>>::new();
-    for file in files {
-        let place = identity(file);
-        if let Some(folder) = place.parent().filter(|_| place != resolved.join(file.below(path))) {
-            lake::refuse_target(file, &place)?;
-            folders.entry(folder.to_owned()).or_default().push(file.clone());
+        let found = match globs::expand(path, &listing.walk)? {
+            Some(matches) => listing.add_matches(matches)?,
+            None => {
+                let files = phantom_store::of(path).files_below(path, &mut listing.walk)?;
+                listing.add(path, files)?
+            }
+        };
+        if found == 0 {
+            // A folder that has not been mounted here looks the same.
+            return Err(Error::at(path, Cause::Store("there are no files here".into(), None)));
         }
     }
-    for (folder, files) in folders {
-        lake::refuse_enclosed(&files[0].path)?;
-        unfinished::refuse_unfinished_partition(&folder.to_string_lossy(), &files, drafts)?;
-    }
-    Ok(())
+    refuse_emptied_beside(&listing.empty, &listing.files)?;
+    Ok(listing.files)
 }
 
-/// Something that is equal for all spellings of one file's path.
-fn identity(file: &File) -> PathBuf {
-    fs::canonicalize(&file.path).unwrap_or_else(|_| PathBuf::from(&file.path))
+#[derive(Default)]
+struct Listing {
+    walk: Walk,
+    drafts: Drafts,
+    logs: Logs,
+    files: Vec<File>,
+    /// The [`identity`] of each of those.
+    seen: BTreeSet<PathBuf>,
+    /// The data files that have no bytes.
+    empty: Vec<File>,
 }
 
-/// The file at `path`, or the data files anywhere below it, sorted. Those without bytes are added to `empty`.
-fn list_one(path: &str, walked: &mut Walked, empty: &mut Vec<File>) -> Result<Vec<File>, Error> {
-    let mut files = Vec::new();
-    if s3::is_s3(path) {
-        let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
-        files.extend(objects.into_iter().map(|(path, len, version)| File {
-            path,
-            len,
-            version,
-            stamp: None,
-            root: None,
-        }));
-    } else {
-        walked.now.clear();
-        walk(path, 0, walked, &mut files)?;
-    }
-    files.sort();
-    lake::refuse_tables(path, &files)?;
-    unfinished::refuse(path, &files, &mut walked.drafts)?;
-    unfinished::refuse_replaced(&files, walked.roots.as_ref())?;
-    for file in without_bytes(path, &files) {
-        if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension)) {
-            refuse_emptied(file)?;
-        } else {
-            empty.push(file.clone());
+impl Listing {
+    /// Adds what a glob has matched, and returns how many data files that is. A folder is judged as if it had been named, and
+    /// files together with the hidden names beside them, which may show that others are still being written.
+    fn add_matches(&mut self, matches: Vec<Match>) -> Result<usize, Error> {
+        let mut found = 0;
+        for Match { folder, children, hidden } in matches {
+            let mut files = Vec::new();
+            for (path, known) in children {
+                let mut list = || phantom_store::of(&path).files_below(&path, &mut self.walk);
+                let mut below = known.map_or_else(&mut list, |file| Ok(vec![file]))?;
+                match &below[..] {
+                    [file] if file.path == path => files.append(&mut below),
+                    _ => found += self.add(&path, below)?,
+                }
+            }
+            if let Some(first) = files.first() {
+                self.logs.refuse_enclosed(&first.path)?;
+                files.extend(hidden);
+                found += self.add(&folder, files)?;
+            }
         }
+        Ok(found)
     }
 
-    files.retain(|file| !file.below(path).split('/').any(is_hidden));
-    if s3::is_s3(path) {
-        // Consoles stand in for folders with empty objects.
-        files.retain(|file| file.len > 0 || file.below(path).is_empty());
+    /// Adds the data among `files`, which were found at or below `path`, and returns how many those are.
+    fn add(&mut self, path: &str, mut files: Vec<File>) -> Result<usize, Error> {
+        files.sort();
+        lake::refuse_tables(path, &files, &mut self.logs)?;
+        unfinished::refuse(path, &files, &mut self.drafts)?;
+        unfinished::refuse_replaced(&files, &self.walk)?;
+        for file in without_bytes(path, &files) {
+            if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension))
+            {
+                refuse_emptied(file)?;
+            } else {
+                self.empty.push(file.clone());
+            }
+        }
+
+        files.retain(|file| !file.below(path).split('/').any(is_hidden));
+        // Consoles stand in for folders with empty objects. Only a file on a disk has a stamp.
+        files.retain(|file| file.len > 0 || file.stamp.is_some() || file.below(path).is_empty());
+        let found = files.len();
+        files.retain(|file| self.seen.insert(identity(&file.path)));
+        files
+            .iter_mut()
+            .try_for_each(|file| self.walk.confine(file))
+            .map_err(|error| Error::at(path, error))?;
+        self.refuse_linked(path, &files)?;
+        self.files.append(&mut files);
+        Ok(found)
     }
-    if files.is_empty() {
-        return Err(Error::at(path, "there are no files here"));
+
+    /// Judges the places to which links below `path` have led, as if they had been named themselves.
+    fn refuse_linked(&mut self, path: &str, files: &[File]) -> Result<(), Error> {
+        let resolved = identity(path);
+        let mut folders = BTreeMap::<PathBuf, Vec<File>>::new();
+        for file in files {
+            let place = identity(&file.path);
+            if let Some(folder) = place.parent().filter(|_| place != resolved.join(file.below(path))) {
+                lake::refuse_target(file, &place)?;
+                folders.entry(folder.to_owned()).or_default().push(file.clone());
+            }
+        }
+        for (folder, files) in folders {
+            self.logs.refuse_enclosed(&files[0].path)?;
+            unfinished::refuse_unfinished_partition(&folder.to_string_lossy(), &files, &mut self.drafts)?;
+        }
+        Ok(())
     }
-    Ok(files)
+}
+
+/// Something that is equal for all spellings of one path.
+fn identity(path: &str) -> PathBuf {
+    phantom_store::of(path).resolve(path).unwrap_or_else(|_| path.into())
 }
 
 /// The data files among the sorted `files` that have no bytes, apart from objects that stand in for folders.
@@ -171,67 +165,9 @@ fn refuse_emptied_beside(empty: &[File], files: &[File]) -> Result<(), Error> {
 /// Fails for a file that has no bytes though its format needs some. It would be passed over.
 fn refuse_emptied(file: &File) -> Result<(), Error> {
     // An object may stand in for an empty folder. A listing drops the slash that ends such a key.
-    let exists = || s3::Object::at(&file.path)?.exists();
-    if s3::is_s3(&file.path) && !exists().map_err(|error| Error::at(file, error))? {
+    if !phantom_store::of(&file.path).has(&file.path).map_err(|error| Error::at(file, error))? {
         return Ok(());
     }
     let reason = "it has no bytes, so it was cut short: a file of this format has some even without rows";
     Err(Error::at(file, format!("{reason}; write it again or remove it")))
-}
-
-/// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
-pub fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_'])
-}
-
-/// Adds the files at or below `path`. A hidden entry is added by its name alone, and is never opened.
-///
-/// Links can lead to one folder in exponentially many ways, so those that have been `walked` are known by their inodes.
-fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) -> Result<(), Error> {
-    let failed = |error| Error::at(path, error);
-    let metadata = fs::metadata(path).map_err(failed)?;
-    if metadata.is_file() {
-        files.push(File::on_disk(path, &metadata));
-        return Ok(());
-    }
-    if !metadata.is_dir() {
-        return Err(Error::at(path, "it is neither a file nor a folder"));
-    }
-    let inode = (metadata.dev(), metadata.ino());
-    if walked.now.contains(&inode) {
-        return Ok(());
-    }
-    if depth == DEEPEST_FOLDER {
-        return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
-    }
-    // In order, so that a folder with two names is always listed under the same one.
-    for name in names_in(path, walked.roots.as_ref()).inspect_err(note_want).map_err(failed)? {
-        let child = Path::new(path).join(&name).to_string_lossy().into_owned();
-        if is_hidden(&name.to_string_lossy()) {
-            files.push(File::unpinned(child, 0));
-        } else {
-            walk(&child, depth + 1, walked, files)?;
-        }
-    }
-    walked.now.insert(inode);
-    let times = walked.times.entry(inode).or_default();
-    *times += 1;
-    if *times > MOST_WALKS {
-        return Err(Error::at(
-            path,
-            format!("more than {MOST_WALKS} of the paths lead here; name each folder once"),
-        ));
-    }
-    Ok(())
-}
-
-/// The names in a folder, which must lie in one of `roots` if they are given. The kernel says where the open folder lies,
-/// so no link that comes or goes meanwhile can mislead the check.
-fn names_in(path: &str, roots: Option<&LazyRoots>) -> io::Result<BTreeSet<OsString>> {
-    let names = |path: &str| fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect();
-    let Some(roots) = roots else { return names(path) };
-    let folder = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-    let handle = format!("/proc/self/fd/{}", folder.as_raw_fd());
-    let place = fs::read_link(&handle)?;
-    if roots.holding(&place).is_some() { names(&handle) } else { Err(io::Error::other(OUTSIDE)) }
 }

@@ -4,17 +4,15 @@
 //! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing.
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
+use std::{fs, io};
 
-use phantom_runtime::mounts::LazyRoots;
+use phantom_store::file::{File, is_hidden};
+use phantom_store::{Error, Outage, Walk};
 use serde::Deserialize;
 
-use crate::listing::{confine, is_hidden};
-use crate::{Error, lake};
-use phantom_store::file::{File, OUTSIDE};
-use phantom_store::outage::note_want;
+use crate::lake;
 
 const DRAFTS: &str = "_temporary";
 /// How the folders of other committers' drafts begin.
@@ -43,7 +41,9 @@ pub fn refuse(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Err
             let folder = &file.path[..offset];
             let is_unfinished = match name.strip_prefix("_started_") {
                 Some(write) => !exists(format!("{folder}_committed_{write}")),
-                None if name == DRAFTS => !is_left_over(Path::new(folder), files),
+                None if name == DRAFTS => {
+                    !is_left_over(Path::new(folder), files).map_err(|error| Error::at(folder, error))?
+                }
                 None => {
                     let is_file = offset + name.len() == file.path.len();
                     STAGED_DRAFTS.iter().any(|start| name.starts_with(start))
@@ -67,7 +67,7 @@ fn is_partial(name: &str) -> bool {
 
 /// Fails if one of the sorted `files` has been replaced by a later write. Databricks keeps such a file until it vacuums the
 /// folder, and only lists it in that write's `_committed_…`.
-pub fn refuse_replaced(files: &[File], roots: Option<&LazyRoots>) -> Result<(), Error> {
+pub fn refuse_replaced(files: &[File], walk: &Walk) -> Result<(), Error> {
     #[derive(Deserialize)]
     struct Commit {
         removed: Vec<String>,
@@ -83,10 +83,7 @@ pub fn refuse_replaced(files: &[File], roots: Option<&LazyRoots>) -> Result<(), 
         let record = match fs::symlink_metadata(&file.path) {
             Ok(metadata) if metadata.is_file() => {
                 let mut record = File::on_disk(&file.path, &metadata);
-                if let Some(roots) = roots {
-                    confine(std::slice::from_mut(&mut record), roots)
-                        .ok_or_else(|| Error::at(file, OUTSIDE))?;
-                }
+                walk.confine(&mut record).map_err(|error| Error::at(file, error))?;
                 record
             }
             Ok(_) => continue,
@@ -144,10 +141,12 @@ impl Drafts {
     fn at(&mut self, root: &Path) -> Result<Option<&str>, Error> {
         let name = match self.0.entry(blake3::hash(root.as_os_str().as_encoded_bytes())) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(match lake::names_in(&root.join(DRAFTS))?.is_empty() {
-                true => lake::name_starting(root, &STAGED_DRAFTS)?,
-                false => Some(DRAFTS.to_owned()),
-            }),
+            Entry::Vacant(unknown) => {
+                unknown.insert(match lake::name_starting(&root.join(DRAFTS), &[""])?.is_none() {
+                    true => lake::name_starting(root, &STAGED_DRAFTS)?,
+                    false => Some(DRAFTS.to_owned()),
+                })
+            }
         };
         Ok(name.as_deref())
     }
@@ -162,9 +161,13 @@ fn refusal(folder: &str, name: &str) -> Error {
 }
 
 /// Whether the drafts in `folder` are only empty folders, which a job that has since succeeded could not remove.
-fn is_left_over(folder: &Path, files: &[File]) -> bool {
+fn is_left_over(folder: &Path, files: &[File]) -> io::Result<bool> {
     let inside = files.iter().filter(|file| Path::new(&file.path).starts_with(folder));
-    success_after(folder, inside).is_some_and(|success| is_empty_since(&folder.join(DRAFTS), success, 0))
+    let Some(success) = success_after(folder, inside) else { return Ok(false) };
+    match is_empty_since(&folder.join(DRAFTS), success, 0) {
+        Err(error) if Outage::behind(&error).is_none() => Ok(false),
+        outcome => outcome,
+    }
 }
 
 /// When the `_SUCCESS` of a `folder` on a disk was written, if none of the data among `files` is newer.
@@ -175,15 +178,17 @@ fn success_after<'a>(folder: &Path, files: impl Iterator<Item = &'a File>) -> Op
 }
 
 /// Whether there are only folders at and below `path`, all of which last changed before `time`.
-fn is_empty_since(path: &Path, time: SystemTime, depth: usize) -> bool {
-    let is_folder = fs::symlink_metadata(path).is_ok_and(|metadata| metadata.is_dir());
-    let is_empty = |entry: fs::DirEntry| is_empty_since(&entry.path(), time, depth + 1);
-    is_folder
-        && depth < DEEPEST_DRAFT
-        && modified(path).is_some_and(|changed| changed < time)
-        && fs::read_dir(path)
-            .inspect_err(note_want)
-            .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_empty)))
+fn is_empty_since(path: &Path, time: SystemTime, depth: usize) -> io::Result<bool> {
+    let metadata = fs::symlink_metadata(path)?;
+    if !metadata.is_dir() || depth >= DEEPEST_DRAFT || metadata.modified()? >= time {
+        return Ok(false);
+    }
+    for entry in fs::read_dir(path)? {
+        if !is_empty_since(&entry?.path(), time, depth + 1)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn modified(path: &Path) -> Option<SystemTime> {

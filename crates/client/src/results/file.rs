@@ -8,7 +8,6 @@ use phantom_api::{Error, ErrorKind, Result};
 use phantom_format::columns::{Column, Field};
 use phantom_publish::output::{self, DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY};
 use phantom_runtime::private;
-use phantom_store::is_s3;
 use phantom_tables::ParquetWriter;
 use tempfile::NamedTempFile;
 
@@ -55,9 +54,10 @@ impl ResultFile {
         let path = destination.folder.to_str().ok_or_else(|| {
             ErrorKind::Invalid.because(format!("the path {} is not UTF-8", destination.folder.display()))
         })?;
-        let folder = Folder { path: path.into(), is_new: !is_s3(path) && !destination.folder.exists() };
+        let drafts = output::drafts_folder(path);
+        let folder = Folder { path: path.into(), is_new: drafts.is_some_and(|folder| !folder.exists()) };
         output::create_folder(path).map_err(|cause| folder.error(cause))?;
-        let drafts = if is_s3(path) { std::env::temp_dir() } else { path.into() };
+        let drafts = drafts.map_or_else(std::env::temp_dir, Into::into);
         let draft = tempfile::Builder::new()
             .prefix(DRAFT_PREFIX)
             .rand_bytes(DRAFT_SUFFIX_LENGTH)
@@ -85,7 +85,7 @@ impl ResultFile {
             let Self { folder, draft, writer, label } = self;
             let buffered = writer.finish().map_err(|cause| folder.error(cause))?;
             buffered.into_inner().map_err(|cause| folder.error(cause))?;
-            if !is_s3(&folder.path) {
+            if output::drafts_folder(&folder.path).is_some() {
                 draft.as_file().sync_all().map_err(|cause| folder.error(cause))?;
             }
             output::publish(&folder.path, draft.path(), &label)

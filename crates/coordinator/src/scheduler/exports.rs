@@ -157,6 +157,6 @@ fn writer_bytes(plan: &ExportPlan) -> u64 {
     let vertices = plan.snapshot.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices)).max();
     let vertex_bytes = if plan.snapshot.text_ids { 256 } else { 80 };
     let properties = if plan.properties.is_empty() { 0 } else { 16 * MIB };
-    let is_upload = plan.tables.iter().any(|table| phantom_store::is_s3(&table.folder.path));
-    vertices.unwrap_or(0) * vertex_bytes + properties + if is_upload { 16 * MIB } else { 2 * MIB }
+    let buffers = plan.tables.iter().map(|table| phantom_store::of(&table.folder.path).writer_bytes()).max();
+    vertices.unwrap_or(0) * vertex_bytes + properties + buffers.unwrap_or(0)
 }

@@ -213,7 +213,7 @@ impl Records {
     }
 
     /// An error in the current record. Its line is counted only now: a split does not know where it starts.
-    pub fn error(&self, reason: impl std::fmt::Display) -> Error {
+    pub fn error(&self, reason: impl Into<phantom_store::Cause>) -> Error {
         let count = || count_lines(stream(&self.file, self.gzip, 0).ok()?.take(self.start)).ok();
         match self.counts_lines.then(count).flatten() {
             Some(before) => Error::at(format!("{}, line {}", self.file, before + 1), reason),
@@ -221,7 +221,7 @@ impl Records {
         }
     }
 
-    fn malformed(&mut self, reason: impl std::fmt::Display) -> Error {
+    fn malformed(&mut self, reason: impl Into<phantom_store::Cause>) -> Error {
         self.is_malformed = true;
         self.error(reason)
     }

@@ -13,7 +13,7 @@ use phantom_format::columns::Column;
 use polars_parquet_format::Encoding;
 
 use super::calendar;
-use super::contain::{contain, damaged};
+use super::contain::damaged;
 use super::convert::{self, Misfit, Target};
 use super::pages::ColumnChunk;
 use crate::{Error, memory};
@@ -85,7 +85,7 @@ impl Widths {
 fn dictionary_entries(chunk: &ColumnChunk) -> Result<(usize, usize), Error> {
     let Some(span) = &chunk.layout.dictionary else { return Ok((0, 0)) };
     check_room(chunk, chunk.layout.transient())?;
-    let page = contain(&chunk.file, || chunk.read_page(span))?;
+    let page = chunk.contain(|| chunk.read_page(span))?;
     let mut rest = &page.buffer()[..];
     let mut longest = 0;
     while let Some((length, after)) = rest.split_first_chunk() {
@@ -227,10 +227,9 @@ impl ColumnReader {
         let chunk = &self.chunk;
         let decoder = match &mut self.decoder {
             Some(decoder) => decoder,
-            closed => closed.insert(contain(&chunk.file, || chunk.decoder(self.decoded, self.batch_rows))?),
+            closed => closed.insert(chunk.contain(|| chunk.decoder(self.decoded, self.batch_rows))?),
         };
-        let batch = contain(&chunk.file, || decoder.next().transpose());
-        let batch = batch.map_err(|error| chunk.shortage.get().cloned().unwrap_or(error))?;
+        let batch = chunk.contain(|| decoder.next().transpose())?;
         let left = chunk.rows() - self.decoded;
         let Some(batch) =
             batch.filter(|batch| batch.num_columns() == 1 && (1..=left).contains(&batch.num_rows()))

@@ -7,7 +7,7 @@
 use std::fmt::Display;
 
 use crate::Error;
-use phantom_store::file::{CHANGED, File};
+use phantom_store::file::File;
 
 /// Runs `decode` on some of `file`. If it panics, the process's own hook does not hear of it.
 pub fn contain<T, E: Display>(file: &File, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Error> {
@@ -20,9 +20,5 @@ pub fn contain<T, E: Display>(file: &File, decode: impl FnOnce() -> Result<T, E>
 
 /// The error for a file that contradicts itself or the format.
 pub fn damaged(file: &File, reason: impl Display) -> Error {
-    // The decoder passes on the error of a read only as text.
-    if reason.to_string().contains(CHANGED) {
-        return Error::at(file, CHANGED);
-    }
     Error::at(file, format!("cannot be read as Parquet; is it torn or damaged? ({reason})"))
 }

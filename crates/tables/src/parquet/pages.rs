@@ -1,5 +1,6 @@
 //! Hands one column's pages to the Arrow decoder, from any row on.
 
+use std::fmt::Display;
 use std::io::{self, Read};
 use std::sync::{Arc, OnceLock};
 
@@ -12,6 +13,7 @@ use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::{SchemaDescriptor, Type};
 
+use super::contain::contain;
 use super::delta;
 use super::inflate::Inflater;
 use super::layout::{Layout, Levels, PageSpan};
@@ -37,6 +39,12 @@ pub struct ColumnChunk {
 impl ColumnChunk {
     pub fn name(&self) -> &str {
         self.layout.chunk.column_descr().name()
+    }
+
+    /// Runs `decode` on the chunk. If a read or a want of memory has made it fail, that is the error.
+    pub fn contain<T, E: Display>(&self, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Error> {
+        let outcome = contain(&self.file, decode);
+        outcome.map_err(|error| self.shortage.get().cloned().unwrap_or_else(|| self.handle.cause_of(error)))
     }
 
     pub fn rows(&self) -> usize {

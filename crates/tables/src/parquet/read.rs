@@ -142,8 +142,8 @@ impl Reader {
                 true => self.handle.fetch(range.clone()).map_err(|error| Error::at(file, error))?,
                 false => self.handle.clone(),
             };
-            let layout =
-                contain(file, || Layout::scan(&handle, chunk, range, self.rows_left, largest_whole))?;
+            let layout = contain(file, || Layout::scan(&handle, chunk, range, self.rows_left, largest_whole))
+                .map_err(|error| handle.cause_of(error))?;
             let footer = self.footer.metadata.clone();
             chunks.push(ColumnChunk {
                 file: file.clone(),

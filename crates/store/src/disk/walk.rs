@@ -1,0 +1,100 @@
+//! Lists the files below folders on a disk, wherever their links lead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::{fs, io};
+
+use phantom_runtime::mounts::LazyRoots;
+use rustix::fs::{Mode, OFlags};
+
+use super::name_of;
+use crate::Error;
+use crate::file::{File, OUTSIDE, is_hidden};
+
+/// Symbolic links can form a loop, so a walk stops at this depth.
+const DEEPEST_FOLDER: usize = 32;
+
+/// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
+const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
+
+/// What the listings of one table's paths share: the folders that may be listed, and those that have been, by their inodes.
+#[derive(Default)]
+pub struct Walk {
+    /// If these are given, no folder outside them is listed, since an error might show the names in it.
+    roots: Option<LazyRoots>,
+    /// For the current path.
+    now: BTreeSet<(u64, u64)>,
+    /// For how many paths in all.
+    times: BTreeMap<(u64, u64), usize>,
+}
+
+impl Walk {
+    /// A walk that stays within `roots`, if they are given.
+    pub fn within(roots: Option<&[String]>) -> Self {
+        Self { roots: roots.map(LazyRoots::existing), ..Self::default() }
+    }
+
+    /// Binds a file on a disk to the root that holds it. It fails if there are roots and none does.
+    pub fn confine(&self, file: &mut File) -> io::Result<()> {
+        let Some(roots) = self.roots.as_ref().filter(|_| file.stamp.is_some()) else { return Ok(()) };
+        let root = fs::canonicalize(&file.path).ok().and_then(|path| roots.holding(&path)?.to_str());
+        file.root = Some(root.ok_or_else(|| io::Error::other(OUTSIDE))?.to_owned());
+        Ok(())
+    }
+
+    pub(super) fn files_below(&mut self, path: &str) -> Result<Vec<File>, Error> {
+        let mut files = Vec::new();
+        self.now.clear();
+        self.add(path, 0, &mut files).map(|()| files)
+    }
+
+    /// Adds the files at or below `path`. Links can lead to one folder in exponentially many ways, so each is listed once.
+    fn add(&mut self, path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
+        let failed = |error| Error::at(path, error);
+        let metadata = fs::metadata(path).map_err(failed)?;
+        if metadata.is_file() {
+            files.push(File::on_disk(path, &metadata));
+            return Ok(());
+        }
+        if !metadata.is_dir() {
+            return Err(Error::at(path, "it is neither a file nor a folder"));
+        }
+        let inode = (metadata.dev(), metadata.ino());
+        if self.now.contains(&inode) {
+            return Ok(());
+        }
+        if depth == DEEPEST_FOLDER {
+            return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
+        }
+        // In order, so that a folder with two names is always listed under the same one.
+        for name in self.names_in(path).map_err(failed)? {
+            let child = Path::new(path).join(&name).to_string_lossy().into_owned();
+            if is_hidden(&name) {
+                files.push(File::unpinned(child, 0));
+            } else {
+                self.add(&child, depth + 1, files)?;
+            }
+        }
+        self.now.insert(inode);
+        let times = self.times.entry(inode).or_default();
+        *times += 1;
+        if *times > MOST_WALKS {
+            let reason = format!("more than {MOST_WALKS} of the paths lead here; name each folder once");
+            return Err(Error::at(path, reason));
+        }
+        Ok(())
+    }
+
+    /// The names in a folder, which must lie in one of the roots if there are any. The kernel says where the open folder
+    /// lies, so no link that comes or goes meanwhile can mislead the check.
+    pub(super) fn names_in(&self, path: &str) -> io::Result<BTreeSet<String>> {
+        let names = |path: &str| fs::read_dir(path)?.map(|entry| Ok(name_of(&entry?))).collect();
+        let Some(roots) = &self.roots else { return names(path) };
+        let folder = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        let handle = format!("/proc/self/fd/{}", folder.as_raw_fd());
+        let place = fs::read_link(&handle)?;
+        if roots.holding(&place).is_some() { names(&handle) } else { Err(io::Error::other(OUTSIDE)) }
+    }
+}

@@ -1,0 +1,122 @@
+//! The clients of a bucket. They are made once, so that connections and credentials are reused.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{ClientConfigKey, ClientOptions, HeaderMap, ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+
+use super::errors::explain_setup;
+use super::settings;
+use crate::Outage;
+use crate::error::refusal;
+
+/// S3 answers a copy only when it is whole. This is time for the largest at 6 MB/s. A dead connection is found sooner, by TCP.
+const LONGEST_COPY: Duration = Duration::from_secs(900);
+
+/// A bucket, with the calls that [`ObjectStore`] lacks.
+#[async_trait]
+pub trait Bucket: Send + Sync {
+    fn objects(&self) -> Arc<dyn ObjectStore>;
+
+    /// A client that waits for as long as the copy of a large object may take.
+    fn for_long_copies(&self) -> io::Result<Arc<dyn ObjectStore>>;
+
+    /// The first `count` objects and folders whose keys begin with `start`, and have no further slash.
+    async fn first_paths(&self, start: &str, count: usize) -> object_store::Result<Vec<Path>>;
+
+    async fn head(&self, key: &Path) -> object_store::Result<ObjectMeta>;
+
+    /// Removes an object, and fails if it no longer has this `tag`. A server that knows no such condition removes it anyway.
+    async fn delete_tagged(&self, key: &Path, tag: &str) -> io::Result<object_store::Result<()>>;
+}
+
+pub fn connect(name: &str) -> io::Result<Arc<dyn Bucket>> {
+    static BUCKETS: Mutex<BTreeMap<String, Arc<dyn Bucket>>> = Mutex::new(BTreeMap::new());
+    if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c)) {
+        return Err(io::Error::other(format!("{name:?} is not a bucket's name")));
+    }
+    #[cfg(any(test, feature = "testing"))]
+    if name == "memory" {
+        return Ok(super::memory::bucket());
+    }
+    Outage::try_briefly(|| {
+        let mut buckets = BUCKETS.lock();
+        if let Some(bucket) = buckets.get(name) {
+            return Ok(bucket.clone());
+        }
+        let client = settings::builder(name, ClientOptions::new())?.build().map_err(explain_setup)?;
+        let bucket = Remote { name: name.to_owned(), client: client.into(), copier: Mutex::default() };
+        Ok(buckets.entry(name.to_owned()).or_insert(Arc::new(bucket)).clone())
+    })
+}
+
+struct Remote {
+    name: String,
+    client: Arc<AmazonS3>,
+    copier: Mutex<Option<Arc<AmazonS3>>>,
+}
+
+impl Remote {
+    /// The settings of another client, which shares the credentials.
+    fn sibling(&self, options: ClientOptions) -> io::Result<AmazonS3Builder> {
+        Ok(settings::builder(&self.name, options)?.with_credentials(self.client.credentials().clone()))
+    }
+}
+
+#[async_trait]
+impl Bucket for Remote {
+    fn objects(&self) -> Arc<dyn ObjectStore> {
+        self.client.clone()
+    }
+
+    fn for_long_copies(&self) -> io::Result<Arc<dyn ObjectStore>> {
+        let mut copier = self.copier.lock();
+        if let Some(copier) = &*copier {
+            return Ok(copier.clone());
+        }
+        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        let builder = self.sibling(ClientOptions::new())?;
+        let builder = builder.with_config(timeout, format!("{}s", LONGEST_COPY.as_secs()));
+        Ok(copier.insert(builder.build().map_err(explain_setup)?.into()).clone())
+    }
+
+    async fn first_paths(&self, start: &str, count: usize) -> object_store::Result<Vec<Path>> {
+        let mut paths = Vec::new();
+        let mut page_token = None;
+        loop {
+            let options = PaginatedListOptions {
+                delimiter: Some("/".into()),
+                max_keys: Some(count - paths.len()),
+                page_token,
+                ..PaginatedListOptions::default()
+            };
+            let page = self.client.list_paginated(Some(start).filter(|it| !it.is_empty()), options).await?;
+            paths.extend(page.result.objects.into_iter().map(|object| object.location));
+            paths.extend(page.result.common_prefixes);
+            page_token = page.page_token;
+            if page_token.is_none() || paths.len() >= count {
+                paths.truncate(count);
+                return Ok(paths);
+            }
+        }
+    }
+
+    async fn head(&self, key: &Path) -> object_store::Result<ObjectMeta> {
+        self.client.head(key).await
+    }
+
+    async fn delete_tagged(&self, key: &Path, tag: &str) -> io::Result<object_store::Result<()>> {
+        // The library has no such call, but a client of its own can send the header with every request.
+        let mut headers = HeaderMap::new();
+        headers.insert("if-match", tag.parse().map_err(refusal)?);
+        let builder = self.sibling(ClientOptions::new().with_default_headers(headers))?;
+        Ok(builder.build().map_err(explain_setup)?.delete(key).await)
+    }
+}

@@ -1,0 +1,137 @@
+//! Finds what a path with wildcards names, one folder at a time, so that nothing beside the matches is listed.
+//!
+//! `*`, `?`, `[a-z]` and `{a,b}` stand for parts of one name, and `**` for any number of folders. Hidden names match nothing.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+
+use globset::{GlobBuilder, GlobSet};
+use phantom_store::file::{File, is_hidden};
+use phantom_store::{Cause, Error, Outage, Walk};
+
+const WILDCARDS: [char; 4] = ['*', '?', '[', '{'];
+const ANY_FOLDERS: &str = "**";
+/// How many folders and files one glob may have looked into.
+const MOST_LOOKS: usize = 1 << 20;
+/// How many names it may have from its first wildcard on.
+const MOST_NAMES: usize = 64;
+
+/// What a glob has matched in one folder.
+pub struct Match {
+    pub folder: String,
+    /// The path of each file or folder, and the file itself if the listing has told all about it.
+    pub children: Vec<(String, Option<File>)>,
+    /// The hidden entries beside them.
+    pub hidden: Vec<File>,
+}
+
+/// The folder before the first name that has a wildcard, with its slash, or all of a `path` that has none.
+pub fn fixed_part(path: &str) -> &str {
+    path.find(WILDCARDS).map_or(path, |first| &path[..path[..first].rfind('/').map_or(0, |slash| slash + 1)])
+}
+
+/// What `path` matches, unless it is no glob. Nor is it one if a file or a folder has that very name.
+pub fn expand(path: &str, walk: &Walk) -> Result<Option<Vec<Match>>, Error> {
+    let store = phantom_store::of(path);
+    let base = fixed_part(path);
+    let has_children = |path: &str| is_so(path, store.names(path, "", 1).map(|names| !names.is_empty()));
+    if base == path || has_children(path)? || is_so(path, store.has(path))? {
+        return Ok(None);
+    }
+    let mut names = Vec::from_iter(path[base.len()..].split('/').filter(|name| !["", "."].contains(name)));
+    if names.len() > MOST_NAMES || names.contains(&"..") {
+        return Err(Error::at(
+            path,
+            format!("a glob has at most {MOST_NAMES} names after its first wildcard, and no `..`"),
+        ));
+    }
+    // A folder stands for all that is below it.
+    if let Some(last) = names.last_mut().filter(|last| **last == ANY_FOLDERS) {
+        *last = "*";
+    }
+    let mut search = Search { glob: path, walk, looks: 0 };
+    let mut folders = vec![if base.is_empty() { "./".to_owned() } else { base.to_owned() }];
+    let mut matches = Vec::new();
+    for name in names {
+        if name == ANY_FOLDERS {
+            folders = search.with_all_below(folders)?;
+        } else {
+            matches = search.matches_in(&folders, name)?;
+            folders = subfolders(&matches).collect();
+        }
+    }
+    if path.ends_with('/') {
+        for found in &mut matches {
+            let is_file = |path: &str| store.names(path, "", 1).is_err_and(|it| it.kind() == ErrorKind::NotADirectory);
+            found.children.retain(|(path, file)| file.is_none() && !is_file(path));
+        }
+    }
+    matches.retain(|found| !found.children.is_empty());
+    if matches.is_empty() {
+        // A folder that has not been mounted here looks the same.
+        return Err(Error::at(path, Cause::Store("this glob matches nothing".into(), None)));
+    }
+    Ok(Some(matches))
+}
+
+/// A question about `path` that could not be answered counts as a no, unless that may pass.
+fn is_so(path: &str, answer: io::Result<bool>) -> Result<bool, Error> {
+    answer.or_else(|error| Outage::behind(&error).map_or(Ok(false), |_| Err(Error::at(path, error))))
+}
+
+struct Search<'a> {
+    glob: &'a str,
+    walk: &'a Walk,
+    looks: usize,
+}
+
+impl Search<'_> {
+    /// What matches a `pattern` for one name in each of `folders`. Those may have turned out to be files.
+    fn matches_in(&mut self, folders: &[String], pattern: &str) -> Result<Vec<Match>, Error> {
+        let glob = GlobBuilder::new(pattern).empty_alternates(true).build();
+        let glob =
+            glob.map_err(|error| Error::at(self.glob, format!("this is no glob: {}", error.kind())))?;
+        let matcher = GlobSet::new([glob]).map_err(|_| Error::at(self.glob, "this glob is too large"))?;
+        self.looks += folders.len();
+        if self.looks > MOST_LOOKS {
+            return Err(Error::at(self.glob, format!("this glob leads into more than {MOST_LOOKS} folders")));
+        }
+        let mut matches = Vec::new();
+        for folder in folders {
+            let children = match phantom_store::of(folder).children(folder, self.walk) {
+                Err(error) if error.kind() == ErrorKind::NotADirectory => continue,
+                children => children.map_err(|error| Error::at(folder, error))?,
+            };
+            let mut found = Match { folder: folder.clone(), children: Vec::new(), hidden: Vec::new() };
+            for (name, file) in children {
+                let path = format!("{}/{name}", folder.trim_end_matches('/'));
+                if is_hidden(&name) && name != pattern {
+                    found.hidden.push(file.unwrap_or_else(|| File::unpinned(path, 0)));
+                } else if name == pattern || matcher.is_match(&name) {
+                    found.children.push((path, file));
+                }
+            }
+            matches.push(found);
+        }
+        Ok(matches)
+    }
+
+    /// The `folders` and all below them. Links may lead to one in many ways, or in a loop, and it is taken once.
+    fn with_all_below(&mut self, mut folders: Vec<String>) -> Result<Vec<String>, Error> {
+        let mut seen = BTreeSet::new();
+        let mut all = Vec::new();
+        while !folders.is_empty() {
+            folders.retain(|it| seen.insert(phantom_store::of(it).resolve(it).unwrap_or_else(|_| it.into())));
+            let matches = self.matches_in(&folders, "*")?;
+            folders = subfolders(&matches).collect();
+            all.extend(matches.into_iter().map(|found| found.folder));
+        }
+        Ok(all)
+    }
+}
+
+/// The matches that are not known to be files.
+fn subfolders(matches: &[Match]) -> impl Iterator<Item = String> {
+    let children = matches.iter().flat_map(|found| &found.children);
+    children.filter(|(_, file)| file.is_none()).map(|(path, _)| path.clone())
+}
