@@ -143,6 +143,7 @@ impl Args {
             signer,
             roots,
             export_roots: Roots(self.policy.export_roots),
+            delegates: service.delegates(),
             limits: Limits::default(),
         };
         let api = api_runtime()?;

@@ -156,12 +156,6 @@ pub trait Service: Send + Sync {
     /// Changes limits durably, and returns the quota that results.
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota>;
 
-    /// Says why a load or an export that names these `paths` must wait: a standby may be about to take over, because only this
-    /// leader cannot reach them. Fails on a standby.
-    async fn check_reach(&self, _paths: Vec<String>) -> Result<Option<String>> {
-        Ok(None)
-    }
-
     /// The present by the leader's clock. Fails on a standby. Anyone can cause this call, so it neither writes nor waits.
     async fn check_lead(&self) -> Result<Moment> {
         Ok(Moment { term: 0, uptime: 0 })

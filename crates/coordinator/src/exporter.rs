@@ -1,20 +1,23 @@
 //! Sees an export through: prepares its folders, waits until the nodes have staged every file, and publishes them.
 //!
-//! Only names and footers pass through the coordinator. [`staging`] says why each step may be interrupted and repeated.
+//! Only names and footers pass through the coordinator, or through the node that [takes its place](Delegates).
+//! [`staging`] says why each step may be interrupted and repeated.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use phantom_api::{ErrorKind, Export, ExportRequest, Result};
+use phantom_delegate::tasks::{Abandon, Begin, CreateDestination, Discard, Finish, Prepare};
+use phantom_delegate::{Agent, Delegates, Task};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_publish::owners;
-use phantom_publish::staging::{self, Folder, Outcome, Publishing};
+use phantom_publish::staging::{self, Folder, Outcome, TurnId};
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
-use phantom_store::Outage;
-use phantom_tables::{self as tables};
+use phantom_store::{Error, Outage};
 use tokio::time::Instant;
 use tracing::{info, warn};
 
@@ -23,7 +26,6 @@ use crate::export_plan;
 use crate::ids::ExportKey;
 use crate::leader::Leadership;
 use crate::queries::results;
-use crate::stores::Stores;
 use crate::tables::Ticket;
 
 /// How many folders are worked on between two proofs that this coordinator still leads.
@@ -37,7 +39,7 @@ pub async fn export(
     leadership: Arc<Leadership>,
     workers: &Workers,
     turns: &Mounts,
-    stores: &Arc<Stores>,
+    delegates: &Arc<Delegates>,
     request: ExportRequest,
     ticket: Option<Ticket>,
     patience: Duration,
@@ -63,7 +65,7 @@ pub async fn export(
                 let exporter = Exporter {
                     leadership: leadership.clone(),
                     turns: turns.clone(),
-                    stores: stores.clone(),
+                    delegates: delegates.clone(),
                     mount: MountTable::read().mount_of(&request.to),
                     key: key.clone(),
                     plan,
@@ -84,7 +86,7 @@ pub async fn export(
 }
 
 /// The outcome of a call on the destination.
-type Called<T> = Result<T, tables::Error>;
+type Called<T> = Result<T, Error>;
 
 /// How often one step has met an outage.
 #[derive(Default)]
@@ -96,7 +98,7 @@ struct Tries {
 struct Exporter {
     leadership: Arc<Leadership>,
     turns: Mounts,
-    stores: Arc<Stores>,
+    delegates: Arc<Delegates>,
     /// The mount or bucket of the destination.
     mount: String,
     key: ExportKey,
@@ -129,10 +131,8 @@ impl Exporter {
                 continue;
             }
             if let Err(error) = self.stage().await {
-                let discard = |folder: &Folder| {
-                    folder.discard();
-                    Ok(())
-                };
+                // What cannot be removed is hidden, and the next export there removes it.
+                let discard = |folder| self.call(Discard(folder)).map(|_| Ok(()));
                 return self.for_each_folder(discard).await.and(Err(error));
             }
             if self.publish(|folder| folder.shards > 0, attempt).await? == Outcome::Done {
@@ -162,20 +162,22 @@ impl Exporter {
     }
 
     async fn take_turns(&self, folders: &[&Folder], attempt: u32) -> Result<Vec<Called<Outcome>>> {
-        let begin = |&folder: &&Folder| {
-            let folder = folder.clone();
-            self.call(move || folder.begin_publishing())
+        let begin = |folder| async move { self.delegates.run(&Begin(folder), |task| self.here(task)).await };
+        let begun = join_all(Vec::from_iter(folders.iter().map(|&folder| begin(folder.clone())))).await;
+        // Whoever is frozen after this proof has their turns ended by the next who publishes there.
+        let leads = self.leadership.confirm().await;
+        let is_deposed = leads.is_err();
+        let end = |folder: Folder, begun: Called<(Option<TurnId>, Agent)>| async move {
+            let (Some(turn), agent) = begun? else { return Ok(Outcome::Done) };
+            match is_deposed {
+                true => self.call_once(&agent, Abandon(folder, turn)).await.map(|()| Outcome::Overtaken),
+                false => self.call_once(&agent, Finish(folder, turn, attempt > 0)).await,
+            }
         };
-        let begun = join_all(folders.iter().map(begin)).await;
-        // A leader that is frozen after this proof has its turns ended by whoever publishes there next.
-        if let Err(error) = self.leadership.confirm().await {
-            self.call(move || drop(begun)).await;
-            return Err(error);
-        }
-        let finish = |begun: Called<Option<Publishing>>| {
-            self.call(move || begun?.map_or(Ok(Outcome::Done), |it| it.finish(attempt > 0)))
-        };
-        Ok(join_all(begun.into_iter().map(finish)).await)
+        let ends =
+            Vec::from_iter(folders.iter().zip(begun).map(|(&folder, begun)| end(folder.clone(), begun)));
+        let outcomes = join_all(ends).await;
+        leads.map(|()| outcomes)
     }
 
     /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.
@@ -188,8 +190,8 @@ impl Exporter {
                 "{folder} is not yours; choose another folder, or have the operator create {}",
                 owners::mark(&folder, user)
             );
-            let user = user.to_owned();
-            if self.call_all(&[move || owners::claim(&folder, &user)]).await? != [true] {
+            let claim = |folder| self.delegates.claim(folder, user, |task| self.here(task));
+            if self.call_all(&[folder.as_str()], claim).await? != [true] {
                 return Err(ErrorKind::Forbidden.because(refusal));
             }
         }
@@ -198,8 +200,8 @@ impl Exporter {
 
     async fn stage(&self) -> Result<()> {
         let first = self.plan.tables[0].folder.clone();
-        self.call_all(&[move || first.create_destination()]).await?;
-        let missing = self.for_each_folder(Folder::prepare).await?;
+        self.call_all(&[first], |folder| self.call(CreateDestination(folder))).await?;
+        let missing = self.for_each_folder(|folder| self.call(Prepare(folder))).await?;
         let of_table = |(table, shards): (u32, Vec<u32>)| {
             shards.into_iter().map(move |shard| ExportFile { table, shard })
         };
@@ -216,42 +218,49 @@ impl Exporter {
     }
 
     /// Stops at the first failure, once no call is under way. A coordinator that has been deposed touches no more.
-    async fn for_each_folder<T: Send + 'static>(&self, call: fn(&Folder) -> Called<T>) -> Result<Vec<T>> {
+    async fn for_each_folder<T, F>(&self, call: impl Fn(Folder) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Called<T>>,
+    {
         let mut outcomes = Vec::new();
         for tables in self.plan.tables.chunks(FOLDERS_AT_ONCE) {
-            let folders = tables.iter().map(|table| table.folder.clone());
-            let calls = Vec::from_iter(folders.map(|folder| move || call(&folder)));
-            outcomes.extend(self.call_all(&calls).await?);
+            let folders = Vec::from_iter(tables.iter().map(|table| table.folder.clone()));
+            outcomes.extend(self.call_all(&folders, &call).await?);
         }
         Ok(outcomes)
     }
 
-    /// Makes calls at once, while this coordinator leads. All are repeated after an outage.
-    async fn call_all<T: Send + 'static>(
-        &self,
-        calls: &[impl FnOnce() -> Called<T> + Clone + Send + Sync + 'static],
-    ) -> Result<Vec<T>> {
+    /// Makes a call for all items at once, while this coordinator leads. All are repeated after an outage.
+    async fn call_all<I: Clone, T, F>(&self, items: &[I], call: impl Fn(I) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Called<T>>,
+    {
         let mut tries = Tries::default();
         loop {
             self.leadership.confirm().await?;
-            let calls = Vec::from_iter(calls.iter().map(|call| self.call(call.clone())));
-            let tried = join_all(calls).await;
+            let tried = join_all(Vec::from_iter(items.iter().cloned().map(&call))).await;
             if !self.waits_out(&tried, &mut tries).await? {
                 return tried.into_iter().collect::<Called<_>>().map_err(invalid);
             }
         }
     }
 
-    async fn call<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        self.turns.turn_at(&self.mount).await.call(call).await
+    async fn call<T: Task>(&self, task: T) -> Called<T::Output> {
+        Ok(self.delegates.run(&task, |task| self.here(task)).await?.0)
+    }
+
+    async fn call_once<T: Task>(&self, agent: &Agent, task: T) -> Called<T::Output> {
+        self.delegates.run_once(agent, &task, |task| self.here(task)).await
+    }
+
+    async fn here<T: Task>(&self, task: T) -> Called<T::Output> {
+        self.turns.turn_at(&self.mount).await.call(|| task.run()).await
     }
 
     /// Whether a step has met an outage, and must be tried again now. It fails if that has lasted too long.
     fn waits_out<T>(&self, tried: &[Called<T>], tries: &mut Tries) -> impl Future<Output = Result<bool>> {
-        let met = tried.iter().find_map(|outcome| match outcome {
-            Err(error @ tables::Error::Outage(_, outage)) => Some((error.to_string(), outage.clone())),
-            _ => None,
-        });
+        let mut errors = tried.iter().filter_map(|outcome| outcome.as_ref().err());
+        let met = errors.find_map(|error| Some((error.to_string(), error.outage()?.clone())));
         async move {
             let reason = met.as_ref().map(|(error, _)| format!("it will be tried again: {error}"));
             self.leadership.act(|cluster| cluster.note_export_waiting(&self.key, reason));
@@ -261,9 +270,6 @@ impl Exporter {
             {
                 return Err(ErrorKind::Refused.because(error));
             }
-            if tries.count == 1 && !outage.has_answered {
-                self.stores.confirm_endpoint(&self.leadership, std::slice::from_ref(&self.mount)).await;
-            }
             warn!(error, "an export waits for its destination");
             tokio::time::sleep(Outage::PAUSE).await;
             self.leadership.confirm().await.map(|()| true)
@@ -271,6 +277,6 @@ impl Exporter {
     }
 }
 
-fn invalid(error: tables::Error) -> phantom_api::Error {
+fn invalid(error: Error) -> phantom_api::Error {
     ErrorKind::Invalid.because(error)
 }

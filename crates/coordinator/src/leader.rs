@@ -43,8 +43,6 @@ const TICK: Duration = Duration::from_millis(100);
 const OFFER_SLACK: Duration = Duration::from_secs(1);
 /// An offer holds up every write, so those that nobody takes grow rarer.
 const LONGEST_BETWEEN_OFFERS: Duration = Duration::from_secs(600);
-/// The least time between two offers for the sake of a mount or a bucket. Each coordinator may lack another.
-const BETWEEN_OFFERS_FOR_STORES: Duration = Duration::from_secs(300);
 
 /// How long a client waits for nodes to write down a stamp. A node that is paused must not hold up every answer.
 const WITNESSING: Duration = Duration::from_secs(2);
@@ -59,7 +57,6 @@ type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Option<RunId>, Vec<(Se
 #[derive(Default)]
 pub struct Experience {
     offers: Offers,
-    offers_for_stores: Offers,
     /// The latest stamp that a keeper has named, and whose write no tail has given back.
     sought_in_vain: Option<RunId>,
 }
@@ -83,8 +80,6 @@ pub struct Leadership {
     has_answered: AtomicBool,
     /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
-    /// A mount or a bucket that has long answered only a standby, until the next tick takes note of it.
-    cut_from: Mutex<Option<String>>,
     /// It is held while a tail is used, and is absent once it is too late for that.
     recalled: tokio::sync::Mutex<Option<Recalled>>,
     /// Bounds the memory that tails take.
@@ -177,7 +172,6 @@ impl Leadership {
             testimony: Notify::new(),
             has_answered: AtomicBool::default(),
             not_lost: Mutex::new(Ok(())),
-            cut_from: Mutex::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),
             workers: workers.clone(),
@@ -397,16 +391,6 @@ impl Leadership {
         self.leader.deposed().await;
     }
 
-    /// Where the standbys that are heard can be called.
-    pub fn standbys(&self) -> Vec<Address> {
-        self.state.lock().cluster.standbys()
-    }
-
-    /// Offers the lead because of a `store`, unless this coordinator has lately made an offer.
-    pub fn note_cut_from(&self, store: &str) {
-        *self.cut_from.lock() = Some(store.into());
-    }
-
     fn should_offer_lead(&self) -> bool {
         let cluster = &self.state.lock().cluster;
         cluster.should_offer_lead()
@@ -438,13 +422,6 @@ impl Leadership {
                 sleep(TICK).await;
                 self.act(Cluster::tick);
                 self.supply_keepers(&mut self.state.lock());
-                if let Some(store) = self.cut_from.lock().take()
-                    && self.experience.lock().offers_for_stores.try_make(BETWEEN_OFFERS_FOR_STORES)
-                {
-                    warn!(store, "this leader gets no answer where a standby does, and lets one take over");
-                    // No other offer follows for minutes, so a standby that is slow gets more time.
-                    offered_until = Instant::now() + self.failure_timeout * 2 + OFFER_SLACK;
-                }
                 if Instant::now() >= next_offer && self.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
                     offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;

@@ -5,7 +5,7 @@
 //!
 //! | module | is |
 //! |---|---|
-//! | `service`, `exporter`, `rows`, `retention`, `sessions`, `stores`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, calls that test a mount or a bucket, and one term as leader |
+//! | `service`, `exporter`, `rows`, `retention`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries` | the state as clients see it |
 //! | `activity` | how busy the cluster has been, and each batch's timeline |
@@ -45,7 +45,6 @@ mod sessions;
 mod single_flight;
 mod sizing;
 mod source;
-mod stores;
 mod tables;
 mod view;
 mod witnesses;
@@ -58,10 +57,9 @@ use parking_lot::Mutex;
 use phantom_algorithms::Registry;
 use phantom_api::{Command, Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
-use phantom_protocol::Reaches;
+use phantom_delegate::Delegates;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
-use phantom_store::Reach;
 use phantom_transport::{Address, Client, Listener, Network, Server};
 use tokio::time::Instant;
 
@@ -69,7 +67,6 @@ use crate::leader::{Experience, Leadership};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
-use crate::stores::Stores;
 pub use crate::tables::{has_forgotten, is_of_another_cluster, prepare_restore};
 
 /// One coordinator's settings.
@@ -108,8 +105,8 @@ pub struct Coordinator {
     survey_turns: Arc<Mounts>,
     /// The turns in which exports' folders are prepared and published.
     export_turns: Arc<Mounts>,
-    /// The mounts and buckets that loads and exports name.
-    stores: Arc<Stores>,
+    /// Has nodes do those two things where this process cannot.
+    delegates: Arc<Delegates>,
     /// Held while a large job is checked and written again.
     large_rerun: Arc<tokio::sync::Mutex<()>>,
     /// For asking nodes for a few rows.
@@ -121,6 +118,11 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
+    /// Its way to the files that requests name.
+    pub fn delegates(&self) -> Arc<Delegates> {
+        self.delegates.clone()
+    }
+
     fn leadership(&self) -> Result<Arc<Leadership>> {
         self.leadership.lock().clone().ok_or_else(|| Error {
             leader: self.leader_url.lock().clone(),
@@ -139,13 +141,19 @@ pub fn start(
     workers: Workers,
 ) -> (Coordinator, impl Future<Output = Result<()>> + Send) {
     assert!((1..=2).contains(&config.copies), "there are one or two copies");
+    let leadership = Arc::<Mutex<Option<Arc<Leadership>>>>::default();
+    let current = leadership.clone();
+    let nodes = move || {
+        let Some(leadership) = current.lock().clone() else { return Vec::new() };
+        leadership.peek(|view| view.members.roster().addresses(view.members.ring().nodes()))
+    };
     let coordinator = Coordinator {
-        leadership: Arc::default(),
+        leadership,
         leader_url: Arc::default(),
         plans: SingleFlight::new().into(),
         survey_turns: Mounts::new(service::SURVEYS, workers.clone()).into(),
         export_turns: Mounts::new(exporter::CALLS, workers.clone()).into(),
-        stores: Stores::new(Client::new(network.clone()), workers.clone()).into(),
+        delegates: Delegates::new(Client::new(network.clone()), workers.clone(), nodes).into(),
         large_rerun: Arc::default(),
         nodes: Client::new(network.clone()),
         algorithms: config.algorithms,
@@ -160,11 +168,6 @@ pub fn start(
     let noted_callers = callers.clone();
     let server = Server::new().sessions(move |orders, reports| {
         sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
-    });
-    let stores = coordinator.stores.clone();
-    let server = server.handle(move |Reaches(store), _| {
-        let stores = stores.clone();
-        async move { (stores.reach(&store).await == Reach::Answers, Vec::new()) }
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);
     // Nodes that are looking for a leader will show it what the store has forgotten, and give that back.

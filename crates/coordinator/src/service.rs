@@ -11,10 +11,11 @@ use phantom_api::{
     Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Moment, Quota,
     QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
 };
+use phantom_delegate::Task;
+use phantom_delegate::tasks::Survey;
 use phantom_protocol::PickRows;
-use phantom_runtime::mounts::Turn;
-use phantom_store::Outage;
 use serde::Serialize;
+use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
@@ -76,39 +77,27 @@ impl Coordinator {
         user: Option<&str>,
         input: Source,
     ) -> Result<Result<source::Planned, String>, String> {
-        let (turn, mounts) = match (self.plans.place_of(key), &input) {
-            (None, Source::Files(files)) => {
-                let (turn, mounts) = self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?;
-                (Some(turn), mounts)
-            }
-            (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
+        let mounts = match (self.plans.place_of(key), &input) {
+            (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
+            (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let work = self.clone().survey(input, turn, mounts.clone());
+        let survey = self.clone().survey(input, mounts.clone());
+        // It goes on between the requests that wait for it.
+        let work = async move { JoinSet::from_iter([survey]).join_all().await.remove(0) };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
     }
 
-    /// Surveys an `input`, in a `turn` at its `mounts` if it is files. If that fails on an S3 endpoint which turns out to be no
-    /// wrong one, it is done again with the patience that an outage gets.
-    async fn survey(
-        self,
-        input: Source,
-        turn: Option<Turn>,
-        mounts: String,
-    ) -> Result<source::Planned, String> {
-        let paths = if let Source::Files(files) = &input { files.paths() } else { Vec::new() };
-        let survey = move || source::plan(input);
-        let Some(turn) = turn else { return self.workers.blocking(survey).await };
-        let unanswered = Outage::unanswered_by_a_stranger();
-        let planned = turn.call(survey.clone()).await;
-        if planned.is_err()
-            && Outage::unanswered_by_a_stranger() > unanswered
-            && let Ok(leadership) = self.leadership()
-            && self.stores.confirm_endpoint(&leadership, &paths).await
-        {
-            return self.survey_turns.turn_at(&mounts).await.call(survey).await;
+    /// Plans an `input`. If it is files, whoever can reach their `mounts` surveys them.
+    async fn survey(self, input: Source, mounts: String) -> Result<source::Planned, String> {
+        let mut surveyed = None;
+        if let Source::Files(files) = &input {
+            let here =
+                |task: Survey| async { self.survey_turns.turn_at(&mounts).await.call(|| task.run()).await };
+            surveyed = Some(self.delegates.run(&Survey(source::input(files.clone())?), here).await);
         }
-        planned
+        let survey = |_: &_| surveyed.expect("files have been surveyed").map(|(plan, _)| plan);
+        self.workers.blocking(move || source::plan_by(input, survey)).await
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
@@ -341,7 +330,7 @@ impl Service for Coordinator {
             leadership,
             &self.workers,
             &self.export_turns,
-            &self.stores,
+            &self.delegates,
             request,
             ticket.clone(),
             patience,
@@ -379,10 +368,6 @@ impl Service for Coordinator {
             Ok(users::quota(cluster.view(), change.user.as_deref()))
         };
         self.leadership()?.change(set).await
-    }
-
-    async fn check_reach(&self, paths: Vec<String>) -> Result<Option<String>> {
-        Ok(self.stores.hold(&self.leadership()?, paths).await)
     }
 
     async fn check_lead(&self) -> Result<Moment> {

@@ -51,13 +51,22 @@ impl Planned {
     }
 }
 
-/// Blocks on files, or on S3.
+/// Surveys any files in this process.
+#[cfg(test)]
 pub fn plan(source: api::Source) -> Result<Planned, String> {
+    plan_by(source, Input::plan)
+}
+
+/// If the source is files, it is `survey` that reads them.
+pub fn plan_by(
+    source: api::Source,
+    survey: impl FnOnce(&Input) -> Result<phantom_tables::Plan, phantom_tables::Error>,
+) -> Result<Planned, String> {
     let mut missing_header = None;
     let source = match source {
         api::Source::Files(files) => {
             missing_header = files.missing_header.clone();
-            input(files)?.plan().map(Source::Files).map_err(|error| error.to_string())?
+            survey(&input(files)?).map(Source::Files).map_err(|error| error.to_string())?
         }
         api::Source::Generated(generated) => {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?

@@ -2,30 +2,14 @@
 
 use std::time::Duration;
 
-use phantom_protocol::{Event, Reaches, SilentMount};
+use phantom_protocol::{Event, SilentMount};
 use phantom_runtime::mounts::SILENCE;
-use phantom_store::Reach;
-use phantom_transport::Server;
 use tokio::time::Instant;
-
-use crate::context::Context;
 
 /// A load that holds rows may yield after so long. The next work then waits up to 20 s for its memory, and is promised a minute.
 const LONG_SILENCE: Duration = Duration::from_secs(20);
 /// A mount that leaves one call unanswered for so long is taken to hang.
 const HANG: Duration = Duration::from_secs(60);
-
-/// Answers the leader's question whether a store answers this node.
-pub fn serve(node: &Context, server: Server) -> Server {
-    let turns = node.input_turns.clone();
-    server.handle(move |Reaches(store), _| {
-        let turns = turns.clone();
-        async move {
-            let Ok(turn) = turns.turn_within(&store, SILENCE).await else { return (false, Vec::new()) };
-            (turn.call(move || Reach::of(&store)).await == Reach::Answers, Vec::new())
-        }
-    })
-}
 
 /// Reports whenever a mount begins or ceases to hold an attempt up. That one hangs is said again and again, since it may have
 /// come back for the other machines. An `obstacle` is a mount that the attempt needs, and that has been silent for some time.

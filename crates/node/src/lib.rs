@@ -90,7 +90,7 @@ pub async fn start(
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
     let server = topology::serve(&node, server);
     let server = rows::serve(&node, directory::serve(&node, server));
-    let server = hung_mounts::serve(&node, server);
+    let server = phantom_delegate::serve(server, &node.workers, &node.destinations.turns, &node.input_turns);
     let server = probe::serve(server).known_as(node.config.address.clone());
     let handle = Node(node.clone());
     let work = {

@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The calls that all of a node's exports may have under way.
 pub struct Destinations {
-    turns: Mounts,
+    pub turns: Mounts,
 }
 
 impl Destinations {

@@ -25,7 +25,7 @@ use logs::refuse_logged_table;
 pub use origin::{Origin, Shape};
 pub use phantom_tables::LABEL_KEY;
 use surroundings::{refuse_enclosing_table, refuse_partitions};
-pub use turn::{ATTEMPTS, Outcome, pause_before};
+pub use turn::{ATTEMPTS, Outcome, TurnId, pause_before};
 use turn::{Change, Source, Turn};
 
 use phantom_store::{Cause, Error};

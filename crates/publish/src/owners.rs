@@ -8,15 +8,10 @@
 use std::io;
 use std::path::Path;
 
-use parking_lot::Mutex;
-
 use crate::cannot_write;
 use phantom_store::{Error, Kind, Mode, Place};
 
 pub(super) const MARK_PREFIX: &str = ".owner-";
-
-/// Held while a folder is given to a user. Only the leader does that, so two users cannot both be first.
-static CLAIMING: Mutex<()> = Mutex::new(());
 
 /// The folder directly in `root` that is or holds `path`. There is none if `path` is the root itself.
 pub fn top_folder(root: &str, path: &str) -> Option<String> {
@@ -24,8 +19,9 @@ pub fn top_folder(root: &str, path: &str) -> Option<String> {
     Some(format!("{}/{}", root.trim_end_matches('/'), name.display()))
 }
 
-/// Whether `user` may write in `folder`, which lies directly in a root. It becomes theirs if it is missing or empty.
-pub fn claim(folder: &str, user: &str) -> Result<bool, Error> {
+/// Whether `user` may write in `folder`, which lies directly in a root. If they `may_take` it, it becomes
+/// theirs if it is missing or empty. No two such calls may be under way at once.
+pub fn claim(folder: &str, user: &str, may_take: bool) -> Result<bool, Error> {
     let mark = format!("{MARK_PREFIX}{user}");
     let (root, name) = folder.rsplit_once('/').unwrap_or_default();
     let claim = || {
@@ -37,11 +33,7 @@ pub fn claim(folder: &str, user: &str) -> Result<bool, Error> {
                 place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File),
             )
         };
-        if is_marked()? {
-            return Ok(true);
-        }
-        let _claiming = CLAIMING.lock();
-        if place.entries()?.is_empty() {
+        if may_take && place.entries()?.is_empty() {
             place.create_empty(&mark, Mode::Private)?;
             place.sync()?;
         }
@@ -60,30 +52,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn of_many_users_who_ask_at_once_exactly_one_gets_a_folder() {
-        let root = tempfile::tempdir().unwrap();
-        for round in 0..50 {
-            let folder = &format!("{}/{round}", root.path().display());
-            let start = &std::sync::Barrier::new(8);
-            let ask = move |user: u32| {
-                start.wait();
-                claim(folder, &format!("user-{user}")).unwrap()
-            };
-            let granted = std::thread::scope(|scope| {
-                let threads = Vec::from_iter((0..8).map(|user| scope.spawn(move || ask(user))));
-                threads.into_iter().filter_map(|thread| thread.join().unwrap().then_some(())).count()
-            });
-            assert_eq!(granted, 1);
-        }
-    }
-
-    #[test]
     fn a_folder_does_not_pass_for_the_mark_of_an_owner() {
         let root = tempfile::tempdir().unwrap();
         let folder = format!("{}/night", root.path().display());
-        assert!(claim(&folder, "intruder").unwrap());
+        assert!(claim(&folder, "intruder", true).unwrap());
         std::fs::create_dir(mark(&folder, "analyst")).unwrap();
-        assert!(!claim(&folder, "analyst").unwrap());
+        assert!(!claim(&folder, "analyst", true).unwrap());
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::{ATTEMPTS, Outcome, contested, pause_before};
+pub use crate::{ATTEMPTS, Outcome, TurnId, contested, pause_before};
 use crate::{Change, Contents, OwnFile, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard};
 use phantom_store::{Error, Mode, NewFile, Place};
 
@@ -29,15 +29,8 @@ pub struct Folder {
     pub shards: u32,
     /// Whether the table joins results, and lies in the export's destination itself and not in a folder of its job's name.
     pub is_joined: bool,
-    /// The id and the time of submission of the table's job, if it has just one. Only the leader needs them.
-    #[serde(skip)]
+    /// The id and the time of submission of the table's job, if it has just one.
     pub job: Option<(u64, u64)>,
-}
-
-/// A folder at which the leader has a turn. Dropping it blocks.
-pub struct Publishing {
-    folder: Folder,
-    turn: Turn,
 }
 
 impl Folder {
@@ -84,9 +77,9 @@ impl Folder {
 
     /// Takes a turn at the folder, unless it is already as it should be. This changes nothing that readers see.
     ///
-    /// The caller must prove that it still leads after this, and before it [finishes](Publishing::finish). Any later leader
+    /// The caller must prove that it still leads after this, and before it [finishes](Self::finish_publishing). Any later leader
     /// then finds the turn, and ends it.
-    pub fn begin_publishing(&self) -> Result<Option<Publishing>, Error> {
+    pub fn begin_publishing(&self) -> Result<Option<TurnId>, Error> {
         let begin = || {
             let place = match self.open() {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && self.shards == 0 => return Ok(None),
@@ -97,17 +90,64 @@ impl Folder {
             if is_settled && self.is_in_place(&contents) {
                 return Ok(None);
             }
-            Ok(Some(Publishing { folder: self.clone(), turn: Turn::open(&place, Mode::Inherited)? }))
+            Ok(Some(Turn::open(&place, Mode::Inherited)?.leave_open()))
         };
         begin().map_err(|error| cannot_write(&self.path, error))
     }
 
+    /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
+    ///
+    /// A file that is missing is an error only once the export `has_staged_twice`. Before that, a download may have removed
+    /// one that was in place when the folder was [prepared](Folder::prepare).
+    pub fn finish_publishing(&self, turn: TurnId, has_staged_twice: bool) -> Result<Outcome, Error> {
+        let Some(turn) = self.resume(turn)? else { return Ok(Outcome::Overtaken) };
+        let mut lacks_a_file = false;
+        let outcome = turn.take(Some(&self.version), |turn, contents| {
+            let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
+            let mut change = Change { litter, ..Change::default() };
+            if self.shards == 0 {
+                return Ok((!contents.visible.iter().any(|file| self.spares(file))).then_some(change));
+            }
+            contents.admit(&turn.place, self.shape())?;
+            let sources = self.sources(contents);
+            for shard in 0..self.shards {
+                let missing = || {
+                    lacks_a_file = true;
+                    let reason = format!(
+                        "the file that a node wrote for shard {shard} is not there; every node must share the folder"
+                    );
+                    Error::at(&self.path, reason)
+                };
+                let source = *sources.get(&shard).ok_or_else(missing)?;
+                let name = turn.name_part(&self.version, shard);
+                match source == name {
+                    true => _ = change.kept.insert(name),
+                    false => change.new.push((Source::Beside(source.to_owned()), name)),
+                }
+            }
+            Ok(Some(change))
+        });
+        if lacks_a_file && !has_staged_twice { Ok(Outcome::Overtaken) } else { outcome }
+    }
+
+    /// Gives up a turn that will not be finished.
+    pub fn abandon_publishing(&self, turn: TurnId) -> Result<(), Error> {
+        self.resume(turn).map(drop)
+    }
+
+    fn resume(&self, turn: TurnId) -> Result<Option<Turn>, Error> {
+        self.open()
+            .and_then(|place| Turn::resume(&place, turn))
+            .map_err(|error| cannot_write(&self.path, error))
+    }
+
     /// Removes what an export that failed has staged, as far as it can.
-    pub fn discard(&self) {
-        let Ok(place) = self.open() else { return };
-        let mut staged = place.entries().unwrap_or_default();
+    pub fn discard(&self) -> Result<(), Error> {
+        let Ok(place) = self.open() else { return Ok(()) };
+        let mut staged = place.entries().map_err(|error| cannot_write(&self.path, error))?;
         staged.retain(|entry| entry.name.starts_with(&format!("{STAGED_PREFIX}{}-", self.version)));
         let _ = place.for_each(&staged, |entry| place.remove(&entry.name));
+        Ok(())
     }
 
     /// Whether a file is of no earlier run of the job that has failed. That job's own table may be the last copy of its result.
@@ -176,42 +216,5 @@ impl Folder {
         let root = names.pop().unwrap_or_default();
         names.reverse();
         (Place::at(root), names)
-    }
-}
-
-impl Publishing {
-    /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
-    ///
-    /// A file that is missing is an error only once the export `has_staged_twice`. Before that, a download may have removed
-    /// one that was in place when the folder was [prepared](Folder::prepare).
-    pub fn finish(self, has_staged_twice: bool) -> Result<Outcome, Error> {
-        let Self { folder, turn } = self;
-        let mut lacks_a_file = false;
-        let outcome = turn.take(Some(&folder.version), |turn, contents| {
-            let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
-            let mut change = Change { litter, ..Change::default() };
-            if folder.shards == 0 {
-                return Ok((!contents.visible.iter().any(|file| folder.spares(file))).then_some(change));
-            }
-            contents.admit(&turn.place, folder.shape())?;
-            let sources = folder.sources(contents);
-            for shard in 0..folder.shards {
-                let missing = || {
-                    lacks_a_file = true;
-                    let reason = format!(
-                        "the file that a node wrote for shard {shard} is not there; every node must share the folder"
-                    );
-                    Error::at(&folder.path, reason)
-                };
-                let source = *sources.get(&shard).ok_or_else(missing)?;
-                let name = turn.name_part(&folder.version, shard);
-                match source == name {
-                    true => _ = change.kept.insert(name),
-                    false => change.new.push((Source::Beside(source.to_owned()), name)),
-                }
-            }
-            Ok(Some(change))
-        });
-        if lacks_a_file && !has_staged_twice { Ok(Outcome::Overtaken) } else { outcome }
     }
 }

@@ -79,11 +79,9 @@ impl Act {
     fn run(self, path: &str) -> Outcome {
         let Self::Download(job) = self else {
             self.stage(path);
-            return self
-                .folder(path)
-                .begin_publishing()
-                .unwrap()
-                .map_or(Outcome::Done, |it| it.finish(false).unwrap());
+            let folder = self.folder(path);
+            let turn = folder.begin_publishing().unwrap();
+            return turn.map_or(Outcome::Done, |turn| folder.finish_publishing(turn, false).unwrap());
         };
         output::create_folder(path).unwrap();
         let drafts = output::drafts_folder(path).map_or_else(std::env::temp_dir, Into::into);
@@ -103,6 +101,10 @@ impl Act {
             Self::ExportFailed => Vec::new(),
         }
     }
+}
+
+fn publish(folder: &Folder, has_staged_twice: bool) -> Result<Outcome, Error> {
+    folder.finish_publishing(folder.begin_publishing().unwrap().unwrap(), has_staged_twice)
 }
 
 /// Whether a folder has a marker, and the job of each file that a reader would take.
@@ -219,7 +221,7 @@ fn a_leader_that_is_frozen_once_it_has_proved_itself_changes_nothing() {
             frozen.stage(path);
             let publishing = frozen.folder(path).begin_publishing().unwrap().unwrap();
             assert_eq!(Act::Export(3).run(path), Outcome::Done);
-            assert_eq!(publishing.finish(false).unwrap(), Outcome::Overtaken);
+            assert_eq!(frozen.folder(path).finish_publishing(publishing, false).unwrap(), Outcome::Overtaken);
             assert_only(path, Act::Export(3), path);
         });
     }
@@ -243,7 +245,7 @@ fn an_export_stages_again_what_a_download_has_removed_since_it_looked() {
         Act::Export(1).complete(path);
         assert!(folder.prepare().unwrap().is_empty());
         Act::Download(2).complete(path);
-        let finish = |has_staged_twice| folder.begin_publishing().unwrap().unwrap().finish(has_staged_twice);
+        let finish = |has_staged_twice| publish(&folder, has_staged_twice);
         assert_eq!(finish(false), Ok(Outcome::Overtaken));
         assert!(finish(true).unwrap_err().to_string().contains("every node must share"));
         assert_only(path, Act::Download(2), path);
@@ -403,7 +405,7 @@ fn nothing_is_changed_at_or_below_the_root_of_a_table_that_names_its_files() {
                 put(&format!("{root}/{log}"), bytes);
                 for later in [Act::Export(2), Act::ExportFailed] {
                     let folder = Folder { job: Some((2, 0)), ..later.folder(path) };
-                    let error = folder.begin_publishing().unwrap().unwrap().finish(false).unwrap_err();
+                    let error = publish(&folder, false).unwrap_err();
                     assert!(error.to_string().contains("names its own files"), "{error}");
                 }
                 output::withdraw(path, |_| true).unwrap_err();
@@ -453,11 +455,16 @@ fn a_link_that_is_planted_in_an_export_root_leads_no_call_out_of_it() {
     assert_eq!(Act::Download(1).run(&at("private/near")), Outcome::Done);
     let folder = Folder { depth_in_root: 2, ..Act::Export(2).folder(&at("root/team/near")) };
     Act::Export(2).stage(&folder.path);
-    let publishing = folder.begin_publishing().unwrap().unwrap();
-
-    std::fs::rename(at("root/team"), at("root/moved")).unwrap();
-    std::os::unix::fs::symlink(at("private"), at("root/team")).unwrap();
-    assert_eq!(publishing.finish(false).unwrap(), Outcome::Done);
+    let late = folder.begin_publishing().unwrap().unwrap();
+    let base = root.path().to_owned();
+    let path = folder.path.clone();
+    watch(&folder.path, move |_| {
+        WATCHERS.lock().remove(&path);
+        std::fs::rename(base.join("root/team"), base.join("root/moved")).unwrap();
+        std::os::unix::fs::symlink(base.join("private"), base.join("root/team")).unwrap();
+    });
+    assert_eq!(publish(&folder, false), Ok(Outcome::Done));
+    assert!(folder.finish_publishing(late, false).is_err());
     assert!(folder.create_destination().is_err() && folder.prepare().is_err() && folder.stage(0, 0).is_err());
     assert!(Folder { shards: 0, ..folder }.begin_publishing().is_err());
     assert_only(&at("private/near"), Act::Download(1), "outside the root");
@@ -525,7 +532,7 @@ fn the_export_of_a_job_that_has_since_failed_spares_its_own_table() {
             earlier.complete(path);
             for (job, left) in [((5, 0), earlier), ((5, 1), Act::ExportFailed)] {
                 let folder = Folder { job: Some(job), ..Act::ExportFailed.folder(path) };
-                assert_eq!(folder.begin_publishing().unwrap().unwrap().finish(false).unwrap(), Outcome::Done);
+                assert_eq!(publish(&folder, false).unwrap(), Outcome::Done);
                 assert_only(path, left, &format!("after the failure of {job:?}"));
             }
         });

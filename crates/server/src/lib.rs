@@ -19,7 +19,7 @@ mod limits;
 mod listen;
 mod metrics;
 mod paced;
-mod roots;
+mod paths;
 mod routes;
 mod strict_json;
 
@@ -31,7 +31,8 @@ pub use blobs::{Signer, node_routes};
 pub use limits::Limits;
 pub use listen::{serve, serve_apart};
 use phantom_api::Service;
-pub use roots::Roots;
+use phantom_delegate::Delegates;
+pub use phantom_delegate::Roots;
 pub use routes::openapi;
 
 /// A coordinator's side of the API.
@@ -46,6 +47,8 @@ pub struct Server {
     pub roots: Roots,
     /// Where users may export to.
     pub export_roots: Roots,
+    /// Resolves the paths that requests name.
+    pub delegates: Arc<Delegates>,
     /// What its requests have in use.
     pub limits: Limits,
 }

@@ -28,6 +28,9 @@ pub enum Error {
         /// Present if that may pass.
         outage: Option<Outage>,
     },
+    /// Nothing was tried, because earlier calls on the store have yet to return.
+    #[error("{0}")]
+    Busy(String),
     /// The options do not suit the files.
     #[error("{0}")]
     Options(String),

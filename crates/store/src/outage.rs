@@ -47,6 +47,11 @@ impl Outage {
         }
     }
 
+    /// The error of an outage at `place` that was seen from outside the call, and is waited out.
+    pub fn error_at(place: &str, reason: impl ToString) -> Error {
+        Error::at(place, io::Error::other(Self::new(reason.to_string(), true)))
+    }
+
     /// Has this process wait outages out from now on, because the endpoint is no wrong one.
     pub(crate) fn note_endpoint_known() {
         IS_ENDPOINT_KNOWN.store(true, Relaxed);

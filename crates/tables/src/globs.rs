@@ -62,7 +62,8 @@ pub fn expand(path: &str, walk: &Walk) -> Result<Option<Vec<Match>>, Error> {
     }
     if path.ends_with('/') {
         for found in &mut matches {
-            let is_file = |path: &str| store.names(path, "", 1).is_err_and(|it| it.kind() == ErrorKind::NotADirectory);
+            let is_file =
+                |path: &str| store.names(path, "", 1).is_err_and(|it| it.kind() == ErrorKind::NotADirectory);
             found.children.retain(|(path, file)| file.is_none() && !is_file(path));
         }
     }

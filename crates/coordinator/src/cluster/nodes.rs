@@ -24,8 +24,8 @@ impl Cluster {
     /// Opens a session, or turns it away.
     pub fn hello(&mut self, session: SessionId, hello: Hello) {
         let hello = match hello {
-            Hello::Standby(process, address) => {
-                return self.coordinators.connect(session, process, address, &mut self.cx);
+            Hello::Standby(process, _) => {
+                return self.coordinators.connect(session, process, &mut self.cx);
             }
             Hello::Node(hello) => hello,
         };
@@ -85,11 +85,6 @@ impl Cluster {
             Some(node) => self.fail_node(node),
             None => self.cx.hang_up(session),
         }
-    }
-
-    /// Where the standbys that are heard can be called.
-    pub fn standbys(&self) -> Vec<phantom_transport::Address> {
-        self.coordinators.addresses()
     }
 
     /// Whether this leader cannot keep its nodes, and another might.

@@ -1,4 +1,4 @@
-//! How often a coordinator offers the lead because its sessions keep breaking, or because a store does not answer it.
+//! How often a coordinator offers the lead because its sessions keep breaking.
 //!
 //! If the whole network breaks them, each successor does the same, and the lead comes back. So this outlives a term.
 
@@ -31,14 +31,13 @@ impl Offers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::leader::BETWEEN_OFFERS_FOR_STORES;
 
     #[tokio::test(start_paused = true)]
-    async fn offers_for_stores_are_five_minutes_apart_and_grow_rarer() {
+    async fn offers_grow_rarer() {
         let mut offers = Offers::default();
         let mut minutes = Vec::new();
         for minute in 0..100 {
-            minutes.extend(offers.try_make(BETWEEN_OFFERS_FOR_STORES).then_some(minute));
+            minutes.extend(offers.try_make(Duration::from_secs(300)).then_some(minute));
             tokio::time::sleep(Duration::from_secs(60)).await;
         }
         assert_eq!(minutes, [0, 5, 15, 35, 75]);

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::{CoordinatorStatus, Process, ProcessState};
-use phantom_transport::Address;
 
 use crate::context::Context;
 use crate::ids::SessionId;
@@ -16,7 +15,7 @@ use crate::tables::records::Record;
 pub struct Coordinators {
     leader: String,
     by_name: BTreeMap<String, Process>,
-    standbys: BTreeMap<SessionId, (Process, Address)>,
+    standbys: BTreeMap<SessionId, Process>,
     /// For each standby, the nodes that are calling it, and since when they have done so without calling this leader.
     callers: BTreeMap<SessionId, BTreeMap<String, Duration>>,
 }
@@ -29,13 +28,13 @@ impl Coordinators {
         coordinators
     }
 
-    pub fn connect(&mut self, session: SessionId, standby: Process, address: Address, cx: &mut Context) {
-        self.standbys.insert(session, (standby.clone(), address));
+    pub fn connect(&mut self, session: SessionId, standby: Process, cx: &mut Context) {
+        self.standbys.insert(session, standby.clone());
         self.record_standby(&standby.id, cx);
     }
 
     pub fn disconnect(&mut self, session: SessionId, cx: &mut Context) {
-        if let Some((standby, _)) = self.standbys.remove(&session) {
+        if let Some(standby) = self.standbys.remove(&session) {
             self.record_standby(&standby.id, cx);
         }
         self.callers.remove(&session);
@@ -64,11 +63,6 @@ impl Coordinators {
         callers.filter(move |&(_, &since)| since <= then).map(|(name, _)| name.as_str())
     }
 
-    /// Where the standbys that are heard can be called.
-    pub fn addresses(&self) -> Vec<Address> {
-        self.standbys.values().map(|(_, address)| address.clone()).collect()
-    }
-
     /// Whether any other coordinator has ever stood for leader.
     pub fn has_others(&self) -> bool {
         self.by_name.len() > 1
@@ -82,7 +76,7 @@ impl Coordinators {
     pub fn statuses(&self) -> Vec<CoordinatorStatus> {
         let status = |process: &Process| {
             let leader = process.id == self.leader;
-            let is_up = leader || self.standbys.values().any(|(standby, _)| standby.id == process.id);
+            let is_up = leader || self.standbys.values().any(|standby| standby.id == process.id);
             let state = if is_up { ProcessState::Up } else { ProcessState::Down };
             CoordinatorStatus { process: process.clone(), state, leader }
         };
@@ -91,8 +85,8 @@ impl Coordinators {
 
     /// Clones may share a name. It then stands for the leader, or else for the latest of them that is still heard.
     fn record_standby(&mut self, name: &str, cx: &mut Context) {
-        let latest = self.standbys.values().rfind(|(standby, _)| standby.id == name);
-        if let Some((standby, _)) = latest.filter(|_| name != self.leader) {
+        let latest = self.standbys.values().rfind(|standby| standby.id == name);
+        if let Some(standby) = latest.filter(|_| name != self.leader) {
             self.record(standby.clone(), cx);
         }
     }

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, if_there};
+use serde::{Deserialize, Serialize};
 
 pub use self::copies::is_tombstone;
 use crate::contents::{Contents, is_hash, is_table_name};
@@ -38,7 +39,7 @@ const LEASE: Duration = Duration::from_secs(1);
 pub const ATTEMPTS: u32 = 10;
 
 /// How an attempt to publish has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[must_use]
 pub enum Outcome {
     /// The folder is as it was meant to be.
@@ -54,6 +55,10 @@ pub fn pause_before(attempt: u32) -> Duration {
     longest.mul_f64(0.5 + (random() % 1000) as f64 / 2000.0)
 }
 
+/// Names a turn that has been left open, so that it can be taken up again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TurnId(String);
+
 pub struct Turn {
     pub place: Place,
     /// Sixteen random hexadecimal digits.
@@ -65,6 +70,7 @@ pub struct Turn {
     /// Whether files are still there that an overtaken publisher in S3 may have meant to remove. The turn is then left
     /// behind, so that the next publisher does not rely on them.
     must_stay: bool,
+    /// Whether dropping it has nothing left to do.
     is_closed: bool,
 }
 
@@ -133,6 +139,18 @@ impl Turn {
                 opened => return opened,
             }
         }
+    }
+
+    /// Leaves the turn in its folder.
+    pub fn leave_open(mut self) -> TurnId {
+        self.is_closed = true;
+        TurnId(self.id.clone())
+    }
+
+    /// Takes up a turn that was left open, unless another publisher has ended it.
+    pub fn resume(place: &Place, TurnId(id): TurnId) -> io::Result<Option<Self>> {
+        let Some(turn) = if_there(Self::at(place, id, None))? else { return Ok(None) };
+        Ok(turn.own.has(MARKER)?.then_some(turn))
     }
 
     fn at(place: &Place, id: String, seen_at: Option<Instant>) -> io::Result<Self> {

@@ -11,6 +11,7 @@ use super::{Reply, Shared, Wait};
 use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
+use crate::paths::Halt;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -42,23 +43,14 @@ pub async fn export(
         return Ok(Json(Export::Done));
     }
     let export = async move {
-        let named = server.export_roots.spelled_within(&caller, vec![request.to.clone()]);
-        if let Some(reason) = server.service.check_reach(named).await? {
-            return Ok(Export::Running { progress: 0.0, waiting: Some(reason) });
-        }
-        let roots = request.user.is_some().then(|| server.export_roots.clone());
-        let to = request.to;
-        let paths = vec![to.clone()];
-        match server
-            .limits
-            .resolve(&caller, paths, move || crate::roots::destination(&to, roots.as_ref()))
-            .await
-        {
-            Ok(Ok(admitted)) => (request.to, request.root) = admitted,
-            Ok(Err(refusal)) => {
+        match server.locate(&caller, request.to).await {
+            Ok(admitted) => (request.to, request.root) = admitted,
+            Err(Halt::Refused(refusal)) => {
                 return service.note_refusal(Target::Export(request.key), &refusal).await.and(Err(refusal));
             }
-            Err(reason) => return Ok(Export::Running { progress: 0.0, waiting: Some(reason) }),
+            Err(Halt::Waiting(reason)) => {
+                return Ok(Export::Running { progress: 0.0, waiting: Some(reason) });
+            }
         }
         service.export(request, wait.duration()).await
     };

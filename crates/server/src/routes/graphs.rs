@@ -2,15 +2,13 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use phantom_api::{
-    ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source, Target,
-};
+use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, Load, LoadRequest, Result, Source, Target};
 
 use super::{Reply, Shared, Wait, check_name};
-use crate::Roots;
 use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
+use crate::paths::Halt;
 
 /// The snapshots that have been loaded.
 #[utoipa::path(get, path = "/v1/graphs", responses((status = OK, body = Vec<Graph>)))]
@@ -47,21 +45,15 @@ pub async fn load(
         return Ok(Json(Load::Done { graph }));
     }
     let load = async move {
-        if let Source::Files(files) = &request.source {
-            let paths = server.roots.spelled_within(&caller, files.paths());
-            if let Some(reason) = server.service.check_reach(paths).await? {
-                return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) });
-            }
-        }
         if let (Source::Files(files), Caller::User(_)) = (&mut request.source, &caller) {
-            let named = files.clone();
-            let roots = server.roots.clone();
-            match server.limits.resolve(&caller, files.paths(), move || confine(named, roots)).await {
-                Ok(Ok(confined)) => *files = confined,
-                Ok(Err(refusal)) => {
+            match server.confine(&caller, files).await {
+                Ok(()) => {}
+                Err(Halt::Refused(refusal)) => {
                     return service.note_refusal(Target::Load(request.key), &refusal).await.and(Err(refusal));
                 }
-                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
+                Err(Halt::Waiting(reason)) => {
+                    return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) });
+                }
             }
         }
         service.load(request, wait.duration()).await
@@ -74,17 +66,6 @@ pub(super) fn check_absolute(path: &str) -> Result<()> {
     let refusal =
         || ErrorKind::Invalid.because(format!("{path:?} is neither an absolute path nor s3://BUCKET/PREFIX"));
     (path.starts_with('/') || path.starts_with("s3://")).then_some(()).ok_or_else(refusal)
-}
-
-/// Refuses paths outside the roots that users may load from, and resolves the links in the others. A link may be planted
-/// later, so the roots go with the load, and each file is checked again whenever it is opened.
-fn confine(files: Files, roots: Roots) -> Result<Files> {
-    Ok(Files {
-        edges: roots.admit_all(&files.edges)?,
-        vertices: roots.admit_all(&files.vertices)?,
-        roots: Some(roots.0.clone()),
-        ..files
-    })
 }
 
 /// Removes a snapshot; results computed on it stay readable. A user may remove only those that they loaded.

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use phantom_api::{JobId, JobState, Service};
+use phantom_delegate::Delegates;
+use phantom_runtime::Workers;
 use phantom_server::{Roots, Server, Signer, serve};
+use phantom_transport::{Client, Network};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 
@@ -33,6 +36,7 @@ async fn open(night: Arc<Night>, path: &str) -> String {
         signer: Signer::new(b""),
         roots: Roots::default(),
         export_roots: Roots::default(),
+        delegates: Delegates::new(Client::new(Network::in_process()), Workers::inline(), Vec::new).into(),
         limits: Default::default(),
     };
     let page_with = |script: &str| {

@@ -4,16 +4,13 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use phantom_api::{ErrorKind, Result};
 use phantom_runtime::mounts::{LazyRoots, MountTable};
-
-use crate::access::Caller;
-
-/// How the name of the file begins that gives a folder in an export root to a user.
-const MARK_PREFIX: &str = ".owner-";
+use phantom_store::{Cause, Error};
+use phantom_tables::fixed_part;
+use serde::{Deserialize, Serialize};
 
 /// The folders and `s3://` prefixes that the operator has opened to users. By default there are none.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roots(pub Vec<String>);
 
 impl Roots {
@@ -21,42 +18,48 @@ impl Roots {
     /// reads no folder twice.
     ///
     /// A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
-    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<Vec<String>> {
+    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<Vec<String>, Error> {
         let mut folders = BTreeSet::new();
         let roots = LazyRoots::existing(&self.0);
-        paths.iter().map(|path| self.admit_beside(path, &roots, &mut folders)).collect()
-    }
-
-    fn admit_beside(&self, path: &str, roots: &LazyRoots, folders: &mut BTreeSet<PathBuf>) -> Result<String> {
-        let admitted = match path.starts_with("s3://") {
-            true => self.holds_object(path).then(|| path.to_owned()),
-            false => Self::resolve(Path::new(path), roots, 0, folders)
-                .and_then(|path| path.to_str().map(str::to_owned)),
+        let admit = |path: &String| {
+            let admitted = match path.starts_with("s3://") {
+                true => self.holds_object(path).then(|| path.clone()),
+                false => Self::admit_on_disk(path, &roots, &mut folders),
+            };
+            admitted.ok_or_else(|| {
+                Error::at(path, Cause::Store("it is missing or outside the roots".into(), None))
+            })
         };
-        admitted.ok_or_else(|| {
-            let allowed = self.describe();
-            ErrorKind::Forbidden.because(format!(
-                "{path} is missing or outside the roots that users may load from ({allowed}); \
-                 the operator adds one with --load-root"
-            ))
-        })
+        paths.iter().map(admit).collect()
     }
 
-    /// Those of the `paths` that the `caller` may name, to judge by their spelling. It asks no mount.
-    pub(crate) fn spelled_within(&self, caller: &Caller, mut paths: Vec<String>) -> Vec<String> {
-        if caller.user().is_some() {
-            paths.retain(|path| self.0.iter().any(|root| Path::new(path).starts_with(root)));
-        }
-        paths
+    /// Of a glob only the folder that it starts in is judged here. Its listing keeps to the roots, as every listing does.
+    fn admit_on_disk(path: &str, roots: &LazyRoots, folders: &mut BTreeSet<PathBuf>) -> Option<String> {
+        let base = fixed_part(path);
+        let resolved = Self::resolve(Path::new(path), roots, 0, folders).or_else(|| {
+            let folder = Path::new(base).canonicalize().ok().filter(|it| roots.holding(it).is_some())?;
+            (base != path && fs::symlink_metadata(path).is_err()).then(|| folder.join(&path[base.len()..]))
+        })?;
+        resolved.to_str().map(str::to_owned)
     }
 
-    fn describe(&self) -> String {
+    /// The `paths`, if all are spelled within the roots, and otherwise none. It asks no mount.
+    pub(crate) fn if_spelled_within(&self, paths: &[String]) -> Vec<String> {
+        if paths.iter().all(|path| self.holds_spelling(path)) { paths.to_vec() } else { Vec::new() }
+    }
+
+    fn holds_spelling(&self, path: &str) -> bool {
+        path.split('/').all(|name| name != "..")
+            && self.0.iter().any(|root| Path::new(path).starts_with(root))
+    }
+
+    /// The roots, for a message.
+    pub fn describe(&self) -> String {
         if self.0.is_empty() { "none".to_owned() } else { self.0.join(", ") }
     }
 
     fn holds_object(&self, url: &str) -> bool {
-        let plain = !url.contains(['%', '\\']) && url.split('/').all(|segment| segment != "..");
-        plain && self.0.iter().any(|root| Path::new(url).starts_with(root))
+        !url.contains(['%', '\\']) && self.holds_spelling(url)
     }
 
     /// Links can lead to one folder in exponentially many ways, so those that have been `admitted` are not read again.
@@ -80,20 +83,9 @@ impl Roots {
     }
 }
 
-/// The one spelling of a folder that an export writes to, which need not exist yet. If `roots` are given, it must lie
-/// under one of them once its links are resolved, and that root is returned too. Blocks on the disk.
-pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<(String, Option<String>)> {
-    const LONGEST: usize = 1024;
-    if path.len() > LONGEST || path.split('/').any(|segment| segment == "..") {
-        return Err(
-            ErrorKind::Invalid.because(format!("a destination has at most {LONGEST} bytes, and no `..`"))
-        );
-    }
-    if let Some(name) = path.split('/').find(|segment| segment.starts_with(MARK_PREFIX)) {
-        let reason = format!("a name like `{name}` says whose a folder is, so no destination may have one");
-        return Err(ErrorKind::Invalid.because(reason));
-    }
-    let admitted = spelling(path).and_then(|spelled| match roots {
+/// Carries out [`Locate`](crate::tasks::Locate).
+pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Option<(String, Option<String>)> {
+    spelling(path).and_then(|spelled| match roots {
         None => Some((spelled, None)),
         Some(roots) if path.starts_with("s3://") && !roots.holds_object(path) => None,
         Some(roots) => {
@@ -102,13 +94,6 @@ pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<(String, 
             let innermost = roots.holding(Path::new(&spelled))?.to_str()?.to_owned();
             Some((spelled, Some(innermost)))
         }
-    });
-    admitted.ok_or_else(|| match roots {
-        None => ErrorKind::Invalid.because(format!("cannot write to {path}: it leads through a broken link")),
-        Some(roots) => ErrorKind::Forbidden.because(format!(
-            "{path} is outside the roots that users may export to ({}); the operator adds one with --export-root",
-            roots.describe()
-        )),
     })
 }
 
@@ -132,7 +117,7 @@ mod tests {
     use super::*;
 
     impl Roots {
-        fn admit(&self, path: &str) -> Result<Vec<String>> {
+        fn admit(&self, path: &str) -> Result<Vec<String>, Error> {
             self.admit_all(&[path.to_owned()])
         }
     }
@@ -157,7 +142,16 @@ mod tests {
 
         let roots = Roots(vec![at("open")]);
         assert!(roots.admit(&at("open/edges")).is_ok());
-        for path in ["open-not", "open/../open-not", "open/trap", "open/trap/edges.csv", "open/missing"] {
+        assert!(roots.admit(&at("open/e*/*.csv")).is_ok());
+        for path in [
+            "open*/edges",
+            "open-not/*",
+            "open-not",
+            "open/../open-not",
+            "open/trap",
+            "open/trap/edges.csv",
+            "open/missing",
+        ] {
             assert!(roots.admit(&at(path)).is_err(), "{path}");
         }
     }
@@ -175,15 +169,16 @@ mod tests {
     }
 
     #[test]
-    fn a_user_has_only_the_stores_of_the_roots_watched() {
+    fn only_paths_that_are_spelled_within_the_roots_are_taken_to_a_node() {
         let roots = Roots(vec!["/shared/open".into(), "s3://bucket/graphs".into()]);
         let within = ["/shared/open/edges", "s3://bucket/graphs/monday"].map(String::from);
-        let outside = ["/shared", "/shared/open-not", "s3://bucket", "s3://other/graphs"].map(String::from);
-        let all = [&within[..], &outside].concat();
-        let user = Caller::User("eve".into());
-        assert_eq!(roots.spelled_within(&user, all.clone()), within);
-        assert!(Roots::default().spelled_within(&user, all.clone()).is_empty());
-        assert_eq!(roots.spelled_within(&Caller::Operator, all.clone()), all);
+        assert_eq!(roots.if_spelled_within(&within), within);
+        assert!(Roots::default().if_spelled_within(&within).is_empty());
+        for outside in
+            ["/shared", "/shared/open-not", "/shared/open/../b", "s3://bucket", "s3://other/graphs"]
+        {
+            assert!(roots.if_spelled_within(&[within[0].clone(), outside.into()]).is_empty(), "{outside}");
+        }
     }
 
     #[test]

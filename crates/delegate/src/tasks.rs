@@ -1,0 +1,132 @@
+//! The steps that may be delegated. All but [`Finish`] may be repeated, also while an earlier try is still under way.
+
+use phantom_publish::owners;
+use phantom_publish::staging::{Folder, Outcome, TurnId};
+use phantom_store::Error;
+use phantom_tables::{Input, Plan};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Roots;
+
+/// Some blocking calls on a store.
+pub trait Task: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Tells it from other requests to a node.
+    const NAME: &'static str;
+    /// The memory that a node must have free to take it on.
+    const BYTES: usize = 0;
+    /// What it finds.
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The paths that it works on. With none, it is not delegated.
+    fn paths(&self) -> Vec<String>;
+
+    /// Carries it out in this process.
+    fn run(self) -> Result<Self::Output, Error>;
+}
+
+/// Resolves the links in the paths that a user would load, and fails for the first that is missing or outside the roots.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Admit(pub Vec<String>, pub Roots);
+
+impl Task for Admit {
+    const NAME: &str = "admit";
+    type Output = Vec<String>;
+
+    fn paths(&self) -> Vec<String> {
+        self.1.if_spelled_within(&self.0)
+    }
+
+    fn run(self) -> Result<Vec<String>, Error> {
+        self.1.admit_all(&self.0)
+    }
+}
+
+/// Finds the one spelling of an export's destination, which need not exist yet. If there are roots, it also finds the one that
+/// holds the destination. It finds nothing if there is none, or if the path leads through a broken link.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Locate(pub String, pub Option<Roots>);
+
+impl Task for Locate {
+    const NAME: &str = "locate";
+    type Output = Option<(String, Option<String>)>;
+
+    fn paths(&self) -> Vec<String> {
+        let paths = std::slice::from_ref(&self.0);
+        self.1.as_ref().map_or_else(|| paths.to_vec(), |roots| roots.if_spelled_within(paths))
+    }
+
+    fn run(self) -> Result<Self::Output, Error> {
+        Ok(crate::roots::destination(&self.0, self.1.as_ref()))
+    }
+}
+
+/// [Plans](Input::plan) a load.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey(pub Input);
+
+impl Task for Survey {
+    const NAME: &str = "survey";
+    /// Room for the tables' columns. A large footer asks for its own.
+    const BYTES: usize = 48 << 20;
+    type Output = Plan;
+
+    fn paths(&self) -> Vec<String> {
+        [&self.0.edges[..], &self.0.vertices].concat()
+    }
+
+    fn run(self) -> Result<Plan, Error> {
+        self.0.plan()
+    }
+}
+
+/// Finds whether a folder in an export root is a user's. See [`Delegates::claim`](crate::Delegates::claim).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Claim {
+    pub(crate) folder: String,
+    pub(crate) user: String,
+    /// Whether it becomes theirs if it is missing or empty.
+    pub(crate) may_take: bool,
+}
+
+impl Task for Claim {
+    const NAME: &str = "claim";
+    type Output = bool;
+
+    fn paths(&self) -> Vec<String> {
+        vec![self.folder.clone()]
+    }
+
+    fn run(self) -> Result<bool, Error> {
+        owners::claim(&self.folder, &self.user, self.may_take)
+    }
+}
+
+/// Defines a task that is one method of a [`Folder`].
+macro_rules! folder_task {
+    ($task:ident, $method:ident($($number:tt: $argument:ty),*) -> $output:ty) => {
+        #[doc = concat!("Calls [`Folder::", stringify!($method), "`].")]
+        #[derive(Clone, Serialize, Deserialize)]
+        pub struct $task(pub Folder $(, pub $argument)*);
+
+        impl Task for $task {
+            const NAME: &str = stringify!($method);
+            type Output = $output;
+
+            fn paths(&self) -> Vec<String> {
+                vec![self.0.destination().to_owned()]
+            }
+
+            fn run(self) -> Result<$output, Error> {
+                self.0.$method($(self.$number),*)
+            }
+        }
+    };
+}
+
+folder_task!(CreateDestination, create_destination() -> ());
+folder_task!(Prepare, prepare() -> Vec<u32>);
+folder_task!(Discard, discard() -> ());
+folder_task!(Begin, begin_publishing() -> Option<TurnId>);
+folder_task!(Finish, finish_publishing(1: TurnId, 2: bool) -> Outcome);
+folder_task!(Abandon, abandon_publishing(1: TurnId) -> ());

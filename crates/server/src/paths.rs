@@ -1,0 +1,84 @@
+//! Resolves the paths that loads and exports name, and keeps users within their roots.
+
+use phantom_api::{Error, ErrorKind, Files, Result};
+use phantom_delegate::Task;
+use phantom_delegate::tasks::{Admit, Locate};
+
+use crate::Server;
+use crate::access::Caller;
+
+/// How the name of the file begins that gives a folder in an export root to a user.
+const MARK_PREFIX: &str = ".owner-";
+
+/// Why a request goes no further.
+pub enum Halt {
+    Refused(Error),
+    /// Its client asks again.
+    Waiting(String),
+}
+
+impl Server {
+    /// Refuses paths outside the roots that users may load from, and resolves the links in the others. A link may be planted
+    /// later, so the roots go with the load, and each file is checked again whenever it is opened.
+    pub(crate) async fn confine(&self, caller: &Caller, files: &mut Files) -> Result<(), Halt> {
+        let paths = files.paths();
+        let mut admitted = self.resolve(caller, &paths, Admit(paths.clone(), self.roots.clone())).await?;
+        files.vertices = admitted.split_off(files.edges.len());
+        files.edges = admitted;
+        files.roots = Some(self.roots.0.clone());
+        Ok(())
+    }
+
+    /// The one spelling of a folder that an export writes to, and for a user the root that holds it.
+    pub(crate) async fn locate(
+        &self,
+        caller: &Caller,
+        path: String,
+    ) -> Result<(String, Option<String>), Halt> {
+        check_destination(&path).map_err(Halt::Refused)?;
+        let roots = caller.user().map(|_| self.export_roots.clone());
+        let found = self.resolve(caller, std::slice::from_ref(&path), Locate(path.clone(), roots)).await?;
+        found.ok_or_else(|| {
+            Halt::Refused(match caller.user() {
+                None => ErrorKind::Invalid.because(format!("cannot write to {path}: it leads through a broken link")),
+                Some(_) => ErrorKind::Forbidden.because(format!(
+                    "{path} is outside the roots that users may export to ({}); the operator adds one with --export-root",
+                    self.export_roots.describe()
+                )),
+            })
+        })
+    }
+
+    async fn resolve<T: Task>(&self, caller: &Caller, paths: &[String], task: T) -> Result<T::Output, Halt> {
+        let here = |task: T| async {
+            let resolved = self.limits.resolve(caller, paths.to_vec(), || task.run()).await;
+            resolved.map_err(phantom_store::Error::Busy)?
+        };
+        match self.delegates.run(&task, here).await {
+            Ok((output, _)) => Ok(output),
+            // A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
+            Err(phantom_store::Error::Access { place, outage: None, .. }) => {
+                Err(Halt::Refused(ErrorKind::Forbidden.because(format!(
+                    "{place} is missing or outside the roots that users may load from ({}); \
+                     the operator adds one with --load-root",
+                    self.roots.describe()
+                ))))
+            }
+            Err(passing) => Err(Halt::Waiting(passing.to_string())),
+        }
+    }
+}
+
+fn check_destination(path: &str) -> Result<()> {
+    const LONGEST: usize = 1024;
+    if path.len() > LONGEST || path.split('/').any(|segment| segment == "..") {
+        return Err(
+            ErrorKind::Invalid.because(format!("a destination has at most {LONGEST} bytes, and no `..`"))
+        );
+    }
+    if let Some(name) = path.split('/').find(|segment| segment.starts_with(MARK_PREFIX)) {
+        let reason = format!("a name like `{name}` says whose a folder is, so no destination may have one");
+        return Err(ErrorKind::Invalid.because(reason));
+    }
+    Ok(())
+}
