@@ -6,6 +6,7 @@
 mod access;
 mod cluster;
 mod commands;
+mod edges;
 mod error;
 mod exports;
 mod graphs;
@@ -24,6 +25,7 @@ pub use async_trait::async_trait;
 use bytes::Bytes;
 pub use cluster::*;
 pub use commands::*;
+pub use edges::*;
 pub use error::*;
 pub use exports::*;
 pub use graphs::*;
@@ -136,6 +138,9 @@ pub trait Service: Send + Sync {
 
     /// A few rows of a done job's result. If they take more than [`MAX_ROWS_BYTES`] it is [`ErrorKind::Refused`].
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows>;
+
+    /// A page of the rows of a snapshot at or among some vertices, as the `user` may see them. The operator is none.
+    async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges>;
 
     /// Starts an export, or follows the one with the same key, and waits at most `timeout` for its end. The jobs must
     /// be those of the request's user, if it has one.

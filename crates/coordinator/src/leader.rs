@@ -22,7 +22,7 @@ use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_storage::Note;
-use phantom_transport::{Address, Sender};
+use phantom_transport::Sender;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};

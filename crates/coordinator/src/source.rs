@@ -72,11 +72,11 @@ pub fn plan_by(
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
         }
     };
-    let visible = source.fields().iter().filter(|field| field.is_visible());
+    let visible = source.fields().iter().chain(source.edge_fields()).filter(|field| field.is_visible());
     let name_bytes: usize = visible.map(|field| field.name.len()).sum();
     if name_bytes > MOST_NAME_BYTES {
         return Err(format!(
-            "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
+            "the names of the vertices' columns and the edges' take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
     Ok(Planned::new(source, missing_header.as_deref()))
@@ -98,6 +98,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         dst_column: dst,
         id_column: id,
         edge_where,
+        edge_columns,
+        undirected,
         string_ids,
         types,
         missing_header,
@@ -114,6 +116,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         dst,
         id,
         edge_filter: edge_where,
+        edge_columns,
+        undirected,
         string_ids,
         types: types.collect::<Result<_, _>>()?,
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,

@@ -18,7 +18,7 @@ pub const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Probe(pub Vec<String>);
 
 impl Request for Probe {
-    const NAME: &str = "probe";
+    const NAME: &str = "reaches";
     type Response = Reach;
 }
 

@@ -28,6 +28,8 @@ mod cache;
 mod columns;
 mod context;
 mod directory;
+mod edge_rows;
+mod edges;
 mod export;
 mod filters;
 mod gauges;
@@ -91,6 +93,7 @@ pub async fn start(
     let server = topology::serve(&node, server);
     let server = rows::serve(&node, directory::serve(&node, server));
     let server = phantom_delegate::serve(server, &node.workers, &node.destinations.turns, &node.input_turns);
+    let server = edges::serve(&node, server);
     let server = probe::serve(server).known_as(node.config.address.clone());
     let handle = Node(node.clone());
     let work = {

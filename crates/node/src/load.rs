@@ -169,9 +169,10 @@ impl Attempt<'_> {
         let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
         if let Some(allowance) = order.allowance {
+            let row_bytes: u64 = summary.shards.iter().map(|shard| shard.row_bytes).sum();
             allowance.check(Usage {
-                bytes: stored_bytes(&summary),
-                property_bytes: stored_bytes(&summary) - topology_bytes,
+                bytes: stored_bytes(&summary) + row_bytes,
+                property_bytes: stored_bytes(&summary) - topology_bytes + row_bytes,
                 edges: summary.edges + summary.repeated_edges + summary.self_loops,
                 scratch_bytes: 0,
             })?;
@@ -346,7 +347,7 @@ struct ShardWriter {
     open: Arc<OpenLoad>,
     has_ample_memory: bool,
     routes: Vec<Route>,
-    /// The pieces that a layout is built from, and the ids.
+    /// The pieces that a layout is built from, the ids, and the edge columns.
     topology: Upload,
     properties: Upload,
     kept: Mutex<Kept>,
@@ -356,7 +357,7 @@ struct ShardWriter {
     percent: Option<AtomicU32>,
     faults: mpsc::Sender<Fault>,
     allowance: Option<Allowance>,
-    /// How many bytes it has been given, and how many of those are properties.
+    /// How many bytes it has been given, and how many of those are properties or edge columns.
     bytes: AtomicU64,
     property_bytes: AtomicU64,
     /// How many rows of edges the node has read.
@@ -410,7 +411,8 @@ impl ShardWriter {
             self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
         }
         self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
-        let upload = if piece <= Piece::TOPOLOGY { &self.topology } else { &self.properties };
+        let is_property = (Piece::ORDER..Piece::ROW_INDEX).contains(&piece);
+        let upload = if is_property { &self.properties } else { &self.topology };
         Ok(upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, SUCCESS_FILE};
 use crate::output;
 use crate::staging::Folder;
-use phantom_store::{Mode, Moves, Place};
+use phantom_store::{Error, Mode, Moves, Place};
 use phantom_tables::ParquetWriter;
 
 const SHARDS: u32 = 2;
