@@ -124,7 +124,7 @@ def test_no_node_takes_over_a_bucket_that_is_missing_or_that_none_reaches():
         assert cluster.leader() == leader, f"the lead moved for {path}"
 
     keep_loading("s3://missing/edges.csv")
-    with network.filtered(None, None, "tcp dport 5000 drop"):
+    with cut_from_s3(cluster.heads + cluster.workers):
         keep_loading("s3://graphs/edges.csv")
 
 

@@ -121,6 +121,7 @@ impl Exporter {
     }
 
     async fn write(&self, request: &ExportRequest) -> Result<()> {
+        self.delegates.check_mount(&request.to, |task| self.here(task)).await;
         if let (Some(user), Some(root)) = (&request.user, &request.root) {
             self.claim(user, root).await?;
         }

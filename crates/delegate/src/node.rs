@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Task;
 use crate::probe::{Probe, Prober};
 use crate::tasks::{
-    Abandon, Admit, Begin, Claim, CreateDestination, Discard, Finish, Locate, Prepare, Survey,
+    Abandon, Admit, Begin, Claim, CountMissing, CreateDestination, Discard, Finish, Locate, Prepare, Survey,
 };
 
 /// Asks a node to carry out a task.
@@ -33,6 +33,7 @@ pub fn serve(server: Server, workers: &Workers, export_turns: &Mounts, input_tur
     let handlers = [
         handle::<Admit>,
         handle::<Locate>,
+        handle::<CountMissing>,
         handle::<Survey>,
         handle::<Claim>,
         handle::<CreateDestination>,

@@ -1,8 +1,11 @@
 //! The steps that may be delegated. All but [`Finish`] may be repeated, also while an earlier try is still under way.
 
+use std::fs;
+use std::path::{Path, PathBuf};
+
 use phantom_publish::owners;
 use phantom_publish::staging::{Folder, Outcome, TurnId};
-use phantom_store::Error;
+use phantom_store::{Error, Moves};
 use phantom_tables::{Input, Plan};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,6 +61,29 @@ impl Task for Locate {
 
     fn run(self) -> Result<Self::Output, Error> {
         Ok(crate::roots::destination(&self.0, self.1.as_ref()))
+    }
+}
+
+/// Counts the names of a path that are not there, and one more unless the last that is there holds something.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CountMissing(pub(crate) String);
+
+impl Task for CountMissing {
+    const NAME: &str = "count_missing";
+    type Output = usize;
+
+    fn paths(&self) -> Vec<String> {
+        vec![self.0.clone()]
+    }
+
+    fn run(self) -> Result<usize, Error> {
+        let store = phantom_store::of(&self.0);
+        let mut folders = Path::new(&self.0).ancestors().enumerate();
+        let (missing, last) =
+            folders.find_map(|(missing, it)| Some((missing, store.resolve(it.to_str()?).ok()?))).unzip();
+        // Only a folder on a disk stands in for one that is not mounted.
+        let is_empty = |folder: PathBuf| fs::read_dir(folder).is_ok_and(|mut names| names.next().is_none());
+        Ok(missing.unwrap_or(0) + usize::from(store.moves() == Moves::ByRename && last.is_some_and(is_empty)))
     }
 }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use tracing::warn;
 use crate::Task;
 use crate::node::Run;
 use crate::probe::{self, Probe, Prober};
-use crate::tasks::Claim;
+use crate::tasks::{Claim, CountMissing};
 
 /// How many nodes are asked in the place of a process that has failed.
 const NODES_ASKED: usize = 3;
@@ -33,6 +33,8 @@ const NODES_ASKED: usize = 3;
 const DELEGATION: Duration = Duration::from_secs(300);
 /// Tasks that fail together share a probe that began no longer ago than this.
 const SHARED_PROBE: Duration = Duration::from_secs(1);
+/// How long an export waits to hear how much of its destination the nodes find.
+const COMPARISON: Duration = Duration::from_secs(2);
 /// How many stores the leader probes at once. Each may hold a thread.
 const PROBES: usize = 32;
 
@@ -165,6 +167,32 @@ impl Delegates {
         Ok(self.run(&claim(true), &here).await?.0)
     }
 
+    /// Leaves an export's destination to a node if the leader lacks its mount. Writing there would not fail, but go to the leader's
+    /// own disk. The sign of that is that nodes find more of the `path`.
+    pub async fn check_mount<F>(&self, path: &str, here: impl Fn(CountMissing) -> F)
+    where
+        F: Future<Output = Result<usize, Error>>,
+    {
+        // An export's first steps must not outlast the delegation.
+        self.delegated.lock().retain(|_, (_, since)| since.elapsed() < DELEGATION / 2);
+        let task = CountMissing(path.to_owned());
+        let Ok((1.., Agent::Leader)) = self.run(&task, &here).await else { return };
+        let count = |node: Agent| async {
+            let missing =
+                timeout(COMPARISON, self.try_at(&node, &task, &[], &here)).await.ok()?.ok()?.ok()?;
+            Some((missing, node))
+        };
+        let counts = join_all(Vec::from_iter(self.candidates().into_iter().skip(1).map(count))).await;
+        let mut counts = Vec::from_iter(counts.into_iter().flatten());
+        counts.sort();
+        // Most of them must agree. The leader looks again, since another export may have made the folder meanwhile.
+        if let Some((missing, node)) = counts.get(counts.len() / 2)
+            && matches!(self.run(&task, &here).await, Ok((own, Agent::Leader)) if own > *missing)
+        {
+            self.delegate(&task.paths(), node);
+        }
+    }
+
     /// The outcome of a `task` at one `agent`, or else who should begin it afresh.
     async fn try_at<T: Task, F>(
         &self,
@@ -228,7 +256,7 @@ impl Delegates {
         let stores = as_spelled(paths);
         let earlier = self.delegated.lock().insert(stores.clone(), (to.clone(), Instant::now()));
         if earlier.is_none_or(|(agent, _)| agent != *to) {
-            warn!(?stores, ?to, "a store does not answer the process that used it, so another takes over");
+            warn!(?stores, ?to, "a process is cut off from a store, so another takes over");
         }
     }
 
