@@ -128,12 +128,14 @@ impl Delegates {
             // Both are begun at once, since either may take seconds.
             let other = self.first_that_reaches(untried, &stores);
             let is_cut_off = self.is_cut_off(&agent, &stores).await;
-            // If the store itself is in trouble, it is the caller who waits for that.
-            let other = if is_cut_off || error.outage().is_none() { other.await } else { None };
+            // If the store itself is in trouble, it is the caller who waits for that. A node may just have restarted.
+            let may_do_better = is_cut_off || error.outage().is_none() || agent != Agent::Leader;
+            let other = if may_do_better { other.await } else { None };
             let Some(other) = other else { return Err(refusal.unwrap_or(error)) };
-            match is_cut_off {
-                true => self.delegate(&paths, &other),
-                false => _ = refusal.get_or_insert(error),
+            if is_cut_off {
+                self.delegate(&paths, &other);
+            } else if error.outage().is_none() {
+                refusal.get_or_insert(error);
             }
             agent = other;
         }
