@@ -79,6 +79,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The client, and a cluster on one host](clients.md)
 - [Jobs that use other jobs' results](uses.md)
 - [Exports by the nodes, and picking a few rows](export.md)
+- [One store, and who makes the calls on it](one-store.md)
 - [The Python client and deployment](python.md)
 - [Who may do what, and what TLS costs](security.md)
 - [Bounding requests and connections](limits.md)
@@ -102,7 +103,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 **Open**
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
-- [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
@@ -112,6 +112,8 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
 **Mended**
+- [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
+- [An export deleted files that a Delta table had adopted](bugs/export-breaks-delta-table.md)
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
 - [A backup of a blank or old catalogue replaced the good one](bugs/backup-of-blank-catalogue.md)
 - [`catalogue backup` and `generate` replaced files of the user's](bugs/backup-overwrites-any-file.md)

@@ -1,6 +1,6 @@
 # A leader that alone is cut off from S3 or a shared folder fails loads and exports
 
-**State:** open. It is mended for a leader that gets no answer or whose credentials are not valid, and has a standby that does better. It is also mended for a lone coordinator that is cut off from S3 for a while.
+**State:** mended. [A node now does the leader's part](../one-store.md), with or without a standby. What follows is the earlier mend, in which the leader gave way. It is in 4da87425, and was removed.
 
 **How it showed.** Beside [the same fault of a node](node-cut-from-s3-for-good.md) (P28). With a coordinator that had never reached S3, and nodes that could, a load failed after 4 s and an
 export after 16 s. One that has reached it before waits two and five minutes. The error names the endpoint, and nothing is lost.
@@ -39,7 +39,7 @@ A second attempt was on the later mends. With an endpoint that was wrong for all
 An endpoint that drops packets was not tried. The outage in the two tests of a lone coordinator had been shortened to 25 s, which would also pass a leader that gives up after 30 s. It lasts 40 s again, and both pass.
 The test of a fresh mount lets the old call end as silent, which it does if the host stalls. It still fails if a second call is answered there.
 
-**What is left.**
+**What that mend left.**
 
 - A lone coordinator that stays cut off, or has never reached S3 while the nodes cannot either. A node could survey for it, but publishing is safe only because the one process that does it proves between two steps that it still leads.
 - A leader that has an answer, but a useless one: its valid credentials are denied access, its folder is not mounted, or its file system is frozen and still answers `statfs`.

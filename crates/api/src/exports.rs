@@ -17,7 +17,7 @@ pub struct ExportRequest {
     pub key: String,
     /// Jobs on one snapshot that have ended. For one without a result, an earlier table under its name is removed.
     pub jobs: Vec<JobId>,
-    /// An absolute path that all nodes and coordinators share, or `s3://BUCKET/PREFIX`.
+    /// An absolute path that all nodes share, or `s3://BUCKET/PREFIX`.
     pub to: String,
     /// Vertex columns to add to each table.
     #[serde(default)]
