@@ -62,6 +62,11 @@ impl Client {
         }
     }
 
+    /// Has a leader that waits for machines go on without them.
+    pub async fn accept_loss(&self) -> Result<()> {
+        self.post("/v1/catalogue/accept-loss", &()).await
+    }
+
     /// The bytes of a backup of the catalogue.
     pub async fn backup(&self) -> Result<Bytes> {
         self.coordinators.get_patiently("/v1/catalogue/backup").await
@@ -254,6 +259,21 @@ impl Client {
     /// Revokes a user's token.
     pub async fn revoke_token(&self, user: &str) -> Result<()> {
         self.delete(&format!("/v1/tokens/{}", escape(user))).await
+    }
+
+    /// The grants that the caller has given or been given. The operator gets all.
+    pub async fn grants(&self) -> Result<Vec<Grant>> {
+        self.get("/v1/grants").await
+    }
+
+    /// Lets a user run jobs on some snapshots.
+    pub async fn grant(&self, grant: &Grant) -> Result<Grant> {
+        self.post("/v1/grants", grant).await
+    }
+
+    /// Ends a grant.
+    pub async fn revoke(&self, revocation: &Revocation) -> Result<()> {
+        self.post("/v1/grants/revoke", revocation).await
     }
 
     /// Learns the other coordinators' URLs before long work, in case this client was given only the leader's.

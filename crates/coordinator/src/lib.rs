@@ -7,15 +7,15 @@
 //! |---|---|
 //! | `service`, `exporter`, `rows`, `retention`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
-//! | `queries` | the state as clients see it |
+//! | `queries`, `rights` | the state as clients see it, and what each user may read of a snapshot |
 //! | `activity` | how busy the cluster has been, and each batch's timeline |
 //! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
 //! | `runs` | attempts, with one life cycle for every kind; the layouts on the nodes; each node's memory |
 //! | `work` | the loads, passes and exports that have not ended |
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
-//! | `witnesses`, `keepers` | which nodes have written down how far the catalogue has come, and which keep its latest writes |
-//! | `tables` | the catalogue's snapshots, jobs, tokens, quotas and receipts |
+//! | `history` | which writes are acknowledged, and whether the catalogue lacks one: the voters, and the nodes that keep its latest writes |
+//! | `tables` | the catalogue's snapshots, jobs, tokens, grants, quotas and receipts |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
@@ -29,15 +29,17 @@ mod effort;
 mod export_plan;
 mod exporter;
 mod fingerprint;
+mod history;
 mod ids;
 mod job_line;
-mod keepers;
 mod leader;
 mod membership;
+mod origin;
 mod placement;
 mod queries;
 mod replication;
 mod retention;
+mod rights;
 mod rows;
 mod runs;
 mod scheduler;
@@ -48,7 +50,6 @@ mod sizing;
 mod source;
 mod tables;
 mod view;
-mod witnesses;
 mod work;
 
 use std::sync::Arc;

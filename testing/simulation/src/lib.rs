@@ -26,6 +26,7 @@ mod keepers;
 mod links;
 mod loading;
 mod network;
+mod operator;
 mod oracle;
 mod resets;
 mod scenario;
@@ -34,6 +35,7 @@ mod slowness;
 mod starvation;
 mod store;
 mod tally;
+mod voters;
 mod workload;
 mod world;
 
@@ -48,7 +50,7 @@ pub use history::{
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
     tails_are_slow_to_fetch, wrong_clocks,
 };
-pub use keepers::keepers_on_bad_disks;
+pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use resets::{Resets, changes_of_leader};
@@ -63,3 +65,4 @@ pub use sickness::{
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
+pub use voters::{half_is_lost, minority_boots_first};

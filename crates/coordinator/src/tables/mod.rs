@@ -3,6 +3,7 @@
 //! Each table records a write in the [`Context`] whenever it changes, so memory and the catalogue cannot drift
 //! apart. [`records`] has the stored form of every row, and [`set_aside`] deals with rows that cannot be read.
 
+mod grants;
 mod jobs;
 mod quotas;
 mod receipts;
@@ -22,13 +23,15 @@ use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, RunId, Term};
 use phantom_storage::Object;
 
+pub use self::grants::Grants;
 pub use self::jobs::Jobs;
 pub use self::quotas::{Quotas, no_room};
 pub use self::receipts::{Receipts, Subject, Ticket};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
+    VotersRecord,
 };
-pub use self::root::{Descent, Root, has_forgotten, is_of_another_cluster, prepare_restore};
+pub use self::root::{Root, has_forgotten, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
@@ -42,6 +45,7 @@ pub struct Tables {
     pub snapshots: Snapshots,
     pub jobs: Jobs,
     pub tokens: Tokens,
+    pub grants: Grants,
     pub receipts: Receipts,
     pub set_aside: SetAside,
     /// What the catalogue's store can still take.
@@ -51,6 +55,7 @@ pub struct Tables {
 /// The rows of the tables that other parts own.
 pub struct OtherRows {
     pub nodes: Vec<NodeRecord>,
+    pub voters: Option<VotersRecord>,
     pub coordinators: BTreeMap<String, Process>,
     /// The newest first.
     pub passes: Vec<PassRecord>,
@@ -93,14 +98,17 @@ impl Tables {
         }
         let others = OtherRows {
             nodes: reader.table::<NodeRecord>().into_values().collect(),
+            voters: reader.table().into_values().next(),
             coordinators: reader.table(),
             passes: passes.into_values().rev().collect(),
         };
+        let mut grants = Grants::new(reader.table());
         let tables = Self {
             root,
             snapshots: Snapshots::new(snapshots),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
-            tokens: Tokens::new(reader.table()),
+            tokens: Tokens::new(reader.table(), &mut grants, cx),
+            grants,
             receipts: Receipts::new(reader.table(), cx),
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,

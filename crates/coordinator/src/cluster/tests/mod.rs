@@ -4,7 +4,6 @@
 mod absences;
 mod activity;
 mod answers;
-mod attestation;
 mod backfill;
 mod bounds;
 mod calls;
@@ -17,10 +16,12 @@ mod crowd;
 mod cut_off;
 mod dealing;
 mod dividing;
+mod doubt;
 mod early_jobs;
 mod errands;
 mod estimates;
 mod exports;
+mod grants;
 mod groups;
 mod hedge;
 mod helping;
@@ -36,6 +37,7 @@ mod pieces;
 mod pretended;
 mod quotas;
 mod repair;
+mod repeated_loads;
 mod runs;
 mod set_aside;
 mod setbacks;
@@ -46,6 +48,7 @@ mod tally;
 mod turns;
 mod upgrades;
 mod uses;
+mod voters;
 mod waits;
 mod widths;
 mod working;
@@ -69,7 +72,7 @@ use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
-use super::Cluster;
+use super::{Access, Cluster};
 use crate::Config;
 use crate::ids::SessionId;
 use crate::scheduler::Decision;
@@ -128,6 +131,9 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    leases: BTreeMap<usize, Duration>,
+    /// Changes what a node says of itself.
+    describe: fn(usize, &mut Process),
     /// Every task that was ordered.
     tasks: Vec<RepairTask>,
     /// What nodes say of the layouts that they build from now on.
@@ -187,6 +193,8 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            leases: BTreeMap::new(),
+            describe: |_, _| {},
             tasks: Vec::new(),
             census: census(),
             edges: 0,
@@ -321,6 +329,7 @@ impl Rig {
             key,
             graph: "g".into(),
             loaded_by: None,
+            loaded_within: None,
             jobs,
             checkpoint_every: None,
             no_sharing: false,
