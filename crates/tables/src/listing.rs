@@ -20,8 +20,9 @@ const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz
 const FOLDER_MARKER: &str = "_$folder$";
 
 /// The data files at or below each of `paths`, which may be globs. A file that several paths or links lead to is listed once.
-/// If `roots` are given, each file on a disk is bound to the one that holds it.
-pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
+/// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
+/// data get a line in `warnings`.
+pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<String>) -> Result<Vec<File>, Error> {
     let mut listing = Listing { walk: Walk::within(roots), ..Listing::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
@@ -39,6 +40,11 @@ pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Err
         }
     }
     refuse_emptied_beside(&listing.empty, &listing.files)?;
+    listing.passed_over.retain(|file| !listing.seen.contains(&identity(&file.path)));
+    warnings.extend(listing.passed_over.first().map(|first| {
+        let count = listing.passed_over.len();
+        format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
+    }));
     Ok(listing.files)
 }
 
@@ -52,6 +58,8 @@ struct Listing {
     seen: BTreeSet<PathBuf>,
     /// The data files that have no bytes.
     empty: Vec<File>,
+    /// The hidden files that are named like data.
+    passed_over: Vec<File>,
 }
 
 impl Listing {
@@ -93,6 +101,7 @@ impl Listing {
             }
         }
 
+        self.passed_over.extend(files.iter().filter(|file| is_hidden_data(file.below(path))).cloned());
         files.retain(|file| !file.below(path).split('/').any(is_hidden));
         // Consoles stand in for folders with empty objects. Only a file on a disk has a stamp.
         files.retain(|file| file.len > 0 || file.stamp.is_some() || file.below(path).is_empty());
@@ -170,4 +179,12 @@ fn refuse_emptied(file: &File) -> Result<(), Error> {
     }
     let reason = "it has no bytes, so it was cut short: a file of this format has some even without rows";
     Err(Error::at(file, format!("{reason}; write it again or remove it")))
+}
+
+/// Whether a file at this path below its table's folder is hidden only by a `_` before a name such as `b.csv`.
+fn is_hidden_data(path: &str) -> bool {
+    let mut names = path.rsplit('/');
+    let is_data =
+        |name: &str| name.split('.').skip(1).any(|part| ["csv", "tsv", "txt", "parquet"].contains(&part));
+    names.next().is_some_and(|name| name.starts_with('_') && is_data(name)) && !names.any(is_hidden)
 }

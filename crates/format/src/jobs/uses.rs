@@ -36,6 +36,9 @@ pub struct UsedResult {
     pub lane: u64,
     /// The names of its columns beside `id`.
     pub columns: Vec<String>,
+    /// The snapshot that it is of, if that is not the job's own. It is then joined by the users' ids.
+    #[serde(default)]
+    pub snapshot: Option<u64>,
 }
 
 impl Job {
@@ -45,7 +48,7 @@ impl Job {
     /// a filter then decides its verdicts on a snapshot, as it does for every other job. Lanes, families and caches
     /// can therefore all go on comparing filters by their text.
     pub fn bind(&mut self, used: Vec<UsedResult>) {
-        for filter in self.filter.iter_mut().chain(&mut self.sources_where) {
+        for filter in self.filter.iter_mut().chain(&mut self.sources_where).chain(&mut self.stop_where) {
             *filter += &last_line(&used);
         }
         self.used = used;
