@@ -40,3 +40,9 @@ The second was the plan, and was given up on these counts before it was built. E
 
 A glob is matched one folder at a time. Listing all below its fixed part and filtering would be simpler, but `s3://lake/*/edges` would list the lake. Matched files are judged
 together with the hidden names beside them, or `*.parquet` would be a way round `_temporary`.
+
+## Partitions
+
+Spark, DuckDB and Arrow let a folder's value override a file's own column. Here the file wins, since earlier builds read that column and a folder may be named after the day of a run.
+That makes pruning a guess until files have been opened, so it is checked: if a file that was kept has the column itself, the folders no longer rule anything out by it.
+A test of other columns counts as true, and as false under a `NOT`. `month=03` is the integer 3 as in Spark, unless `month=3` exists too and the two would merge.

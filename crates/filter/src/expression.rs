@@ -83,6 +83,23 @@ impl Expression {
         }
     }
 
+    /// The same condition, with `truth` in place of each test that reads other columns than `fields`, and its opposite under a `NOT`.
+    pub fn relaxed(&self, fields: &[Field], truth: bool) -> Self {
+        match self {
+            Self::Operation(operation @ (Operation::All | Operation::Any | Operation::Not), parts) => {
+                let truth = truth != matches!(operation, Operation::Not);
+                Self::Operation(
+                    operation.clone(),
+                    parts.iter().map(|part| part.relaxed(fields, truth)).collect(),
+                )
+            }
+            _ if self.columns().iter().all(|name| fields.iter().any(|field| field.name == *name)) => {
+                self.clone()
+            }
+            _ => Self::literal(Literal::Bool(truth)),
+        }
+    }
+
     /// The same expression, with NULL in place of some columns.
     pub fn with_nulls(&self, columns: &[String]) -> Self {
         match self {

@@ -75,6 +75,11 @@ impl Filter {
         self.0.asks_for_null(column)
     }
 
+    /// A filter that reads only these `fields`, and keeps every row that this one may, whatever its other columns hold.
+    pub fn implied_on(&self, fields: &[Field]) -> Self {
+        Self(self.0.relaxed(fields, true))
+    }
+
     /// Checks that every column named is among `fields`, and is compared with something of its own kind.
     pub fn check(&self, fields: &[Field]) -> Result<(), Error> {
         self.bind(fields).map(drop)

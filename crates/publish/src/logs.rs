@@ -5,10 +5,9 @@
 //! table is changed.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::path::{Path, PathBuf};
 
-use phantom_store::Error;
+use phantom_store::{Error, at_once};
 use phantom_tables::{LOG_NAMES, logged_table_among};
 
 use crate::cannot_write;
@@ -21,8 +20,7 @@ const SUMMARY: &str = "_metadata";
 /// Fails if `place`, which need not exist, is the root of a table with a log, or lies anywhere inside one.
 pub fn refuse_logged_table(place: &Place) -> Result<(), Error> {
     let roots = Vec::from_iter(folders_around(place));
-    let tables = place.for_each(&roots, |root| table_at(root));
-    let tables = tables.map_err(|error| cannot_write(&place.path, error))?;
+    let tables = at_once(place.store().calls_at_once(), &roots, |root| table_at(root))?;
     let Some((root, table)) = roots.iter().zip(tables).find_map(|(root, table)| Some((root, table?))) else {
         return Ok(());
     };
@@ -33,13 +31,15 @@ pub fn refuse_logged_table(place: &Place) -> Result<(), Error> {
     Err(Error::at(&place.path, reason))
 }
 
-fn table_at(root: &Path) -> io::Result<Option<&'static str>> {
+fn table_at(root: &Path) -> Result<Option<&'static str>, Error> {
     let root = Place::at(&root.to_string_lossy());
-    let present = root.store().narrow(&root.show(""), &[&LOG_NAMES[..], &[SUMMARY]].concat())?;
+    let failed = |error| cannot_write(&root.path, error);
+    let present =
+        root.store().narrow(&root.show(""), &[&LOG_NAMES[..], &[SUMMARY]].concat()).map_err(failed)?;
     if let Some(table) = logged_table_among(&root.path, &present)? {
         return Ok(Some(table));
     }
-    let has_summary = present.contains(&SUMMARY) && is_parquet_at(&root, SUMMARY)?;
+    let has_summary = present.contains(&SUMMARY) && is_parquet_at(&root, SUMMARY).map_err(failed)?;
     Ok(has_summary.then_some("a Parquet dataset with a `_metadata` file"))
 }
 

@@ -57,6 +57,11 @@ impl File {
         }
     }
 
+    /// The same file with what tells most other copies of it apart at once. A listing leaves that out, since it opens nothing.
+    pub fn with_ends(&self) -> Self {
+        Self { stamp: self.stamp.map(|stamp| stamp.with_ends(&self.path, self.len)), ..self.clone() }
+    }
+
     /// Opens it. This or a later read fails if it has changed.
     pub fn open(&self) -> Result<Handle, Error> {
         let ranges = crate::of(&self.path).open(self).map_err(|error| Error::at(self, error))?;
@@ -69,7 +74,7 @@ impl File {
         // Opening a file makes a network file system ask its server, where a look at the path may not.
         let metadata = disk::open_confined(self).and_then(|file| file.metadata());
         let metadata = metadata.map_err(|error| Error::at(self, error))?;
-        let here = Stamp::of(&self.path, &metadata);
+        let here = Stamp::of(&self.path, &metadata).with_ends(&self.path, metadata.len());
         if planned.is_comparable(&here) {
             return Ok(Some(planned));
         }

@@ -61,7 +61,7 @@ pub struct Stamp {
     is_local: bool,
     /// Whether its inode and its time of change are a server's, and so mean the same on every machine.
     is_shared: bool,
-    /// A checksum of its first and last bytes, if it is local and can be read.
+    /// A checksum of its first and last bytes, if it is local and they have been read.
     ends: Option<u32>,
     /// Where its footer or its first line starts and ends, which the plan was made from, and their digest.
     pub(super) basis: Option<(u64, u64, Digest)>,
@@ -84,8 +84,13 @@ impl Stamp {
             is_shared: SHARED_FILE_SYSTEMS.contains(&system)
                 || (system == FUSE && metadata.ctime_nsec() != 0),
             basis: None,
-            ends: is_local.then(|| checksum_of_ends(path, metadata.len())).flatten(),
+            ends: None,
         }
+    }
+
+    /// The same with a checksum of the ends of its file, which has this `path` and `len`.
+    pub(crate) fn with_ends(self, path: &str, len: u64) -> Self {
+        Self { ends: self.is_local.then(|| checksum_of_ends(path, len)).flatten(), ..self }
     }
 
     /// Whether a file with this `metadata` is the version that this stamp was taken from, on this machine.

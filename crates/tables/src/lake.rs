@@ -59,9 +59,9 @@ impl Logs {
             let table = match self.0.entry(blake3::hash(folder.as_bytes())) {
                 Entry::Occupied(known) => *known.get(),
                 Entry::Vacant(unknown) => {
-                    let found =
-                        store.narrow(&folder, &LOG_NAMES).and_then(|it| logged_table_among(&folder, &it));
-                    *unknown.insert(found.map_err(|error| undecided(root, error))?)
+                    let present =
+                        store.narrow(&folder, &LOG_NAMES).map_err(|error| undecided(root, error))?;
+                    *unknown.insert(logged_table_among(&folder, &present)?)
                 }
             };
             table.map_or(Ok(()), |table| Err(refusal(path, table)))?;
@@ -125,11 +125,12 @@ fn is_hive_folder(name: &str) -> bool {
 }
 
 /// The kind of table, such as "a Delta table", whose log lies directly in `root` under one of these [`names`](LOG_NAMES).
-pub fn logged_table_among(root: &str, names: &[&str]) -> io::Result<Option<&'static str>> {
+pub fn logged_table_among(root: &str, names: &[&str]) -> Result<Option<&'static str>, Error> {
     const MOST_NAMES: usize = 1000;
     for &name in names.iter().filter(|name| LOG_NAMES.contains(name)) {
         let folder = format!("{}/{name}", root.trim_end_matches('/'));
-        let inside = unless_unreadable(phantom_store::of(&folder).names(&folder, "", MOST_NAMES))?;
+        let inside = unless_unreadable(phantom_store::of(&folder).names(&folder, "", MOST_NAMES));
+        let inside = inside.map_err(|error| undecided(Path::new(&folder), error))?;
         let holds = |table| inside.iter().any(|name| table_marked_by(name) == Some(table)).then_some(table);
         let table = match name {
             "metadata" => holds(ICEBERG),
@@ -169,6 +170,6 @@ fn unless_unreadable<T: Default>(found: io::Result<T>) -> io::Result<T> {
 fn undecided(folder: &Path, error: io::Error) -> Error {
     Error::at(
         folder.display(),
-        Cause::from(error).after("cannot tell whether this belongs to the input's table"),
+        Cause::from(error).after("cannot tell whether this belongs to a larger table"),
     )
 }

@@ -22,6 +22,7 @@ mod notes;
 mod original;
 mod packed;
 mod parquet;
+mod partitions;
 mod plan;
 mod split;
 mod survey;

@@ -22,7 +22,11 @@ const FOLDER_MARKER: &str = "_$folder$";
 /// The data files at or below each of `paths`, which may be globs. A file that several paths or links lead to is listed once.
 /// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
 /// data get a line in `warnings`.
-pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<String>) -> Result<Vec<File>, Error> {
+pub fn list(
+    paths: &[String],
+    roots: Option<&[String]>,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<File>, Error> {
     let mut listing = Listing { walk: Walk::within(roots), ..Listing::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();

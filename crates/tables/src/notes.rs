@@ -61,7 +61,7 @@ mod tests {
             fs::rename(draft, &path).unwrap();
         };
         put("1,2", 100);
-        let mut planned = File::on_disk(path.to_str().unwrap(), &fs::metadata(&path).unwrap());
+        let mut planned = File::on_disk(path.to_str().unwrap(), &fs::metadata(&path).unwrap()).with_ends();
         planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(-60));
         let read = |notes: &Notes| notes.pin(&planned)?.head(3);
 
@@ -77,7 +77,8 @@ mod tests {
     fn planned_elsewhere(text: &str, delay: i64) -> (tempfile::NamedTempFile, File) {
         let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
         fs::write(&file, text).unwrap();
-        let mut planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap());
+        let mut planned =
+            File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap()).with_ends();
         planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(delay));
         (file, planned)
     }
@@ -111,7 +112,7 @@ mod tests {
     fn another_machine_refuses_a_copy_that_differs_in_what_the_plan_was_made_from() {
         let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
         fs::write(&file, with_middle("3,4")).unwrap();
-        let planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap());
+        let planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap()).with_ends();
         let mut planned = planned.based_on(0..50_000).unwrap();
         planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(60));
         assert!(Notes::default().pin(&planned).is_ok());
@@ -122,7 +123,8 @@ mod tests {
     #[test]
     fn another_machine_reads_its_own_copy_of_any_age_if_it_was_there_before_the_plan() {
         let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
-        let mut planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap());
+        let mut planned =
+            File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap()).with_ends();
         planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(60));
         planned.version = "100.0".to_owned();
         assert!(Notes::default().pin(&planned).unwrap().open().is_ok());

@@ -7,6 +7,7 @@ use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::csv::sample::{Sample, wider};
 use crate::edge_columns::{self, EdgeRows};
+use crate::partitions::Partitions;
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::surveys::{MOST_COLUMN_BYTES, survey_table};
@@ -44,22 +45,28 @@ impl Input {
         let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
         let edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
+        let edge_folders = Partitions::of(&self.edges, &edge_files, &self.types)?;
+        let vertex_folders = Partitions::of(&self.vertices, &vertex_files, &self.types)?;
         let survey_both = |has_no_headers| {
             let Self { missing_header, ref text, undirected, .. } = *self;
             let reading =
                 |ids| Reading { ids, missing_header, text, marks, has_no_headers, is_undirected: undirected };
             let mut room = MOST_COLUMN_BYTES;
             let is_filtered = |name: &str| filtered.contains(&name);
-            let edges = survey_table(&edge_files, &reading(&ends), is_filtered, &needed, &mut room)?;
-            Ok::<_, Error>((edges, survey_table(&vertex_files, &reading(&id), |_| true, &[], &mut room)?))
+            let (edges, is_pruned) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
+                room = MOST_COLUMN_BYTES;
+                survey_table(files, &reading(&ends), is_filtered, &needed, &mut room)
+            })?;
+            let survey = |files: &[File]| survey_table(files, &reading(&id), |_| true, &[], &mut room);
+            Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, is_pruned))
         };
-        let (mut edges, mut vertices) = survey_both(false)?;
+        let (mut edges, mut vertices, mut is_pruned) = survey_both(false)?;
         let lacks_header =
             |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
         if self.text.header == Some(false) && !edges.iter().chain(&vertices).any(lacks_header) {
             // The flag is for no other file, so it is for those whose first lines name the ids.
             drop((edges, vertices));
-            (edges, vertices) = survey_both(true)?;
+            (edges, vertices, is_pruned) = survey_both(true)?;
         }
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
@@ -120,12 +127,13 @@ impl Input {
                 chosen,
                 nulls: self.text.nulls.clone(),
                 doubts_points,
+                partitions: if ids == 1 { vertex_folders.keys() } else { edge_folders.keys() },
                 edge_rows: EdgeRows::default(),
             }
         };
         let rows = total(&edges, |survey| survey.rows);
         let checks = Checks {
-            keeps_an_edge: self.edge_filter.is_some() && rows > 0 && !self.allow_empty,
+            keeps_an_edge: self.edge_filter.is_some() && (rows > 0 || is_pruned) && !self.allow_empty,
             shares_an_id: !vertices.is_empty() && !self.allow_unmatched,
         };
         let edge_rows = EdgeRows { columns: kept.len(), is_undirected: self.undirected };

@@ -9,6 +9,7 @@ use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
 use crate::edge_columns::EdgeRows;
+use crate::partitions::Filled;
 use crate::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
 use phantom_filter::{Filter, Predicate};
 use phantom_store::file::File;
@@ -47,11 +48,16 @@ pub(crate) struct Table {
     pub nulls: Vec<String>,
     /// Whether ids are strings of which some are integers, so that `2.0` may be meant as `2`.
     pub doubts_points: bool,
+    /// The columns that a file which lacks them takes from the names of its folders.
+    pub partitions: BTreeSet<String>,
 }
 
 /// Rows of one file, as one column for each of a [`Table`]'s fields.
 pub(crate) trait Batches: Send {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error>;
+
+    /// Whether the file has the field with this number.
+    fn has(&self, field: usize) -> bool;
 }
 
 impl Split {
@@ -117,6 +123,7 @@ impl Split {
             Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect)?),
         };
+        let batches = Filled::wrap(batches, &self.file.path, &self.table.fields, &self.table.partitions)?;
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
         Ok((batches, self.table.filter.as_deref().map(bind).transpose().map_err(bad_filter)?))
     }
@@ -144,6 +151,7 @@ impl Table {
             nulls: nulls.clone(),
             doubts_points: *doubts_points,
             edge_rows: self.edge_rows,
+            partitions: self.partitions.clone(),
         }
     }
 

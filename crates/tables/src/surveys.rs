@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight, found};
-use crate::{Error, csv, parquet};
+use crate::{Error, csv, parquet, partitions};
 use phantom_store::at_once;
 use phantom_store::file::File;
 
@@ -35,6 +35,7 @@ pub fn survey_table(
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
     let survey = |file: &File, weight: &Weight| {
+        let file = &file.with_ends();
         if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
             parquet::survey(file, weight).map(Some)
         } else {
@@ -81,7 +82,8 @@ pub fn survey_table(
         }
     }
     // A column that no file has is a mistake in the filter, and is reported as one.
-    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some()) {
+    let is_in_a_folder = |name| files.iter().any(|file| partitions::text_of(&file.path, name).is_some());
+    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some() || is_in_a_folder(name)) {
         Some((file, name)) => Err(Error::at(
             file,
             format!(
@@ -101,7 +103,9 @@ fn check_needed<'a, 'n>(
     lacking: &mut Option<(String, &'n str)>,
 ) {
     if lacking.is_none() && survey.rows > 0 {
-        let name = needed.iter().find(|&needed| !names.clone().any(|name| name == needed));
+        let is_in_folder = |name| partitions::text_of(&survey.file.path, name).is_some();
+        let name =
+            needed.iter().find(|&needed| !names.clone().any(|name| name == needed) && !is_in_folder(needed));
         *lacking = name.map(|&name| (survey.file.path.clone(), name));
     }
 }

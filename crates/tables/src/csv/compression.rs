@@ -50,7 +50,7 @@ impl Compression {
                 Ok(Some(Self::Zstd))
             }
             _ => match FOREIGN.iter().find(|(start, _)| head.starts_with(start)) {
-                Some((_, reason)) => Err(Error::at(file, reason)),
+                Some((_, reason)) => Err(Error::at(file, *reason)),
                 None => Ok(None),
             },
         }

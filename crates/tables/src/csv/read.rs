@@ -256,6 +256,10 @@ impl Reader {
 }
 
 impl Batches for Reader {
+    fn has(&self, field: usize) -> bool {
+        self.positions[field].is_some()
+    }
+
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         with_room(self.table.fields.len() * COLUMN_BYTES, || self.read_batch())
     }

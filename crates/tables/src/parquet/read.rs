@@ -191,6 +191,10 @@ impl Reader {
 }
 
 impl Batches for Reader {
+    fn has(&self, field: usize) -> bool {
+        self.positions[field].is_some()
+    }
+
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         while self.rows_left == 0 {
             let Some(group) = self.groups.next() else { return Ok(None) };

@@ -8,6 +8,7 @@ mod globs;
 mod guesses;
 mod parquet;
 mod parquet_types;
+mod partitions;
 mod samples;
 mod versions;
 mod writers;

@@ -1,0 +1,94 @@
+//! Folders such as `day=1` give columns, and a filter on those rules files out unopened.
+
+use phantom_format::columns::Kind;
+use phantom_tables::Input;
+
+use crate::{Files, assert_refused, rows};
+
+/// No reader takes this, so a load that opens it fails.
+const TORN: &[u8] = b"PAR1 torn";
+
+fn filtered(files: &Files, filter: &str) -> Input {
+    Input { edge_filter: Some(filter.into()), ..files.input() }
+}
+
+#[test]
+fn folders_give_integers_else_dates_else_text() {
+    let files = Files::new(&[
+        ("e", b"src,dst\n1,2"),
+        ("v/month=03/day=2026-03-01/zip=007/to%2Fwn=a%20b/a.csv", b"id\n1"),
+        ("v/month=-1/day=__HIVE_DEFAULT_PARTITION__/zip=7/more/a.csv", b"id\n2"),
+    ]);
+    let kinds =
+        |input: &Input| Vec::from_iter(input.plan().unwrap().fields.into_iter().map(|it| (it.name, it.kind)));
+    let expected = [("month", Kind::Int), ("day", Kind::Date), ("zip", Kind::Text), ("to/wn", Kind::Text)];
+    assert_eq!(kinds(&files.input()), expected.map(|(name, kind)| (name.to_owned(), kind)));
+    assert_eq!(rows(&files.input()).unwrap(), ["1 2", "2 -1 NULL '7' NULL", "1 3 20513 '007' 'a b'"]);
+
+    let typed = |name: &str, kind| Input { types: [(name.into(), kind)].into(), ..files.input() };
+    assert_eq!(rows(&typed("month", Kind::Text)).unwrap()[2], "1 '03' 20513 '007' 'a b'");
+    assert_refused(&typed("to/wn", Kind::Int), "its folder gives `to/wn` the value \"a b\"");
+}
+
+#[test]
+fn a_partition_that_is_named_keeps_its_column_and_other_folders_above_give_none() {
+    let files = Files::new(&[("run=7/t/day=1/hour=2/a.csv", b"src,dst\n1,2")]);
+    for path in ["t", "t/day=1", "t/day=1/hour=2/", "t/day=1/hour=2/a.csv", "t/day=*", "t/*/*/*.csv"] {
+        let kept = |columns: &[&str]| Input {
+            edges: vec![files.path(&format!("run=7/{path}"))],
+            edge_columns: columns.iter().map(|&name| name.into()).collect(),
+            ..Input::default()
+        };
+        assert_eq!(rows(&kept(&["day", "hour"])).unwrap(), ["1 2 1 2"], "{path}");
+        assert_refused(&kept(&["run"]), "`run`");
+    }
+}
+
+#[test]
+fn a_file_that_the_filter_rules_out_is_not_opened() {
+    let files = Files::new(&[
+        ("e/day=2026-02-28/a.parquet", TORN),
+        ("e/day=2026-03-01/a.csv", b"src,dst,amount\n1,0,5\n2,0,50"),
+        ("e/day=2026-03-02/a.csv", b"src,dst,amount\n3,0,50"),
+        ("e/day=__HIVE_DEFAULT_PARTITION__/a.parquet", TORN),
+    ]);
+    for (filter, expected) in [
+        ("day >= '2026-03-01'", &["1 0", "2 0", "3 0"][..]),
+        ("amount > 9 AND day >= DATE '2026-03-01'", &["2 0", "3 0"]),
+        ("day = '2026-03-02' OR (day = '2026-03-01' AND amount < 9)", &["1 0", "3 0"]),
+        ("NOT (day < '2026-03-01' OR amount > 9)", &["1 0"]),
+    ] {
+        assert_eq!(rows(&filtered(&files, filter)).unwrap(), expected, "{filter}");
+    }
+    for may_keep_a_row in
+        ["day >= '2026-03-01' OR amount > 9", "NOT (day < '2026-03-01' AND amount > 9)", "day IS NULL"]
+    {
+        assert_refused(&filtered(&files, may_keep_a_row), "Parquet");
+    }
+}
+
+#[test]
+fn a_filter_that_rules_out_every_file_must_still_keep_an_edge() {
+    let files = Files::new(&[("e/day=1/a.csv", b"src,dst\n"), ("e/day=2/a.csv", b"src,dst\n1,2")]);
+    let input = filtered(&files, "day = 3");
+    assert!(rows(&input).unwrap().is_empty() && input.plan().unwrap().checks.keeps_an_edge);
+}
+
+#[test]
+fn a_column_of_the_file_itself_goes_before_its_folders() {
+    let files = Files::new(&[
+        ("e/day=1/a.csv", b"src,dst,day\n1,0,2\n2,0,"),
+        ("e/day=2/a.csv", b"src,dst,day\n3,0,1\n4,0,2"),
+        ("e/day=2/b.csv", b"src,dst\n5,0"),
+    ]);
+    assert_eq!(rows(&filtered(&files, "day = 2")).unwrap(), ["1 0", "4 0", "5 0"]);
+    assert_eq!(rows(&filtered(&files, "day IS NULL")).unwrap(), ["2 0"]);
+}
+
+#[test]
+fn a_file_outside_the_partitions_is_not_dropped_in_silence() {
+    let files = Files::new(&[("e/day=1/a.csv", b"src,dst\n1,0"), ("e/b.csv", b"src,dst\n2,0")]);
+    for filter in ["day = 1", "day = 2"] {
+        assert_refused(&filtered(&files, filter), "b.csv: it has no column `day`");
+    }
+}
