@@ -15,7 +15,7 @@ import phantom
 
 @pytest.fixture(scope="module")
 def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
-    """A client of a server with the bucket `lake`. No process looks for credentials anywhere but on this machine."""
+    """A client of a server with the bucket `lake`. No credentials are sought off this machine."""
     server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
     server.start()
     nowhere = tmp_path_factory.mktemp("aws") / "missing"
@@ -139,7 +139,9 @@ def test_a_glob_matches_objects_and_prefixes(s3: Any, cluster: phantom.Cluster) 
     for number, key in enumerate(["jan/a.csv", "jan/b.csv", "feb/a.csv", "feb/deep/a.csv", "top.csv"]):
         s3.put_object(Bucket="lake", Key=f"t/{key}", Body=f"src,dst\n{number},9\n".encode())
     s3.put_object(Bucket="lake", Key="t/jan/", Body=b"")
-    for number, (glob, edges) in enumerate([("*.csv", 1), ("*/a.csv", 2), ("f*", 2), ("**/a.csv", 3), ("*", 5)]):
+    for number, (glob, edges) in enumerate(
+        [("*.csv", 1), ("*/a.csv", 2), ("f*", 2), ("**/a.csv", 3), ("*", 5)]
+    ):
         assert cluster.load(f"glob{number}", f"s3://lake/t/{glob}").edges == edges, glob
     with pytest.raises(phantom.InvalidInput, match="matches nothing"):
         cluster.load("none", "s3://lake/t/*.parquet")

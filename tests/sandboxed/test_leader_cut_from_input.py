@@ -187,9 +187,15 @@ def test_a_user_has_a_night_although_the_only_coordinator_cannot_reach_s3() -> N
     until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
     assert_a_user_has_a_night(cluster, "s3://graphs/e*.csv", "s3://graphs/out/ann")
     s3 = boto3.client("s3", endpoint_url="http://127.0.0.1:5000")
-    owner, marker, *parts = (it["Key"] for it in s3.list_objects_v2(Bucket="graphs", Prefix="out/")["Contents"])
-    assert (owner, marker) == ("out/ann/.owner-ann", "out/ann/a/_SUCCESS"), "something is missing or left over"
-    tables = [pq.read_table(io.BytesIO(s3.get_object(Bucket="graphs", Key=key)["Body"].read())) for key in parts]
+    owner, marker, *parts = (
+        it["Key"] for it in s3.list_objects_v2(Bucket="graphs", Prefix="out/")["Contents"]
+    )
+    assert (owner, marker) == ("out/ann/.owner-ann", "out/ann/a/_SUCCESS"), (
+        "something is missing or left over"
+    )
+    tables = [
+        pq.read_table(io.BytesIO(s3.get_object(Bucket="graphs", Key=key)["Body"].read())) for key in parts
+    ]
     assert sum(len(table["rank"]) for table in tables) == 2, "rows are missing or doubled"
 
 
@@ -215,7 +221,9 @@ def assert_a_night_beside_a_mount(mount: str, descriptors: Sequence[int] = ()) -
 def test_a_user_has_a_night_although_the_shared_folder_hangs_on_the_only_coordinator() -> None:
     require(os.path.exists("/dev/fuse"), "there is no FUSE")
     server = os.open("/dev/fuse", os.O_RDWR)
-    assert_a_night_beside_a_mount(f"-t fuse -o fd={server},rootmode=40000,user_id=0,group_id=0 dead", [server])
+    assert_a_night_beside_a_mount(
+        f"-t fuse -o fd={server},rootmode=40000,user_id=0,group_id=0 dead", [server]
+    )
 
 
 @pytest.mark.slow

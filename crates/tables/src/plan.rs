@@ -55,9 +55,9 @@ impl Input {
             let is_filtered = |name: &str| filtered.contains(&name);
             let (edges, is_pruned) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
                 room = MOST_COLUMN_BYTES;
-                survey_table(files, &reading(&ends), is_filtered, &needed, &mut room)
+                survey_table(files, &reading(&ends), is_filtered, (&needed, &edge_folders.keys()), &mut room)
             })?;
-            let survey = |files: &[File]| survey_table(files, &reading(&id), |_| true, &[], &mut room);
+            let survey = |files: &[File]| survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room);
             Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, is_pruned))
         };
         let (mut edges, mut vertices, mut is_pruned) = survey_both(false)?;

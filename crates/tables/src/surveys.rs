@@ -24,12 +24,13 @@ pub const MOST_COLUMN_BYTES: usize = 40 << 20;
 const STRING_BYTES: usize = size_of::<String>() + 16;
 
 /// Surveys the files that have anything in them. `is_read` says whether a column other than the ids is wanted, and a
-/// file with rows must have those that are `needed`. What their columns take is subtracted from `room`.
+/// file with rows must have those that are `needed`, unless its folder gives them. Some of the table's folders give
+/// those `in_folders`. What their columns take is subtracted from `room`.
 pub fn survey_table(
     files: &[File],
     reading: &Reading,
     is_read: impl Fn(&str) -> bool,
-    needed: &[&str],
+    (needed, in_folders): (&[&str], &BTreeSet<String>),
     room: &mut usize,
 ) -> Result<Vec<Survey>, Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
@@ -82,8 +83,7 @@ pub fn survey_table(
         }
     }
     // A column that no file has is a mistake in the filter, and is reported as one.
-    let is_in_a_folder = |name| files.iter().any(|file| partitions::text_of(&file.path, name).is_some());
-    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some() || is_in_a_folder(name)) {
+    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some() || in_folders.contains(*name)) {
         Some((file, name)) => Err(Error::at(
             file,
             format!(

@@ -1,0 +1,111 @@
+"""A night against SeaweedFS, a real S3 server that checks signatures and rights. conda-forge has it."""
+
+import io
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import boto3
+import botocore.exceptions
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from .rigs import SCRATCH, Cluster, until
+
+RIGHTS = {"admin": ["Admin", "Read", "Write", "List"], "reader": ["Read"]}
+
+
+def use_profile(name: str) -> None:
+    """Leaves later processes nothing but files to find their keys and their endpoint in."""
+    for variable in [it for it in os.environ if it.startswith("AWS_")]:
+        del os.environ[variable]
+    settings = "region = us-east-1\nendpoint_url = http://127.0.0.1:8333\n"
+    keys = f"aws_access_key_id = {name}\naws_secret_access_key = {name}-secret\n"
+    (SCRATCH / name).write_text(f"[profile {name}]\n{settings}{keys}")
+    os.environ.update(AWS_PROFILE=name, AWS_CONFIG_FILE=str(SCRATCH / name))
+    os.environ.update(AWS_SHARED_CREDENTIALS_FILE=os.devnull, AWS_METADATA_ENDPOINT="http://127.0.0.1:1")
+
+
+class Lake:
+    """The bucket `lake` on a fresh server."""
+
+    def __init__(self) -> None:
+        identities = [
+            {
+                "name": name,
+                "actions": actions,
+                "credentials": [{"accessKey": name, "secretKey": f"{name}-secret"}],
+            }
+            for name, actions in RIGHTS.items()
+        ]
+        folder: Path = SCRATCH / "weed"
+        folder.mkdir()
+        (folder / "s3.json").write_text(json.dumps({"identities": identities}))
+        flags = "-ip=127.0.0.1 -master.volumeSizeLimitMB=64 -volume.max=32 -volume.minFreeSpace=0 -s3"
+        sockets = "-filer.localSocket=filer.sock -s3.localSocket=s3.sock"
+        command = f"weed server -dir=. {flags} {sockets} -s3.config=s3.json"
+        subprocess.Popen(command.split(), cwd=folder, stderr=(folder / "log").open("w"))
+        use_profile("admin")
+        self.s3 = boto3.Session().client("s3")
+        until("the server", self.create)
+
+    def create(self) -> bool:
+        try:
+            self.s3.create_bucket(Bucket="lake")
+        except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
+            return False
+        return True
+
+    def put(self, key: str, body: bytes) -> None:
+        self.s3.put_object(Bucket="lake", Key=key, Body=body)
+
+    def table(self, folder: str) -> pa.Table:
+        """The rows of a folder that holds one whole table and nothing else."""
+        listing = self.s3.list_objects_v2(Bucket="lake", Prefix=f"{folder}/")
+        marker, *parts = sorted(it["Key"] for it in listing["Contents"])
+        assert marker == f"{folder}/_SUCCESS", f"{marker} is left over, or the marker is missing"
+        bodies = [self.s3.get_object(Bucket="lake", Key=key)["Body"].read() for key in parts]
+        return pa.concat_tables(pq.read_table(io.BytesIO(body)) for body in bodies)
+
+
+@pytest.mark.slow
+@pytest.mark.needs("weed")
+def test_partitions_are_loaded_and_results_replace_each_other() -> None:
+    lake = Lake()
+    for day in (1, 2, 3):
+        lake.put(f"payments/day=2026-03-0{day}/a.csv", f"src,dst\n{day},{day + 1}\n".encode())
+    cluster = Cluster(2)
+    window = ["--edges", "s3://lake/pay*/day=2026-*", "--edge-where", "day >= '2026-03-02'"]
+    for _ in range(2):
+        assert cluster.json("load", "g", *window)["edges"] == 2, "the window has other edges"
+    for job, (algorithm, column) in enumerate([("cc", "component"), ("pagerank", "rank")], 1):
+        cluster.run("submit", "g", cluster.batch({"name": "a", "algorithm": algorithm}), "--wait")
+        for command in [
+            ("export", job, "--to", "s3://lake/out"),
+            ("result", job, "--out", "s3://lake/out/a"),
+        ] * 2:
+            cluster.run(*command)
+            table = lake.table("out/a")
+            assert sorted(table["id"].to_pylist()) == [2, 3, 4], (
+                f"rows are missing or doubled after {command}"
+            )
+            assert column in table.column_names, f"the earlier table is there after {command}"
+
+    lake.put("out/_delta_log/0.json", b"{}")
+    refused = cluster.attempt("export", 1, "--to", "s3://lake/out")
+    assert "Delta table" in refused.stderr and "rank" in lake.table("out/a").column_names, (
+        "the table was changed"
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.needs("weed")
+def test_a_reader_who_may_not_list_loads_one_object_and_is_told_what_else_is_denied() -> None:
+    Lake().put("in/edges.csv", b"src,dst\n1,2\n")
+    use_profile("reader")
+    cluster = Cluster(2)
+    assert cluster.json("load", "g", "--edges", "s3://lake/in/edges.csv")["edges"] == 1, "the edge is missing"
+    refused = cluster.attempt("load", "h", "--edges", "s3://lake/in/")
+    assert "denied access" in refused.stderr, f"the cause is not named: {refused.stderr}"
