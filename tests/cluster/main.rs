@@ -24,6 +24,7 @@ mod large_values;
 mod lifted;
 mod memory;
 mod privacy;
+mod racks;
 mod repeated_loads;
 mod repeats;
 mod rows;

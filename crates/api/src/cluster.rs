@@ -3,6 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::BatchId;
+
+/// How many batches [`Losses`] lists.
+pub const MAX_BATCHES_IN_LOSSES: usize = 100;
+
 /// The cluster as its leading coordinator sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -10,8 +15,12 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Every coordinator that has ever stood for leader.
     pub coordinators: Vec<CoordinatorStatus>,
-    /// How many shards and parts of outputs have fewer than two copies on machines that are up.
+    /// How many shards and parts of outputs have fewer than two copies on machines that are up, or have both in one
+    /// rack while two racks are up.
     pub under_replicated: u64,
+    /// The racks that hold both copies of something, which would be lost with them.
+    #[serde(default)]
+    pub racks_with_both_copies: Vec<String>,
     /// Rises with every new leader, and whenever a node that has been given work fails.
     pub epoch: u64,
     /// Names this leader's term, and no other of any cluster.
@@ -116,4 +125,27 @@ pub struct CoordinatorStatus {
     pub state: ProcessState,
     /// Whether it leads.
     pub leader: bool,
+}
+
+/// Some of the nodes that are down.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Absentees {
+    /// Their names, or those of their machines or racks. An empty list means all that are down.
+    pub names: Vec<String>,
+}
+
+/// What is missing, and cannot return once some nodes are given up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Losses {
+    /// Those nodes.
+    pub nodes: Vec<String>,
+    /// The snapshots that must then be loaded again.
+    pub snapshots: Vec<String>,
+    /// How many jobs that are done lose their results.
+    pub results: u64,
+    /// How many jobs that have not ended fail.
+    pub jobs: u64,
+    /// The batches of those jobs and results, the newest first, up to 100 of them.
+    pub batches: Vec<BatchId>,
 }

@@ -57,7 +57,9 @@ impl Input {
                 room = MOST_COLUMN_BYTES;
                 survey_table(files, &reading(&ends), is_filtered, (&needed, &edge_folders.keys()), &mut room)
             })?;
-            let survey = |files: &[File]| survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room);
+            let survey = |files: &[File]| {
+                survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room)
+            };
             Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, is_pruned))
         };
         let (mut edges, mut vertices, mut is_pruned) = survey_both(false)?;
