@@ -45,7 +45,7 @@ class Lake:
         (folder / "s3.json").write_text(json.dumps({"identities": identities}))
         flags = "-ip=127.0.0.1 -master.volumeSizeLimitMB=64 -volume.max=32 -volume.minFreeSpace=0 -s3"
         sockets = "-filer.localSocket=filer.sock -s3.localSocket=s3.sock"
-        command = f"weed server -dir=. {flags} {sockets} -s3.config=s3.json"
+        command = f"weed server -dir=. -master.peers=none {flags} {sockets} -s3.config=s3.json"
         subprocess.Popen(command.split(), cwd=folder, stderr=(folder / "log").open("w"))
         use_profile("admin")
         self.s3 = boto3.Session().client("s3")
@@ -72,8 +72,14 @@ class Lake:
 
 @pytest.mark.slow
 @pytest.mark.needs("weed")
-def test_partitions_are_loaded_and_results_replace_each_other() -> None:
+def test_a_night_on_a_real_server() -> None:
+    # Two servers at once would share their sockets in /tmp.
     lake = Lake()
+    check_partitions_and_results(lake)
+    check_a_reader_who_may_not_list(lake)
+
+
+def check_partitions_and_results(lake: Lake) -> None:
     for day in (1, 2, 3):
         lake.put(f"payments/day=2026-03-0{day}/a.csv", f"src,dst\n{day},{day + 1}\n".encode())
     cluster = Cluster(2)
@@ -100,10 +106,8 @@ def test_partitions_are_loaded_and_results_replace_each_other() -> None:
     )
 
 
-@pytest.mark.slow
-@pytest.mark.needs("weed")
-def test_a_reader_who_may_not_list_loads_one_object_and_is_told_what_else_is_denied() -> None:
-    Lake().put("in/edges.csv", b"src,dst\n1,2\n")
+def check_a_reader_who_may_not_list(lake: Lake) -> None:
+    lake.put("in/edges.csv", b"src,dst\n1,2\n")
     use_profile("reader")
     cluster = Cluster(2)
     assert cluster.json("load", "g", "--edges", "s3://lake/in/edges.csv")["edges"] == 1, "the edge is missing"
