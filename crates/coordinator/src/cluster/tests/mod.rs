@@ -33,6 +33,7 @@ mod leeway;
 mod losses;
 mod moves;
 mod narrowing;
+mod nights;
 mod outages;
 mod pieces;
 mod precautions;
