@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight, found};
-use crate::{Error, csv, parquet};
+use crate::{Error, csv, parquet, partitions};
+use phantom_store::at_once;
 use phantom_store::file::File;
 
 /// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
@@ -23,17 +24,19 @@ pub const MOST_COLUMN_BYTES: usize = 40 << 20;
 const STRING_BYTES: usize = size_of::<String>() + 16;
 
 /// Surveys the files that have anything in them. `is_read` says whether a column other than the ids is wanted, and a
-/// file with rows must have those that are `needed`. What their columns take is subtracted from `room`.
+/// file with rows must have those that are `needed`, unless its folder gives them. Some of the table's folders give
+/// those `in_folders`. What their columns take is subtracted from `room`.
 pub fn survey_table(
     files: &[File],
     reading: &Reading,
     is_read: impl Fn(&str) -> bool,
-    needed: &[&str],
+    (needed, in_folders): (&[&str], &BTreeSet<String>),
     room: &mut usize,
 ) -> Result<Vec<Survey>, Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
     let survey = |file: &File, weight: &Weight| {
+        let file = &file.with_ends();
         if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
             parquet::survey(file, weight).map(Some)
         } else {
@@ -47,10 +50,7 @@ pub fn survey_table(
     let mut folded = Folded::default();
     let mut lacking = None;
     for files in files.chunks(SURVEY_THREADS) {
-        let outcomes = std::thread::scope(|scope| {
-            let threads = Vec::from_iter(files.iter().map(|file| scope.spawn(|| survey_if_light(file))));
-            Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect("a survey does not panic")))
-        });
+        let outcomes = at_once(SURVEY_THREADS, files, |file| Ok::<_, Error>(survey_if_light(file)))?;
         for (file, outcome) in files.iter().zip(outcomes) {
             let Some(survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
             if survey.format == Format::Parquet {
@@ -83,7 +83,7 @@ pub fn survey_table(
         }
     }
     // A column that no file has is a mistake in the filter, and is reported as one.
-    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some()) {
+    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some() || in_folders.contains(*name)) {
         Some((file, name)) => Err(Error::at(
             file,
             format!(
@@ -103,7 +103,9 @@ fn check_needed<'a, 'n>(
     lacking: &mut Option<(String, &'n str)>,
 ) {
     if lacking.is_none() && survey.rows > 0 {
-        let name = needed.iter().find(|&needed| !names.clone().any(|name| name == needed));
+        let is_in_folder = |name| partitions::text_of(&survey.file.path, name).is_some();
+        let name =
+            needed.iter().find(|&needed| !names.clone().any(|name| name == needed) && !is_in_folder(needed));
         *lacking = name.map(|&name| (survey.file.path.clone(), name));
     }
 }
