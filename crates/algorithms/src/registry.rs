@@ -12,6 +12,7 @@ const STANDARD: &[Entry] = &[
     Entry::of::<crate::pagerank::PageRank>("pagerank"),
     Entry::of::<crate::betweenness::Betweenness>("betweenness"),
     Entry::of::<Alone<crate::communities::Communities>>("communities"),
+    Entry::of::<Alone<crate::leiden::Leiden>>("leiden"),
     Entry::of::<Alone<crate::scc::StrongComponents>>("scc"),
     Entry::of::<Alone<crate::degree::Degrees>>("degree"),
     Entry::of::<Alone<crate::triangles::Triangles>>("triangles"),

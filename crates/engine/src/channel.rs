@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::merge::{Merge, merge_bytes};
 
-struct Silence;
+pub(crate) struct Silence;
 
 impl Traffic for Silence {
     type Scratch = ();

@@ -1,0 +1,172 @@
+//! Communities of high modularity, by the Leiden method (Traag, Waltman and van Eck, 2019).
+//!
+//! An iteration starts from the communities that the last one found. On each level it [moves](moves::improve) blocks between
+//! communities, [refines](moves::refine) each community into connected parts, and contracts those to the blocks of the next
+//! level. When no two blocks merge, they are the communities, so every community is connected.
+//!
+//! Weights are whole numbers, and every order and tie is drawn from keys and the seed. The answer is therefore the same on
+//! any layout, and after any resume.
+
+mod moves;
+
+use bytemuck::{Pod, Zeroable};
+use phantom_engine::{
+    Block, Coarsening, Direction, Graph, Key, Level, Merge, Min, Multilevel, Output, Result, Sum,
+};
+use serde::Deserialize;
+
+use self::moves::{Draw, Objective};
+use crate::algorithm::Algorithm;
+use crate::edge_column::EdgeColumn;
+
+/// A search ends after this many iterations, or at one that raises modularity by less than [`LEAST_GAIN`].
+const MOST_ITERATIONS: u64 = 64;
+const LEAST_GAIN: f64 = 1e-4;
+
+/// Luck matters more in a small graph, so that is searched again from the start: as often as this many ends of edges allow, up
+/// to [`MOST_SEARCHES`].
+const SEARCHED_ENDS: u64 = 1 << 17;
+const MOST_SEARCHES: u64 = 8;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Leiden {
+    resolution: Option<f64>,
+    seed: Option<u64>,
+    #[serde(rename = "weight")]
+    _weight: Option<EdgeColumn>,
+}
+
+/// How far the job has come.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Progress {
+    searches: u64,
+    /// Of the present search.
+    iterations: u64,
+    /// The modularity after its last iteration, and the highest of any.
+    latest: f64,
+    highest: f64,
+}
+
+impl Algorithm for Leiden {
+    fn columns(&self) -> &'static [&'static str] {
+        &["community"]
+    }
+
+    async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        let vertices = graph.vertices();
+        let degrees = graph.degrees(Direction::Both).await?;
+        let Sum(volume) = graph.reduce(&vertices, |v| Sum(u64::from(degrees.get(v)))).await?;
+        let objective = Objective { resolution: self.resolution.unwrap_or(1.0), volume: volume.max(1) as f64 };
+        let searches = (SEARCHED_ENDS / volume.max(1)).clamp(1, MOST_SEARCHES);
+
+        let leader = graph.field();
+        let best = graph.field();
+        let start = Progress { searches: 0, iterations: 0, latest: f64::MIN, highest: f64::MIN };
+        let mut progress = graph.start_loop(start)?;
+        while progress.searches < searches {
+            if progress.iterations == 0 {
+                graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
+            }
+            let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
+            let score = graph.multilevel(&Iteration { objective, draw }, &degrees, &leader).await?;
+            let modularity = objective.modularity(score);
+            if modularity > progress.highest {
+                graph.vertex_map(&vertices, |v| best.set(v, leader.get(v)));
+                progress.highest = modularity;
+            }
+            progress.iterations += 1;
+            if modularity - progress.latest < LEAST_GAIN || progress.iterations == MOST_ITERATIONS {
+                *progress = Progress { searches: progress.searches + 1, highest: progress.highest, ..start };
+            } else {
+                progress.latest = modularity;
+            }
+            graph.next_round(&progress)?;
+        }
+
+        let smallest = graph.field();
+        let label = graph.field();
+        graph.vertex_map(&vertices, |v| smallest.set(v, Min::NOTHING));
+        graph.send_to(&vertices, |v| (best.get(v), Min(v.key())), &smallest).await?;
+        graph.read(&vertices, |v| best.get(v), &smallest, &label).await?;
+        Ok(graph.output(&vertices, |v| Key(label.get(v).0)))
+    }
+
+    fn check(&self, _: bool) -> Result<(), String> {
+        match self.resolution {
+            Some(resolution) if resolution < 0.0 => Err("resolution must be 0 or more".into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        1000.0
+    }
+}
+
+/// The two terms of modularity, summed over some communities: the weight inside, and the square of the share of the volume.
+/// The latter is in units of [`SQUARE_UNIT`], so that both add up exactly.
+type Score = [Sum<u64>; 2];
+const SQUARE_UNIT: f64 = 1.0 / (1u64 << 62) as f64;
+
+impl Objective {
+    fn modularity(self, [Sum(inside), Sum(squares)]: Score) -> f64 {
+        inside as f64 / self.volume - self.resolution * (squares as f64 * SQUARE_UNIT)
+    }
+}
+
+/// One descent through the levels.
+struct Iteration {
+    objective: Objective,
+    draw: Draw,
+}
+
+impl Iteration {
+    /// The score of some of a level's blocks, as communities.
+    async fn score(
+        &self,
+        coarsening: &mut Coarsening<'_>,
+        level: &Level,
+        counts: impl Fn(usize) -> bool + Sync,
+    ) -> Result<Score> {
+        let of_block = |index| {
+            let leaving: u64 = level.links(index).iter().map(|link| link.weight).sum();
+            let share = level.volume(index) as f64 / self.objective.volume;
+            [Sum(level.volume(index) - leaving), Sum((share * share / SQUARE_UNIT) as u64)]
+        };
+        let of_task = |task: std::ops::Range<usize>| {
+            task.filter(|&index| counts(index)).map(of_block).fold(Score::NOTHING, Score::merge)
+        };
+        let here = coarsening.in_tasks(level.indices().len(), of_task);
+        coarsening.merge(here.into_iter().fold(Score::NOTHING, Score::merge)).await
+    }
+}
+
+impl Multilevel for Iteration {
+    type Outcome = Score;
+
+    async fn run(
+        &self,
+        coarsening: &mut Coarsening<'_>,
+        mut level: Level,
+        mut communities: Vec<Block>,
+    ) -> Result<Score> {
+        let mut score = Score::NOTHING;
+        let mut draw = self.draw;
+        loop {
+            let mut parts = Vec::from_iter(level.indices().map(|index| level.block(index)));
+            // A small level is only copied to every node, where its blocks can take turns.
+            if level.is_replicated() || !level.is_small() {
+                draw = draw.then(1);
+                moves::improve(coarsening, &level, &mut communities, self.objective, draw.then(2)).await?;
+                if !moves::refine(coarsening, &level, &communities, &mut parts, self.objective, draw).await? {
+                    return Ok(score.merge(self.score(coarsening, &level, |_| true).await?));
+                }
+            }
+            // A block without links is a whole community, and is left out of the next level.
+            score = score.merge(self.score(coarsening, &level, |index| level.links(index).is_empty()).await?);
+            (level, communities) = coarsening.contract(level, parts, communities).await?;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! One node's share of a weighted, undirected graph of blocks.
+
+use std::collections::HashMap;
+
+use bytemuck::{Pod, Zeroable};
+use foldhash::fast::FixedState;
+use phantom_layout::Address;
+
+/// Names a block of one level: its node, and its index there. It differs from one layout to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Block(pub u64);
+
+impl Block {
+    /// No block at all.
+    pub const NONE: Self = Self(u64::MAX);
+
+    #[inline]
+    pub(super) fn new(rank: usize, index: usize) -> Self {
+        Self((rank as u64) << 32 | index as u64)
+    }
+
+    #[inline]
+    pub(super) fn rank(self) -> usize {
+        (self.0 >> 32) as usize
+    }
+
+    #[inline]
+    pub(super) fn index(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
+/// All the edges from one block to another.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Link {
+    /// The other block.
+    pub to: Block,
+    /// The sum of their weights.
+    pub weight: u64,
+}
+
+/// What is known of a block beside its links.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Head {
+    pub key: i64,
+    pub volume: u64,
+    pub leader: Address,
+}
+
+/// A block with no more links than this is never a hub.
+pub(super) const LONG_ROW: usize = 1 << 15;
+
+/// Nor is one that has less than one in so many of its level's links.
+const MOST_HUBS: u64 = 1 << 12;
+
+/// This node's blocks of one level, by their indices.
+pub struct Level {
+    /// The rank that its blocks are named by, which is 0 on every node if it is replicated.
+    pub(super) rank: usize,
+    pub(super) is_replicated: bool,
+    pub(super) heads: Vec<Head>,
+    /// A long row has its heaviest links first. No block has a link to itself.
+    pub(super) rows: Vec<Box<[Link]>>,
+    /// On all nodes together.
+    pub(super) linked_blocks: u64,
+    pub(super) links: u64,
+}
+
+impl Level {
+    /// So many blocks without weight or links.
+    pub(super) fn blank(rank: usize, len: usize) -> Self {
+        let heads = vec![Head::zeroed(); len];
+        let rows = vec![Box::default(); len];
+        Self { rank, is_replicated: false, heads, rows, linked_blocks: 0, links: 0 }
+    }
+
+    /// How many blocks are here.
+    pub(super) fn len(&self) -> usize {
+        self.heads.len()
+    }
+
+    /// The indices of the blocks here.
+    pub fn indices(&self) -> std::ops::Range<usize> {
+        0..self.len()
+    }
+
+    /// How many blocks have a link, on all nodes together.
+    pub fn linked_blocks(&self) -> u64 {
+        self.linked_blocks
+    }
+
+    /// Whether every node has all of it.
+    pub fn is_replicated(&self) -> bool {
+        self.is_replicated
+    }
+
+    /// The name of a block here.
+    #[inline]
+    pub fn block(&self, index: usize) -> Block {
+        Block::new(self.rank, index)
+    }
+
+    /// The key of the vertex that leads a block.
+    #[inline]
+    pub fn key(&self, index: usize) -> i64 {
+        self.heads[index].key
+    }
+
+    /// The weight of the edges at a block's vertices. An edge inside it counts twice.
+    #[inline]
+    pub fn volume(&self, index: usize) -> u64 {
+        self.heads[index].volume
+    }
+
+    /// A block's links, in any order.
+    #[inline]
+    pub fn links(&self, index: usize) -> &[Link] {
+        &self.rows[index]
+    }
+
+    /// A block's links, or for a hub only those that weigh more than the rest. They are few enough for a value to be
+    /// [read](super::Coarsening::read) for each, and are the same on any layout.
+    #[inline]
+    pub fn heaviest_links(&self, index: usize) -> &[Link] {
+        let row = self.links(index);
+        match row.get(LONG_ROW.max((self.links / MOST_HUBS) as usize)) {
+            Some(left_out) => &row[..row.partition_point(|link| link.weight > left_out.weight)],
+            None => row,
+        }
+    }
+}
+
+/// A map whose keys are blocks.
+pub(super) type ByBlock<T> = HashMap<Block, T, FixedState>;
+
+/// Adds up the weights of links that lead to the same block. One thread uses it for many rows.
+#[derive(Default)]
+pub struct Weights {
+    places: ByBlock<u32>,
+    sums: Vec<Link>,
+}
+
+impl Weights {
+    /// So few sums are found sooner by looking at each.
+    const FEW: usize = 12;
+
+    /// One link for each block that any of these leads to.
+    #[inline]
+    pub fn add_up(&mut self, links: impl Iterator<Item = Link>) -> &[Link] {
+        // Emptying a map takes as long as it has ever been.
+        if self.places.capacity() > 16 * self.sums.len() + 1024 {
+            self.places = ByBlock::default();
+        }
+        self.places.clear();
+        self.sums.clear();
+        for link in links {
+            let next = self.sums.len();
+            let place = if next <= Self::FEW {
+                self.sums.iter().position(|sum| sum.to == link.to).unwrap_or(next)
+            } else {
+                if self.places.is_empty() {
+                    self.places.extend(self.sums.iter().map(|sum| sum.to).zip(0..));
+                }
+                *self.places.entry(link.to).or_insert(next as u32) as usize
+            };
+            match self.sums.get_mut(place) {
+                Some(sum) => sum.weight += link.weight,
+                None => self.sums.push(link),
+            }
+        }
+        &self.sums
+    }
+}
