@@ -224,6 +224,17 @@ class Graph:
         """`id` and `community`, by label propagation."""
         return self._run("communities", iterations=iterations, where=where, uses=uses)
 
+    def leiden(
+        self,
+        *,
+        resolution: float | None = None,
+        seed: int | None = None,
+        where: str | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id` and `community`: connected communities of high modularity, each named by its smallest id."""
+        return self._run("leiden", resolution=resolution, seed=seed, where=where, uses=uses)
+
     def aggregate(
         self,
         values: Mapping[str, str],

@@ -82,6 +82,7 @@ def test_every_algorithm_agrees_with_networkx(known):
     ranks = dict(zip(part, np.linalg.matrix_power(google, 4).mean(axis=0), strict=True))
     assert answer(graph.pagerank(damping=0.5, iterations=4, where=where)) == pytest.approx(ranks, rel=2e-6)
     assert answer(graph.communities(iterations=2)).keys() == set(whole)
+    assert answer(graph.leiden(resolution=0, seed=3)) == answer(graph.cc())
 
 
 def test_results_of_several_columns_keep_their_nulls_and_report_their_iterations(cluster, name):

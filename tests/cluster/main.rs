@@ -21,6 +21,7 @@ mod groups;
 mod hung_destination;
 mod input;
 mod large_values;
+mod leiden;
 mod lifted;
 mod memory;
 mod privacy;

@@ -66,6 +66,7 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "betweenness", "sources": [0]}),
         json!({"algorithm": "betweenness", "sources": sources}),
         json!({"algorithm": "communities", "iterations": 2}),
+        json!({"algorithm": "leiden"}),
         json!({"algorithm": "scc"}),
         json!({"algorithm": "degree"}),
         json!({"algorithm": "triangles"}),

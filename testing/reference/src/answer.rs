@@ -7,6 +7,7 @@ use phantom_format::jobs::Id;
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Graph, Vertex};
+use crate::partition;
 use crate::value::compare_floats;
 
 /// The promised accuracy of ranks and scores.
@@ -52,6 +53,11 @@ pub(crate) enum Values {
     },
     /// Each is NULL, or a float and the error that it may have.
     Bounded(Vec<Option<(f64, f64)>>),
+    /// Any others will do that meet the conditions in [`partition`].
+    Communities {
+        labels: Vec<Vertex>,
+        resolution: f64,
+    },
 }
 
 /// The right answer to one job.
@@ -91,6 +97,11 @@ impl Answer<'_> {
     /// Checks that `rows`, in any order, are this answer: none missing, extra, repeated or wrong.
     pub fn check(&self, rows: impl IntoIterator<Item = (Id, Vec<Cell>)>) -> Result<()> {
         let mut unseen = self.table.present.clone();
+        let communities = match &self.table.columns[..] {
+            [(_, Values::Communities { labels, resolution })] => Some((labels, *resolution)),
+            _ => None,
+        };
+        let mut found_labels = vec![0; communities.map_or(0, |_| unseen.len())];
         for chunk in &rows.into_iter().chunks(1024) {
             let (ids, cells): (Vec<_>, Vec<_>) = chunk.unzip();
             for ((id, found), vertex) in ids.iter().zip(cells).zip(self.graph.numbering.find_all(&ids)) {
@@ -102,13 +113,23 @@ impl Answer<'_> {
                     "vertex {id} has {found:?}, not {:?}",
                     self.cells(vertex)
                 );
+                if let (Some(_), [Cell::Label(id)]) = (communities, &found[..]) {
+                    found_labels[vertex] = self.find_label(id).expect("the row was accepted");
+                }
             }
         }
         if let Some(vertex) = unseen.iter().position(|&unseen| unseen) {
             let missing = unseen.iter().filter(|&&unseen| unseen).count();
             bail!("{missing} rows are missing, the first for vertex {}", self.graph.ids()[vertex]);
         }
-        Ok(())
+        communities.map_or(Ok(()), |(labels, resolution)| {
+            partition::check(self.graph, &self.table.present, &found_labels, labels, resolution)
+        })
+    }
+
+    /// The vertex that a label names, if that has a row.
+    fn find_label(&self, id: &Id) -> Option<Vertex> {
+        self.graph.numbering.find(id).filter(|&vertex| self.table.present[vertex])
     }
 
     fn cells(&self, vertex: Vertex) -> Vec<Cell> {
@@ -120,7 +141,7 @@ impl Answer<'_> {
         match values {
             Values::Counts(counts) => Cell::Count(counts[vertex].into()),
             Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
-            Values::Labels(labels) => label(labels[vertex]),
+            Values::Labels(labels) | Values::Communities { labels, .. } => label(labels[vertex]),
             Values::LabelsOrNulls(labels) => labels[vertex].map_or(Cell::Null, label),
             Values::Reals { values, .. } => Cell::Real(values[vertex]),
             Values::Bounded(values) => values[vertex].map_or(Cell::Null, |(value, _)| Cell::Real(value)),
@@ -136,6 +157,7 @@ impl Answer<'_> {
             (Values::Bounded(values), Cell::Real(found)) => values[vertex].is_some_and(|(value, error)| {
                 compare_floats(*found, value).is_eq() || value.is_finite() && (found - value).abs() <= error
             }),
+            (Values::Communities { .. }, Cell::Label(id)) => self.find_label(id).is_some(),
             _ => *found == self.cell(values, vertex),
         };
         found.len() == self.table.columns.len() && self.table.columns.iter().zip(found).all(is_right)

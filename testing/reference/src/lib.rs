@@ -8,6 +8,7 @@
 //!   only what one filter keeps.
 //! - `filter` evaluates expressions over `value`s and the results that a job `uses`. Its `where` gives a `subgraph`.
 //! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
+//! - `partition` judges communities, of which no one set is right.
 //! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
 //! - `proof` checks results against conditions, for graphs whose edges do not fit in memory.
 //! - `lifted` checks every row at any size, on a generated graph whose answers follow from a small one's.
@@ -32,6 +33,7 @@ mod input;
 mod lifted;
 mod numbering;
 mod partial;
+mod partition;
 mod proof;
 mod property;
 mod results;

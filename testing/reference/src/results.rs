@@ -47,7 +47,7 @@ impl Answer<'_> {
 /// Reads a column, which must have the type of the `expected` values.
 fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
     Ok(match expected {
-        Values::Labels(_) | Values::LabelsOrNulls(_) => {
+        Values::Labels(_) | Values::LabelsOrNulls(_) | Values::Communities { .. } => {
             ids(column)?.into_iter().map(|id| id.map_or(Cell::Null, Cell::Label)).collect()
         }
         Values::Counts(_) | Values::LargeCounts(_) => {

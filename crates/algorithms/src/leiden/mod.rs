@@ -58,7 +58,8 @@ impl Algorithm for Leiden {
         let vertices = graph.vertices();
         let degrees = graph.degrees(Direction::Both).await?;
         let Sum(volume) = graph.reduce(&vertices, |v| Sum(u64::from(degrees.get(v)))).await?;
-        let objective = Objective { resolution: self.resolution.unwrap_or(1.0), volume: volume.max(1) as f64 };
+        let objective =
+            Objective { resolution: self.resolution.unwrap_or(1.0), volume: volume.max(1) as f64 };
         let searches = (SEARCHED_ENDS / volume.max(1)).clamp(1, MOST_SEARCHES);
 
         let leader = graph.field();

@@ -137,7 +137,9 @@ fn of_neighbours(
     turn: &[u32],
     block: impl Fn(Block) -> Block + Sync,
 ) -> impl Fn(usize, &mut Wanted) + Sync {
-    move |item, wanted| level.heaviest_links(turn[item] as usize).iter().for_each(|it| wanted.add(block(it.to)))
+    move |item, wanted| {
+        level.heaviest_links(turn[item] as usize).iter().for_each(|it| wanted.add(block(it.to)))
+    }
 }
 
 /// Sent in place of a change of volume, it tells a block that a neighbour has moved.
@@ -158,13 +160,17 @@ pub(super) async fn improve(
         change => candidates.add(index, change),
     };
     let volume = |index| level.volume(index) as i64;
-    coarsening.send(communities.len(), |it, outbox| outbox.send(communities[it], volume(it)), receive).await?;
+    coarsening
+        .send(communities.len(), |it, outbox| outbox.send(communities[it], volume(it)), receive)
+        .await?;
 
     for sweep in 0..MOST_SWEEPS {
         let draw = draw.then(sweep);
         let mut moved = 0;
         for turn in turns(coarsening, level, draw, |index| is_unsettled[index].load(Relaxed)) {
-            let community = coarsening.read(turn.len(), of_neighbours(level, &turn, |it| it), |it| communities[it]).await?;
+            let community = coarsening
+                .read(turn.len(), of_neighbours(level, &turn, |it| it), |it| communities[it])
+                .await?;
             let want = |item, wanted: &mut Wanted| {
                 wanted.add(communities[turn[item] as usize]);
                 of_neighbours(level, &turn, |neighbour| community.get(neighbour))(item, wanted);
@@ -197,7 +203,8 @@ pub(super) async fn improve(
                         outbox.send(to, volume(index));
                         // Others may have moved in the same turn.
                         outbox.send(level.block(index), LOOK_AGAIN);
-                        for link in level.heaviest_links(index).iter().filter(|it| community.get(it.to) != to) {
+                        for link in level.heaviest_links(index).iter().filter(|it| community.get(it.to) != to)
+                        {
                             outbox.send(link.to, LOOK_AGAIN);
                         }
                     },
@@ -251,7 +258,9 @@ pub(super) async fn refine(
             is_joined[index].store(true, Relaxed);
         };
         let volume = |item: usize| level.volume(moves[item].0) as i64;
-        coarsening.send(moves.len(), |item, outbox| outbox.send(moves[item].1, volume(item)), receive).await?;
+        coarsening
+            .send(moves.len(), |item, outbox| outbox.send(moves[item].1, volume(item)), receive)
+            .await?;
         turn.iter().for_each(|&index| parts[index as usize] = level.block(index as usize));
         moved += moves.len() as u64;
         moves.into_iter().for_each(|(index, to)| parts[index] = to);

@@ -4,6 +4,7 @@ mod aggregates;
 mod betweenness;
 mod cores;
 mod deep;
+mod leiden;
 mod miri;
 mod narrowing;
 mod progress;

@@ -92,7 +92,8 @@ impl Coarsening<'_> {
         for (next, &leader) in leaders.iter().enumerate() {
             led[leader as usize] = level.block(next);
         }
-        let led = self.read(parts.len(), |index, wanted| wanted.add(parts[index]), |index| led[index]).await?;
+        let led =
+            self.read(parts.len(), |index, wanted| wanted.add(parts[index]), |index| led[index]).await?;
         Ok(self.map(parts.len(), |index| led.get(parts[index])))
     }
 
@@ -175,7 +176,8 @@ impl Coarsening<'_> {
             drop(pieces);
             let leaving = leaving.concat();
             let receive = |next: usize, link| collected[next].add(&[link]);
-            self.send(leaving.len(), |item, outbox| outbox.send(leaving[item].0, leaving[item].1), receive).await?;
+            self.send(leaving.len(), |item, outbox| outbox.send(leaving[item].0, leaving[item].1), receive)
+                .await?;
             self.in_tasks(count, |task| collected[task].iter().for_each(Collected::tidy));
         }
         Ok(self.map(count, |next| collected[next].take()))

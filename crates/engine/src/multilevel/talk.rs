@@ -116,7 +116,9 @@ impl<'a> Coarsening<'a> {
     /// Makes a value for each of so many items, in parallel.
     pub fn map<R: Send>(&self, items: usize, value: impl Fn(usize) -> R + Sync) -> Vec<R> {
         let mut values = Vec::with_capacity(items);
-        self.in_tasks(items, |task| Vec::from_iter(task.map(&value))).into_iter().for_each(|it| values.extend(it));
+        self.in_tasks(items, |task| Vec::from_iter(task.map(&value)))
+            .into_iter()
+            .for_each(|it| values.extend(it));
         values
     }
 
@@ -198,7 +200,9 @@ impl<'a> Coarsening<'a> {
             letters
         });
         let arrived = self.post(lists).await?;
-        self.for_lists(arrived, |letters| letters.into_iter().for_each(|it| receive(it.slot as usize, it.value)));
+        self.for_lists(arrived, |letters| {
+            letters.into_iter().for_each(|it| receive(it.slot as usize, it.value))
+        });
         Ok(())
     }
 
@@ -209,7 +213,10 @@ impl<'a> Coarsening<'a> {
         }
     }
 
-    async fn post<T: Pod + Send + Sync>(&mut self, lists: Vec<Vec<Letter<T>>>) -> Result<Vec<Vec<Letter<T>>>> {
+    async fn post<T: Pod + Send + Sync>(
+        &mut self,
+        lists: Vec<Vec<Letter<T>>>,
+    ) -> Result<Vec<Vec<Letter<T>>>> {
         let post = Post::new(lists);
         self.channel.exchange::<Or<u8>>(&post, &[]).await?;
         Ok(post.into_arrived())

@@ -11,6 +11,7 @@ mod communities;
 mod cycles;
 mod degree;
 mod kcore;
+mod leiden;
 mod pagerank;
 mod scc;
 mod triangles;
@@ -47,6 +48,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job, used: &Used) -> R
         "cycles" => cycles::solve(subgraph, parameters(job)?),
         "degree" => Ok(degree::solve(subgraph, parameters(job)?)),
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
+        "leiden" => leiden::solve(subgraph, parameters(job)?),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),
         "summary" => aggregates::summary(subgraph, used, parameters(job)?),

@@ -1,0 +1,66 @@
+//! Leiden's communities, which must be the same on every layout and after every resume.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_algorithms::Cadence;
+use phantom_format::jobs::Job;
+use serde_json::json;
+
+use crate::rig::{Checkpoint, Rig};
+use crate::{SHAPES, USUAL, pass, path, skewed};
+
+/// The stored answer of a job, by shard.
+async fn answer(rig: &Rig, job: &[Job], resume: Option<&Checkpoint>) -> BTreeMap<usize, Bytes> {
+    let outcomes = rig.run(job, Cadence::Adaptive, resume, &Arc::default()).await;
+    let of_nodes = outcomes.iter().map(|outcome| outcome.answers[&0].1.clone().expect("an answer").parts);
+    let by_shard = |(rank, parts)| (rank..).step_by(rig.shape.nodes).zip(parts);
+    of_nodes.enumerate().flat_map(by_shard).collect()
+}
+
+async fn is_right_and_the_same_on_every_layout(edges: &[(i64, i64)], filter: Option<&str>) {
+    let job = pass([json!({"algorithm": "leiden", "seed": 5, "where": filter})]);
+    let first = Rig::new(edges, SHAPES[0]);
+    first.check(&job, Cadence::Adaptive, None).await;
+    let expected = answer(&first, &job, None).await;
+    for &shape in &SHAPES[1..] {
+        assert!(answer(&Rig::new(edges, shape), &job, None).await == expected, "it differs on {shape:?}");
+    }
+}
+
+#[tokio::test]
+async fn communities_are_the_same_on_every_layout() {
+    // It has communities, so few iterations find them, and is too large to be copied to every node.
+    let near =
+        skewed(150, 90_000).into_iter().zip(0..).map(|((a, b), i)| (a + i / 400 * 140, b + i / 400 * 140));
+    is_right_and_the_same_on_every_layout(&Vec::from_iter(near), Some("bucket < 9")).await;
+}
+
+#[tokio::test]
+async fn communities_around_hubs_are_the_same_on_every_layout() {
+    let spokes = (2..80_000).flat_map(|v| [(v % 2, v), (v, v / 3 * 3)]).filter(|(a, b)| a != b);
+    is_right_and_the_same_on_every_layout(&Vec::from_iter(spokes), None).await;
+}
+
+#[tokio::test]
+async fn communities_of_tiny_graphs_are_the_same_on_every_layout() {
+    is_right_and_the_same_on_every_layout(&[(0, 1)], None).await;
+    is_right_and_the_same_on_every_layout(&path(200), Some("bucket < 8")).await;
+}
+
+#[tokio::test]
+async fn every_checkpoint_of_leiden_resumes_to_the_same_communities_on_another_layout() {
+    let job = pass([json!({"algorithm": "leiden", "resolution": 0.5})]);
+    // One is searched several times, and the other has levels that no node holds whole.
+    for edges in [path(60), path(40_000)] {
+        let before = Rig::new(&edges, USUAL);
+        let after = Rig::new(&edges, SHAPES[1]);
+        let expected = answer(&before, &job, None).await;
+        let (whole, saved) = before.check(&job, Cadence::Every(1), None).await;
+        assert_eq!(saved.len() as u64, whole.supersteps - 1);
+        for (superstep, checkpoint) in &saved {
+            assert!(answer(&after, &job, Some(checkpoint)).await == expected, "it differs after {superstep}");
+        }
+    }
+}

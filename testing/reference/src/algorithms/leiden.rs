@@ -1,0 +1,84 @@
+//! Communities of high modularity, by the Louvain method (Blondel et al., 2008), which the Leiden method improves on.
+//!
+//! No one answer is right, so a result is judged by the conditions in [`partition`](crate::partition), and these communities
+//! only say what modularity it has to come near.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use super::splitmix64;
+use crate::answer::{Answer, Values};
+use crate::partition::connected_parts;
+use crate::subgraph::Subgraph;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    resolution: Option<f64>,
+    #[serde(rename = "seed")]
+    _seed: Option<u64>,
+}
+
+/// For each node, the nodes next to it and the weights of those links. One to itself has twice the weight inside it.
+type Links = Vec<Vec<(usize, f64)>>;
+
+pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
+    let resolution = parameters.resolution.unwrap_or(1.0);
+    ensure!(resolution >= 0.0, "resolution must be 0 or more");
+    let mut links: Links = graph.array(Vec::new());
+    for v in graph.vertices() {
+        links[v] = graph.neighbours(v).map(|w| (w, 1.0)).collect();
+    }
+    let mut labels = Vec::from_iter(0..links.len());
+    while let Some(community) = move_nodes(&links, resolution) {
+        labels.iter_mut().for_each(|label| *label = community[*label]);
+        links = contract(&links, &community);
+    }
+    let labels = connected_parts(graph.graph, &graph.selected, &labels);
+    Ok(super::answer(graph, graph.vertices(), [("community", Values::Communities { labels, resolution })]))
+}
+
+/// Moves each node in turn to the community next to it where it gains most, until that gains next to nothing. Gives each
+/// node's community, unless none has moved.
+fn move_nodes(links: &Links, resolution: f64) -> Option<Vec<usize>> {
+    let degree: Vec<f64> = links.iter().map(|row| row.iter().map(|(_, weight)| weight).sum()).collect();
+    let total: f64 = degree.iter().sum();
+    let mut volume = degree.clone();
+    let mut community = Vec::from_iter(0..links.len());
+    let mut order = Vec::from_iter((0..links.len()).filter(|&v| !links[v].is_empty()));
+    order.sort_by_cached_key(|&v| splitmix64(v as u64));
+    let mut has_moved = false;
+    loop {
+        let mut gained = 0.0;
+        for &v in &order {
+            let mut weight_to = BTreeMap::from([(community[v], 0.0)]);
+            for &(w, weight) in links[v].iter().filter(|&&(w, _)| w != v) {
+                *weight_to.entry(community[w]).or_default() += weight;
+            }
+            volume[community[v]] -= degree[v];
+            let gain = |c: usize| weight_to[&c] - resolution * degree[v] * volume[c] / total;
+            let better = |best, &c: &usize| if gain(c) > gain(best) { c } else { best };
+            let best = weight_to.keys().fold(community[v], better);
+            gained += gain(best) - gain(community[v]);
+            community[v] = best;
+            volume[best] += degree[v];
+        }
+        if gained <= 1e-6 * total {
+            return (has_moved || gained > 1e-9).then_some(community);
+        }
+        has_moved = true;
+    }
+}
+
+/// The graph with a node for each community.
+fn contract(links: &Links, community: &[usize]) -> Links {
+    let mut merged = vec![BTreeMap::<usize, f64>::new(); links.len()];
+    for (v, row) in links.iter().enumerate() {
+        for &(w, weight) in row {
+            *merged[community[v]].entry(community[w]).or_default() += weight;
+        }
+    }
+    merged.into_iter().map(Vec::from_iter).collect()
+}
