@@ -326,7 +326,7 @@ impl Leadership {
         if history.is_err() && self.leader.has_shared_store() {
             // Clients then try again, and find the next term.
             return Err(ErrorKind::NotLeader
-                .because("the catalogue has gone back, and the nodes are being asked for what it lacks"));
+                .because("the catalogue has gone back, and the nodes are being asked for what it lacks; start any that are down"));
         }
         history
     }
@@ -457,7 +457,8 @@ impl Leadership {
             return Ok(());
         }
         let history = self.state.lock().cluster.check_history();
-        if history.is_err() && self.leader.has_shared_store() && !self.has_answered.load(Relaxed) {
+        let may_disown = self.leader.has_shared_store() && !self.has_answered.load(Relaxed);
+        if history.is_err() && may_disown {
             // The leader whose writes were forgotten may only be cut off. An offer of the lead would hold this up.
             self.leader.show_progress(Duration::MAX);
             let _ = self.leader.disown().await;
@@ -465,6 +466,16 @@ impl Leadership {
         if let Some(stamp) = self.state.lock().cluster.history().sought() {
             warn!("no tail leads to the write that a keeper has named; leading again without it");
             self.experience.lock().sought_in_vain = Some(stamp);
+            return Ok(());
+        }
+        if may_disown && self.state.lock().cluster.history().awaits_a_tail() {
+            let reason = history.err().map(|error| error.message);
+            warn!(
+                reason,
+                "some nodes have yet to be asked for their tails; start them, and this is tried again"
+            );
+            // The leader whose writes were forgotten needs a moment to find this term disowned.
+            sleep(self.failure_timeout / 4).await;
             return Ok(());
         }
         history

@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -65,4 +65,4 @@ pub use sickness::{
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
-pub use voters::{half_is_lost, minority_boots_first};
+pub use voters::{half_is_lost, keepers_boot_last, minority_boots_first};

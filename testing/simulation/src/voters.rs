@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use phantom_storage::Disk;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -33,6 +34,29 @@ pub fn minority_boots_first(seed: u64) -> Result<Vec<String>> {
     world.coordinators().chain(early).for_each(|host| world.start(host));
     check_that_it_waits(&mut client)?;
     client.world.hosts().for_each(|host| client.world.start(host));
+    submit(&mut client, "later")?;
+    names_of_jobs(&mut client)
+}
+
+/// Has the store forget a batch in a power cut, after which the machines boot half a minute apart, those with no tail first. No
+/// coordinator may give up meanwhile. Returns the jobs that are there in the end.
+pub fn keepers_boot_last(seed: u64) -> Result<Vec<String>> {
+    let machines = 4 + seed as usize % 3;
+    let mut client = with_a_result(seed, machines, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "forgotten")?;
+    client.wait(Duration::from_secs(1))?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.coordinators().for_each(|host| world.start(host));
+    let mut order = Vec::from_iter(0..machines);
+    order.sort_by_key(|&node| world.disks[node].open("tail").is_ok());
+    for node in order {
+        client.world.start(node);
+        client.wait(Duration::from_secs(30))?;
+    }
     submit(&mut client, "later")?;
     names_of_jobs(&mut client)
 }

@@ -63,6 +63,8 @@ struct Loss {
     last_committed: Option<RangeInclusive<RunId>>,
     /// The stamp of a keeper's write, if that and not a voter has shown it.
     sought: Option<RunId>,
+    /// The nodes that have called since, and so have been asked for their tails.
+    callers: BTreeSet<String>,
 }
 
 pub struct History {
@@ -107,6 +109,11 @@ impl History {
     /// The stamp of a keeper's write, if only that has shown that the catalogue has gone back.
     pub fn sought(&self) -> Option<RunId> {
         self.loss()?.sought
+    }
+
+    /// Whether the catalogue has gone back, and some voter that may have kept what it lacks has yet to call.
+    pub fn awaits_a_tail(&self) -> bool {
+        self.loss().is_some_and(|loss| self.quorum.names().iter().any(|&node| !loss.callers.contains(node)))
     }
 
     /// Why no write can be acknowledged until more nodes are up, if that is so.

@@ -1,7 +1,7 @@
 //! What the nodes that call a leader show of its catalogue, and which are still awaited.
 
 use std::cmp::Ordering::{Greater, Less};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_protocol::{NodeHello, RunId, Term};
@@ -18,6 +18,9 @@ const MOST_NAMED: usize = 8;
 impl History {
     /// Checks that the stamp which a calling node remembers is one that the catalogue drew, and counts its word if so.
     pub fn take_testimony(&mut self, hello: &NodeHello, root: &Root, now: Duration) {
+        if let Standing::GoneBack(loss) = &mut self.standing {
+            loss.callers.insert(hello.process.id.clone());
+        }
         if hello.cluster.is_some_and(|cluster| cluster != root.cluster()) {
             return;
         }
@@ -112,6 +115,7 @@ impl History {
                 reason,
                 last_committed: root.stamps().stamps.back().cloned(),
                 sought,
+                callers: BTreeSet::new(),
             });
         }
     }

@@ -132,13 +132,13 @@ impl Leadership {
     /// If the catalogue has gone back, fetches as much of this node's tail as is needed, and commits what the catalogue lacks.
     pub async fn recall(&self, hello: &NodeHello, mut orders: Sender<Order>, mut reports: Receiver<Report>) {
         let node = &hello.process.id;
-        let is_wanted = self.leader.has_shared_store()
-            && self.check_history().is_err()
-            && self.peek(|view| hello.cluster == Some(view.tables.root.cluster()));
-        if !is_wanted {
+        if !self.leader.has_shared_store() || self.check_history().is_ok() {
             return;
         }
         self.state.lock().cluster.take_testimony(hello);
+        if self.peek(|view| hello.cluster != Some(view.tables.root.cluster())) {
+            return;
+        }
         if self.recalled.lock().await.as_ref().is_none_or(|recalled| recalled.nodes.contains(node)) {
             return;
         }
