@@ -42,8 +42,10 @@ pub fn describe_batch(report: &BatchReport) -> String {
     let slowest = time(report.p99_wait_seconds);
     let busy = report.busy.map_or("not known".into(), |busy| format!("{:.0}%", 100.0 * busy));
     format!(
-        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  busy         {busy}\n  wait         median {median}, slowest 1% {slowest}\n",
+        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  busy         {busy}\n  checkpoints  {}, {} suspensions\n  wait         median {median}, slowest 1% {slowest}\n",
         describe_cost(cost),
+        size(report.checkpoint_bytes),
+        report.suspensions,
     )
 }
 
@@ -60,6 +62,9 @@ fn describe_job(report: &JobReport) -> String {
     }
     if let Some(converged) = report.converged {
         text += &format!("  converged    {}\n", if converged { "yes" } else { "no" });
+    }
+    if !report.skipped_sources.is_empty() {
+        text += &format!("  skipped      {}\n", serde_json::Value::from(report.skipped_sources.clone()));
     }
     if !report.sources.is_empty() {
         text += &format!("  sources      {}\n", serde_json::Value::from(report.sources.clone()));

@@ -1,6 +1,7 @@
 //! Black-box tests: real processes, driven through the command line and checked against the reference.
 
 mod addresses;
+mod aggregates;
 mod answers;
 mod backpressure;
 mod backups;
@@ -23,6 +24,7 @@ mod large_values;
 mod lifted;
 mod memory;
 mod privacy;
+mod racks;
 mod repeated_loads;
 mod repeats;
 mod rows;

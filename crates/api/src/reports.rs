@@ -46,6 +46,9 @@ pub struct JobReport {
     pub jobs_in_pass: u32,
     /// The sources that `samples` chose.
     pub sources: Vec<serde_json::Value>,
+    /// The sources that `missing_sources` left out, because they are unknown or filtered out.
+    #[serde(default)]
+    pub skipped_sources: Vec<serde_json::Value>,
     /// How many iterations ran, for a `pagerank` with a `tolerance`.
     pub iterations: Option<u64>,
     /// Whether the last of those changed the ranks by less than the `tolerance`.
@@ -99,6 +102,14 @@ pub struct BatchReport {
     /// meanwhile it is of the time since then, and it is null if none of the batch's time is known.
     #[serde(default)]
     pub busy: Option<f64>,
+    /// How often a pass with any of its jobs was suspended to make room for other work. If the leader changed meanwhile,
+    /// it counts from then.
+    #[serde(default)]
+    pub suspensions: u64,
+    /// The bytes of the checkpoints that those passes stored, for whatever reason, counting one copy. It counts from the
+    /// same time.
+    #[serde(default)]
+    pub checkpoint_bytes: u64,
     /// Where the time went.
     #[serde(default)]
     pub timeline: BatchTimeline,

@@ -146,7 +146,7 @@ impl Coordinator {
     }
 
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
-    async fn columns_of(&self, id: JobId) -> Result<&'static [&'static str]> {
+    async fn columns_of(&self, id: JobId) -> Result<Arc<[String]>> {
         let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
         let algorithms = self.algorithms;
         let columns = self.workers.blocking(move || line.ok()?.columns(algorithms)).await;
@@ -192,6 +192,14 @@ impl Service for Coordinator {
 
     async fn drain(&self, node: &str) -> Result<()> {
         self.change_once(Subject::Administration, |cluster| cluster.drain(node)).await
+    }
+
+    async fn losses(&self, names: &[String]) -> Result<phantom_api::Losses> {
+        self.leadership()?.query(|view, _| crate::queries::losses::losses(view, names)).await
+    }
+
+    async fn give_up(&self, names: &[String]) -> Result<()> {
+        self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
     }
 
     async fn accept_loss(&self) -> Result<()> {
@@ -340,13 +348,13 @@ impl Service for Coordinator {
 
     async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
-        self.leadership()?.query(|view, _| results::manifest(view, id, columns, with, user)).await
+        self.leadership()?.query(|view, _| results::manifest(view, id, &columns, with, user)).await
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
         let columns = self.columns_of(id).await?;
         let locate = |view: View, _: &_| {
-            let result = results::stored(view, id, columns, &request.with, request.user.as_deref())?;
+            let result = results::stored(view, id, &columns, &request.with, request.user.as_deref())?;
             let snapshot = result.snapshot.id;
             let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use phantom_filter::Verdicts;
 use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, decode_keys};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
@@ -48,6 +49,14 @@ enum Read {
 }
 
 impl ShardResult {
+    pub fn new(output: Object, has_row: Bitmap, columns: Vec<ResultColumn>) -> Self {
+        let mut rows_before = vec![0];
+        for word in has_row.words() {
+            rows_before.push(rows_before[rows_before.len() - 1] + word.count_ones());
+        }
+        Self { output, has_row, rows_before, columns }
+    }
+
     /// The row of the vertex at `index`, if it has one.
     #[inline]
     pub fn row_of(&self, index: u32) -> Option<u32> {
@@ -64,13 +73,14 @@ impl ShardColumns<'_> {
     }
 
     /// A filter's verdicts, if this node has them from earlier.
-    pub fn cached_verdicts(&self, filter: &str) -> Option<Bitmap> {
+    pub fn cached_verdicts(&self, filter: &str) -> Option<Verdicts> {
         self.cached(Key::Verdicts(self.route.shard, digest(filter))).map(Arc::unwrap_or_clone)
     }
 
-    pub fn keep_verdicts(&self, filter: &str, verdicts: &Bitmap) {
+    pub fn keep_verdicts(&self, filter: &str, verdicts: &Verdicts) {
         let key = Key::Verdicts(self.route.shard, digest(filter));
-        self.keep(key, verdicts.clone(), size_of_val(verdicts.words()));
+        let bitmaps = 1 + usize::from(verdicts.overflowed.is_some());
+        self.keep(key, verdicts.clone(), bitmaps * size_of_val(verdicts.passing.words()));
     }
 
     /// Finds those of the `wanted` string ids that are in this shard, as their positions in the list and their indices.
@@ -123,12 +133,8 @@ impl ShardColumns<'_> {
         if has_row.len() != self.vertices() {
             return Err(Fault::Unreadable("a part of a result does not match its shard".into()));
         }
-        let mut rows_before = vec![0];
-        for word in has_row.words() {
-            rows_before.push(rows_before[rows_before.len() - 1] + word.count_ones());
-        }
         let bytes = has_row.len() / 4 + columns.iter().map(|it| it.column.memory()).sum::<usize>();
-        Ok(self.keep(key, ShardResult { output, has_row, rows_before, columns }, bytes))
+        Ok(self.keep(key, ShardResult::new(output, has_row, columns), bytes))
     }
 
     /// One property of the vertices in one of the [`chunks`](Self::chunks).

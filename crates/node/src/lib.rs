@@ -38,11 +38,13 @@ mod health;
 mod holders;
 mod hung_mounts;
 mod inputs;
+mod join;
 mod keeping;
 mod leader;
 mod load;
 mod local_graph;
 mod lookup;
+mod measures;
 mod memory;
 mod meter;
 mod open_loads;
@@ -54,6 +56,7 @@ mod routes;
 mod rows;
 mod run;
 mod running;
+mod scan;
 mod session;
 mod sum;
 mod topology;
@@ -140,6 +143,12 @@ impl Node {
     pub async fn copy_to(&self, disk: Arc<dyn Disk>) -> phantom_storage::Result<()> {
         let Context { store, workers, .. } = &*self.0;
         copy_store(store, disk, workers).await
+    }
+
+    /// Tells its leader, if it has one, that it is about to stop. Returns once the passes that it computes for have saved.
+    pub async fn hand_over(self) {
+        self.0.is_leaving.send_replace(true);
+        self.0.is_leaving.closed().await;
     }
 
     /// The time since 1970 by its latest leader's clock, if it has had a leader.

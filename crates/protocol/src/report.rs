@@ -29,6 +29,8 @@ pub enum Hello {
 pub struct NodeHello {
     /// What it says of itself.
     pub process: Process,
+    /// A name that also depends on its host and its whole path, if hosts that share a `--machine` may share the first.
+    pub spare_name: Option<String>,
     /// Where other nodes reach it.
     pub address: Address,
     /// Its memory limit.
@@ -65,6 +67,8 @@ pub enum Report {
     Hello(Box<Hello>),
     /// A sign of life, with what the node has observed of itself.
     Heartbeat(Vitals),
+    /// It has been told to stop, and will when its session ends or in a few seconds.
+    Leaving,
     /// The processor time that the node has used since it last said, for whatever work.
     Processor {
         /// In core-seconds.
@@ -124,6 +128,8 @@ pub enum Event {
     Answered(Answers, PassReport, RouteVersion),
     /// A pass has begun to store a checkpoint after this superstep. Only rank 0 says.
     Saving(u64),
+    /// A member has stored so many bytes as its part of a checkpoint, counting one copy.
+    Saved(u64),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
     /// As [`Answered`](Self::Answered), for the last lanes of a pass that has ended.
@@ -167,6 +173,9 @@ pub struct Answer {
     pub rows: u64,
     /// The sources that the algorithm sampled.
     pub sampled: Vec<Id>,
+    /// The sources that the job left out, because they are unknown or filtered out.
+    #[serde(default)]
+    pub skipped: Vec<Id>,
     /// How many iterations ran, if the job left that open. Every node says the same.
     #[serde(default)]
     pub iterations: Option<u64>,
@@ -176,9 +185,12 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// The length of each sampled id that is a string.
+    /// The length of each sampled or skipped id that is a string.
     pub fn lengths_of_ids(&self) -> impl Iterator<Item = usize> {
-        self.sampled.iter().filter_map(|id| if let Id::Text(text) = id { Some(text.len()) } else { None })
+        self.sampled
+            .iter()
+            .chain(&self.skipped)
+            .filter_map(|id| if let Id::Text(text) = id { Some(text.len()) } else { None })
     }
 }
 

@@ -45,7 +45,7 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
 pub fn stored(
     view: View,
     id: JobId,
-    columns: &[&str],
+    columns: &[String],
     with: &[String],
     user: Option<&str>,
 ) -> Result<StoredResult> {
@@ -54,7 +54,7 @@ pub fn stored(
     if is_missing(view, job) {
         return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
     }
-    let mut names = BTreeSet::from_iter(["id"].iter().chain(columns).copied());
+    let mut names = BTreeSet::from_iter(["id"].into_iter().chain(columns.iter().map(String::as_str)));
     if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
         return Err(
             ErrorKind::Invalid.because(format!("the result already has a column {name}; leave it out"))
@@ -62,7 +62,7 @@ pub fn stored(
     }
     let record = &view.tables.snapshots[job.snapshot];
     let properties = properties(view, record, with, user)?;
-    let columns = columns.iter().map(|&name| name.to_owned()).collect();
+    let columns = columns.to_vec();
     Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
 }
 
@@ -70,7 +70,7 @@ pub fn stored(
 pub fn manifest(
     view: View,
     id: JobId,
-    columns: &[&str],
+    columns: &[String],
     with: &[String],
     user: Option<&str>,
 ) -> Result<Manifest> {

@@ -133,9 +133,9 @@ impl Replication {
         self.is_missing(object) && !self.inventory.may_be_joined(object) && !members.is_in_flux()
     }
 
-    /// Whether some of an object may be on a node that is down but still runs.
-    pub fn may_be_with_absentee(&self, object: Object, members: &Membership) -> bool {
-        members.live_absentees().any(|node| self.inventory.may_have(node, object))
+    /// Whether an object is missing, but repair may yet make it whole from damaged copies.
+    pub fn may_be_joined(&self, object: Object) -> bool {
+        self.inventory.may_be_joined(object)
     }
 
     pub fn lacks_shards(&self, snapshot: RunId) -> bool {
@@ -148,7 +148,7 @@ impl Replication {
         self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
     }
 
-    /// How many shards of snapshots and outputs are on too few machines.
+    /// How many shards of snapshots and outputs are on too few machines, or in one rack while two are up.
     pub fn under_replicated(&self, members: &Membership) -> u64 {
         let mut survey = Survey::default();
         let durable = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
@@ -218,7 +218,7 @@ impl Replication {
         self.unlisted.update(node, objects.iter().map(|&object| (object, stock.shards_of(object))).collect());
     }
 
-    /// Where a snapshot's shards belong. A ring with too few machines, which must not be empty, has one copy of each.
+    /// Where a snapshot's shards belong. A ring with too few machines, which must have one, has one copy of each.
     pub fn replicas(&mut self, snapshot: RunId, members: &Membership) -> Arc<ByShard> {
         if let Some(known) =
             self.previews.get(&snapshot).or_else(|| self.snapshots[&snapshot].replicas.as_ref())

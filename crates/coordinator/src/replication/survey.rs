@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use phantom_protocol::RunId;
 use phantom_storage::Object;
 
 use super::Replication;
 use super::arrangement::ArrangementId;
 use super::inventory::Entry;
+use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
 
 /// Answers that hold only until replication or membership changes, so a survey is never kept beyond one event.
@@ -17,9 +19,33 @@ use crate::membership::{Membership, Roster};
 pub struct Survey {
     reachable: BTreeMap<ArrangementId, bool>,
     short_shards: BTreeMap<ArrangementId, usize>,
+    /// Also by snapshot, and by the absent nodes that left after the object was committed.
+    may_return: BTreeMap<(ArrangementId, RunId, Vec<NodeId>), bool>,
+    waits: BTreeMap<RunId, Option<String>>,
 }
 
 impl Survey {
+    /// Whether the `absent` nodes may have, between them, every shard that is missing of these objects.
+    pub fn may_return(
+        &mut self,
+        replication: &Replication,
+        objects: impl IntoIterator<Item = Object>,
+        absent: &[NodeId],
+    ) -> bool {
+        let inventory = &replication.inventory;
+        objects.into_iter().filter(|&object| inventory.is_missing(object)).all(|object| {
+            let entry = inventory.get(object).expect("only what is listed is missing");
+            let later = absent.iter().copied().filter(|&node| inventory.may_have(node, entry)).collect();
+            let known = self.may_return.entry((entry.arrangement.id(), entry.snapshot, later));
+            *known.or_insert_with(|| replication.absent_holders(object, absent).is_some())
+        })
+    }
+
+    /// Whom the missing results on a snapshot are waited for from. They lie together, so the first speaks for all.
+    pub fn wait_on(&mut self, snapshot: RunId, describe: impl FnOnce() -> Option<String>) -> Option<&str> {
+        self.waits.entry(snapshot).or_insert_with(describe).as_deref()
+    }
+
     /// As [`Replication::is_reachable`].
     pub fn is_reachable(&mut self, replication: &Replication, object: Object, roster: &Roster) -> bool {
         let Some(entry) = replication.inventory.get(object) else { return false };
@@ -42,18 +68,50 @@ impl Survey {
         let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
         let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
-        let counted = holders.filter(|&node| roster.contains(node) && !roster.is_hung(node));
+        let counted = holders
+            .filter(|&node| roster.contains(node) && !roster.is_hung(node) && !roster.process(node).spot);
         let machines: BTreeSet<_> = counted.map(|node| &roster.process(node).machine).collect();
         machines.into_iter().cloned().collect()
     }
 
-    /// How many of an object's shards are on too few machines whose disks answer.
+    /// How many of an object's shards are on too few machines, or in too few racks, whose disks answer.
     pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
         let roster = members.roster();
-        let is_short = |nodes: &&Vec<_>| {
-            roster.count_machines(nodes.iter().filter(|&&node| !roster.is_hung(node))) < members.copies()
+        let is_short = |nodes: &Vec<_>| {
+            !members.are_spread(&Vec::from_iter(nodes.iter().copied().filter(|&node| !roster.is_hung(node))))
         };
-        let count = || entry.arrangement.whole().iter().filter(is_short).count();
+        let count = || entry.arrangement.whole().into_iter().filter(is_short).count();
         *self.short_shards.entry(entry.arrangement.id()).or_insert_with(count)
+    }
+}
+
+impl Replication {
+    /// Those of the `absent` nodes that may have a missing shard of an object, unless there is one that none can have.
+    pub fn absent_holders(&self, object: Object, absent: &[NodeId]) -> Option<BTreeSet<NodeId>> {
+        let entry = self.inventory.get(object)?;
+        let mut holders = BTreeSet::new();
+        for (shard, _) in (0..).zip(entry.arrangement.whole()).filter(|(_, nodes)| nodes.is_empty()) {
+            let mut own =
+                absent.iter().filter(|&&node| self.inventory.may_have_shard(node, entry, shard)).peekable();
+            own.peek()?;
+            holders.extend(own);
+        }
+        Some(holders)
+    }
+
+    /// The racks that have both copies of some shard of a snapshot, an output or a checkpoint.
+    pub fn racks_with_both_copies(&self, members: &Membership) -> Vec<String> {
+        let roster = members.roster();
+        let mut arrangements = BTreeMap::new();
+        // While there is one rack, such copies are where they belong. Any settled object then stands for all.
+        let settled = self.inventory.first_settled().filter(|_| members.ring().racks() < 2);
+        for entry in self.inventory.unsettled().map(|(_, entry)| entry).chain(settled) {
+            arrangements.insert(entry.arrangement.id(), &entry.arrangement);
+        }
+        let shards = arrangements.into_values().flat_map(|arrangement| arrangement.whole());
+        let confined =
+            shards.filter(|nodes| roster.count_racks(nodes) == 1 && roster.count_machines(nodes) > 1);
+        let racks = confined.filter_map(|nodes| roster.process(nodes[0]).rack.as_ref());
+        BTreeSet::from_iter(racks).into_iter().cloned().collect()
     }
 }
