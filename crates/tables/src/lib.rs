@@ -14,6 +14,7 @@
 mod ambiguities;
 mod csv;
 mod edge_columns;
+mod globs;
 mod lake;
 mod listing;
 mod memory;
@@ -21,6 +22,7 @@ mod notes;
 mod original;
 mod packed;
 mod parquet;
+mod partitions;
 mod plan;
 mod split;
 mod survey;
@@ -34,7 +36,8 @@ use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
-pub use lake::logged_table_at;
+pub use globs::fixed_part;
+pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
 pub use phantom_store::{Digest, Error};
