@@ -75,13 +75,26 @@ still demand that nothing is lost.
 
 ## What a commit costs
 
-It has yet to be measured.
+One small write (`POST /v1/quotas`), from the request to the answer, with one member of etcd. All processes shared four cores and one disk of a host with a load of 65 to 95, so 300 nodes took turns to sync. Release builds, in turn, three
+runs each; every figure is a run's median in ms, of 40 writes a quarter of a second apart or 100 in a row.
+
+| nodes | | apart | in a row | the leader's processor, in a row |
+|---|---|---|---|---|
+| 16 | before | 11.9, 12.5, 14.2 | 6.3, 9.2, 9.1 | 2.2, 2.5, 2.4 |
+| 16 | after | 13.9, 14.9, 15.8 | 10.7, 12.9, 11.8 | 2.2, 2.9, 2.7 |
+| 300 | before | 26.9, 30.2, 28.8 | 40.4, 32.8, 42.2 | 10.6, 12.2, 13.4 |
+| 300 | after | 56.0, 71.6, 61.7 | 61.2, 57.2, 46.5 | 14.1, 14.1, 13.5 |
+
+Every node wrote every stamp before too. The answer now waits for the median disk and not the second fastest, which here means for 150 syncs on four cores, and so takes twice as long at 300 nodes. The worst ninth decile was 466 ms, against 65. Machines with
+disks of their own sync side by side, which was not measured. No pass waits for a commit. An idle leader of 300 nodes went from 2.5% of a core to 3.1%, with the leases, and `up` from 3.7 s to 4.9 s.
 
 ## Wrong guesses
 
 - **Drop a voter as soon as it is down.** A cluster that is shut down one machine after another then depends on the last. A voter now stays for a failure timeout, unless it misses a write.
 - **Any heartbeat renews a lease.** A leader that is cut off from etcd keeps its nodes for 15 s, and would have renewed their leases while its successor's step ran out. A lease now needs a commit.
 - **Reads wait for the latest stamp.** A step draws stamps too, so reads would have stopped for 16 s whenever one machine of two went. They wait only for writes that clients can see.
+- **Every read waits for every visible write.** An audit killed three machines of five under load. A write was under way, so nothing could be read until they returned. Snapshots and ended jobs now wait only for writes to their own records.
+- **A leader that finds no tail should exit.** If the machines booted half a minute apart, a voter showed the loss long before a keeper came. It now leads again until every voter has been asked.
 - **A step ends as soon as it has its votes.** In a storm of the simulation, one disk of two failed its syncs for 10 s. Its first vote on healing ended the step that dropped it, and the other machine then died. A step no longer drops a voter that is back.
 - **A node is late if another is ahead of it.** When every disk hung, none was, and `status` said nothing while writes waited. It is now late by the time at which the stamp went out.
 

@@ -5,11 +5,13 @@ Phantom may accept an absurd request or refuse it. What the checker demands is t
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from ..client import Answer, until
 from ..record import HOSTILE
+from ..testbed.machine import Machine
 from .fault import Target
 from .processes import killed
 
@@ -260,8 +262,16 @@ def replace_snapshot(target: Target):
     def seems_lost() -> bool:
         return any(each["name"] == graph and each["lost"] for each in workload.client.ask("/v1/graphs") or [])
 
+    def has_no_vote(machine: Machine) -> bool:
+        status = workload.client.ask("/v1/status")
+        return bool(status) and all(node.name not in status["voters"] for node in machine.nodes)
+
     with attacker(target) as user:
-        with killed([node for machine in target.cluster.machines[2:] for node in machine.nodes]):
+        with ExitStack() as outage:
+            # If most machines went at once, no load would be taken at all.
+            for machine in target.cluster.machines[2:]:
+                outage.enter_context(killed(machine.nodes))
+                until(f"{machine.name} to lose its vote", partial(has_no_vote, machine))
             until(f"{graph} to seem lost", seems_lost)
             answer = user.load("a", graph, edges=10)
             user.record.write("trespass", what="a load over a snapshot that is down", status=answer.status)

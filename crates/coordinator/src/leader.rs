@@ -33,7 +33,7 @@ use crate::Config;
 use crate::cluster::{Access, Cluster};
 use crate::context::Effects;
 use crate::fingerprint::Fingerprint;
-use crate::history::{Commit, Content, Part, Release};
+use crate::history::{Commit, Content, Part, Pending, Release, Scope};
 use crate::ids::SessionId;
 use crate::scheduler::Scheduler;
 use crate::view::View;
@@ -88,6 +88,7 @@ struct State {
     /// Bounded by the protocol: a node is sent a few orders for each run, and is dropped if it falls silent.
     outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
     release: Release,
+    pending: Pending,
     sessions_opened: u64,
     /// The most allocations that one event of this term has made.
     heaviest_event: u64,
@@ -147,6 +148,7 @@ impl Leadership {
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let took_over = (started + now, cluster.view().cx.first_moment());
         let state = Mutex::new(State {
+            pending: Pending::new(cluster.history()),
             cluster,
             outboxes: BTreeMap::new(),
             release: Release::default(),
@@ -177,7 +179,10 @@ impl Leadership {
 
     /// Applies an event to the state, and sets its effects in motion.
     pub fn act<T>(&self, event: impl FnOnce(&mut Cluster) -> T) -> T {
-        let mut state = self.state.lock();
+        self.act_on(&mut self.state.lock(), event)
+    }
+
+    fn act_on<T>(&self, state: &mut State, event: impl FnOnce(&mut Cluster) -> T) -> T {
         let allocations_before = allocations_of_this_thread();
         state.cluster.advance(self.started.elapsed());
         state.cluster.note_room(self.leader.room());
@@ -188,12 +193,14 @@ impl Leadership {
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
+            state.pending.note(&changes, state.cluster.history());
             let stamp = state.cluster.view().tables.root.latest_stamp();
             let commit = Commit { stamp, visible: state.cluster.history().visible(), orders: after_commit };
             // The receiver is gone only once the term is over.
             let _ = self.deferred.send((self.leader.write(changes).boxed(), commit));
         }
         if state.cluster.history().acknowledged() > acknowledged {
+            state.pending.forget_acknowledged(state.cluster.history());
             state.send_acknowledged();
             self.acknowledgement.notify_waiters();
         }
@@ -241,21 +248,42 @@ impl Leadership {
         access: Access,
         request: impl FnOnce(&mut Cluster) -> Result<T>,
     ) -> Result<T> {
+        self.answer_within(access, request, |_| Scope::Everything).await
+    }
+
+    /// As [`Self::query`], for an answer that may show only a part of the catalogue, and then waits for no other write.
+    pub async fn query_within<T>(
+        &self,
+        read: impl FnOnce(View, &Scheduler) -> Result<T>,
+        scope_of: impl FnOnce(&T) -> Scope,
+    ) -> Result<T> {
+        self.answer_within(Access::Read, |cluster| read(cluster.view(), cluster.scheduler()), scope_of).await
+    }
+
+    async fn answer_within<T>(
+        &self,
+        access: Access,
+        request: impl FnOnce(&mut Cluster) -> Result<T>,
+        scope_of: impl FnOnce(&T) -> Scope,
+    ) -> Result<T> {
         // Before the nodes are back, every output would look lost.
         while !self.act(|cluster| cluster.is_assembled()) {
             self.confirm().await?;
             sleep(TICK / 10).await;
         }
-        let (outcome, visible) = self.act(|cluster| {
-            let outcome = cluster.check(access).map(|()| request(cluster));
-            self.has_answered.fetch_or(outcome.is_ok() && cluster.history().is_sound(), Relaxed);
-            (outcome, cluster.history().visible())
-        });
+        let (outcome, stamp) = {
+            let mut state = self.state.lock();
+            let outcome = self.act_on(&mut state, |cluster| cluster.check(access).map(|()| request(cluster)));
+            let history = state.cluster.history();
+            self.has_answered.fetch_or(outcome.is_ok() && history.is_sound(), Relaxed);
+            let scope = if let Ok(Ok(answer)) = &outcome { scope_of(answer) } else { Scope::Everything };
+            (outcome, state.pending.stamp_for(scope, history))
+        };
         self.confirm().await?;
         let outcome = outcome?;
         // The embedded store forgets nothing that it has committed.
         if self.leader.has_shared_store() && access > Access::Status {
-            self.await_acknowledgement(visible).await?;
+            self.await_acknowledgement(stamp).await?;
         }
         outcome
     }

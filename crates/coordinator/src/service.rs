@@ -19,6 +19,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
+use crate::history::Scope;
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
@@ -254,7 +255,9 @@ impl Service for Coordinator {
     }
 
     async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>> {
-        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view, user))).await
+        self.leadership()?
+            .query_within(|view, _| Ok(snapshots::graphs(view, user)), |_| Scope::Snapshots)
+            .await
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
@@ -304,7 +307,9 @@ impl Service for Coordinator {
     }
 
     async fn job(&self, id: JobId) -> Result<JobStatus> {
-        self.leadership()?.query(|view, scheduler| jobs::status(view, scheduler, id)).await
+        let scope_of =
+            |job: &JobStatus| if job.ended_at.is_some() { Scope::Ending(id) } else { Scope::Everything };
+        self.leadership()?.query_within(|view, scheduler| jobs::status(view, scheduler, id), scope_of).await
     }
 
     async fn cancel(&self, id: JobId) -> Result<JobStatus> {
@@ -337,7 +342,9 @@ impl Service for Coordinator {
 
     async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
-        self.leadership()?.query(|view, _| results::manifest(view, id, &columns, with, user)).await
+        self.leadership()?
+            .query_within(|view, _| results::manifest(view, id, &columns, with, user), |_| Scope::Ending(id))
+            .await
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
@@ -348,15 +355,17 @@ impl Service for Coordinator {
             let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))
         };
-        let (result, routes) = self.leadership()?.query(locate).await?;
+        let (result, routes) = self.leadership()?.query_within(locate, |_| Scope::Ending(id)).await?;
         let request = PickRows { pick: rows::pick_of(&request, &result)?, result, routes };
         let encoded = rows::ask(&self.nodes, &request).await?;
         self.workers.blocking(move || rows::describe(&request, &encoded)).await
     }
 
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
-        let (snapshot, routes, rights) =
-            self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
+        let (snapshot, routes, rights) = self
+            .leadership()?
+            .query_within(|view, _| edges::locate(view, name, user), |_| Scope::Snapshots)
+            .await?;
         let request =
             self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
         let turn = request.query.snapshot.id.0;

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use phantom_api::{JobId, Service};
 use phantom_storage::Disk;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::history::{check_that_it_waits, names_of_jobs, submit, with_a_result};
+use crate::history::{begin_to_submit, check_that_it_waits, names_of_jobs, submit, with_a_result};
 use crate::world::FAILURE_TIMEOUT;
 
 /// Has the store forget a batch that up to half of the machines were down for. After a power cut those boot long before the others.
@@ -78,4 +79,32 @@ pub fn half_is_lost(seed: u64, with_leader: bool) -> Result<[Duration; 2]> {
     let listed_after = client.world.now() - start;
     submit(&mut client, "later")?;
     Ok([listed_after, client.world.now() - start])
+}
+
+/// Has three machines of five lose power as a batch is submitted, and perhaps as the first job is removed. Returns whether a client is
+/// then shown the snapshots, the first job, the batch's job and the list of jobs.
+pub fn most_are_lost_during_a_write(seed: u64, removes: bool) -> Result<[bool; 4]> {
+    let mut client = with_a_result(seed, 5, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    (0..3).for_each(|host| client.world.cut_power(host));
+    begin_to_submit(&client.world, "later")?;
+    if removes {
+        client.call(|service| async move {
+            service.check_lead().await?;
+            tokio::spawn(async move { service.remove_job(JobId(1)).await });
+            Ok(())
+        })??;
+    }
+    client.wait(3 * FAILURE_TIMEOUT)?;
+    let shown = client.call(|service| async move {
+        service.status().await?;
+        let errors = [
+            service.graphs(None).await.err(),
+            service.job(JobId(1)).await.err(),
+            service.job(JobId(2)).await.err(),
+            service.job_page(None, Default::default()).await.err(),
+        ];
+        Ok(errors.map(|error| error.is_none_or(|error| !error.message.contains("accept-loss"))))
+    })??;
+    Ok(shown)
 }

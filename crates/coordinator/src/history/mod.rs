@@ -9,12 +9,14 @@
 //!
 //! - [`proof`] weighs what nodes tell a new leader, [`quorum`] counts the votes, and [`turnout`] says who should vote;
 //! - [`keepers`] hold the writes themselves, and [`release`] holds back the orders that must wait for them or for the votes;
+//! - [`pending`] says which answers must wait for a write;
 //! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue.
 //!
 //! The embedded store forgets nothing under a running leader. With it no answer waits for the nodes, the voters are simply those
 //! that were last up, and half of them are proof enough.
 
 mod keepers;
+mod pending;
 mod proof;
 mod quorum;
 mod release;
@@ -34,6 +36,7 @@ use phantom_protocol::{Order, RunId};
 use tracing::{info, warn};
 
 pub use self::keepers::{Content, Part};
+pub use self::pending::{Pending, Scope};
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};
