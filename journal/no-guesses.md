@@ -52,6 +52,9 @@ a vertex table that matches no edge, and a filter that drops a table which lacks
 - I first took sampled numbers in any column as proof that a `#` line is no row. An order number such as `#8` in a first column that is not
   read shows that only integer ids prove it. Nor do they if no row was sampled: in `src,dst` above `#rust,ann` the ids were integers by default.
 - I meant to detect Spark's quotes by their look. `"C:\"` is valid RFC 4180, so the backslash is an escape only once RFC 4180 has failed.
+- `--header` at first dropped the first row of a file of integers when it was meant for the vertex table, or for the first piece of a file that had been cut up.
+- Saving samples as spreadsheets do showed that the rule for `2.0` read `4.000` as 4, where a German sheet means 4000.
+- A title was any narrow line above one that names the ids, so in a list of one column `user id` became the header.
 
 ## Tests that changed
 

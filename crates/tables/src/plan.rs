@@ -61,6 +61,7 @@ impl Input {
             drop((edges, vertices));
             (edges, vertices) = survey_both(true)?;
         }
+        crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
         {

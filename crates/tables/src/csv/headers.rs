@@ -294,3 +294,22 @@ pub fn settle(
     }
     Ok(())
 }
+
+/// Fails if `--header` would take numbers for one file's header though another file's is words. The flag is then as likely
+/// meant for that other file alone.
+pub fn refuse_numbers_beside_words<'a>(
+    surveys: impl Iterator<Item = &'a Survey> + Clone,
+) -> Result<(), Error> {
+    let with_header = |is_of_numbers| {
+        surveys.clone().find(|survey| {
+            matches!(&survey.format, Format::Csv(it) if it.has_header && it.has_header_of_numbers == is_of_numbers)
+        })
+    };
+    let Some((numbers, words)) = with_header(true).zip(with_header(false)) else { return Ok(()) };
+    let reason = format!(
+        "its first line is numbers, and --header may be meant only for {}; leave that flag out, and name the ids \
+         of each header with --src, --dst and --id",
+        words.file
+    );
+    Err(Error::at(&numbers.file, reason))
+}

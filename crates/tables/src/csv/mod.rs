@@ -62,6 +62,8 @@ pub struct Dialect {
     pub(super) has_header: bool,
     /// If its first line is its header, how to know a repeat of that.
     header_mark: Option<doubts::Mark>,
+    /// Whether that is numbers, and a header only because `--header` says so.
+    has_header_of_numbers: bool,
     /// Whether the user has said that it has a header.
     is_header_given: bool,
     /// The offset just past the header, or of the first row if there is none.

@@ -49,13 +49,19 @@ impl<'a> Nulls<'a> {
     pub fn doubts_text(&self, cell: Cell) -> bool {
         let is_word = matches!(cell.text, b"NULL" | b"null" | b"(null)" | b"\\\\N" | b"<NA>")
             || (cell.text == b"NA" && self.quotes_first_line && !cell.quoted);
-        is_word && self.words.is_empty() && self.is_bare(cell)
+        is_word && self.is_unsettled(cell)
     }
 
     /// Whether `cell` may be either NULL or an id, which would join all the edges that lack an end.
     #[inline]
     pub fn doubts_id(&self, cell: Cell) -> bool {
-        self.words.is_empty() && may_mean_null(cell.text) && self.is_bare(cell)
+        may_mean_null(cell.text) && self.is_unsettled(cell)
+    }
+
+    /// A user who names `\N` has not said what its escaped form is.
+    fn is_unsettled(&self, cell: Cell) -> bool {
+        let is_escaped = || cell.text == b"\\\\N" && !self.words.contains(&String::new());
+        (self.words.is_empty() || is_escaped()) && self.is_bare(cell)
     }
 
     fn is_bare(&self, cell: Cell) -> bool {

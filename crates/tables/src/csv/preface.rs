@@ -106,7 +106,7 @@ impl Preface {
     fn read_banner(&mut self, line: &[u8], reading: &Reading) -> Result<(), String> {
         let line = excerpt(line).to_ascii_lowercase();
         match Vec::from_iter(line.split_whitespace())[..] {
-            ["%%matrixmarket", "matrix", "coordinate", _, symmetry, ..] => {
+            ["%%matrixmarket" | "%matrixmarket", "matrix", "coordinate", _, symmetry, ..] => {
                 self.is_matrix = true;
                 self.is_symmetric = symmetry != "general";
             }

@@ -168,6 +168,10 @@ impl<'a> Surveyor<'a> {
             sampler.rows += 1;
             sampler.bytes += first.end - first.start;
         }
+        let is_id = |name: &String| reading.ids.iter().any(|id| id.name == name);
+        let has_header_of_numbers = !is_first_a_row
+            && first.fields[..reading.ids.len()].iter().all(|name| value::is_number(name.as_bytes()))
+            && !first.fields.iter().any(is_id);
         let has_header = !matches!(header, Header::Missing);
         let names = match header {
             Header::FirstLine => headers::names(first.fields, &sampler.columns, reading),
@@ -178,6 +182,7 @@ impl<'a> Surveyor<'a> {
             syntax,
             has_header,
             header_mark: (!is_first_a_row).then_some(first.mark),
+            has_header_of_numbers,
             is_header_given: reading.text.header == Some(true),
             first_row: if is_first_a_row { first.start } else { first.end },
             names: Arc::new(names),

@@ -46,6 +46,16 @@ fn a_header_that_names_no_id_has_them_first_only_if_no_other_column_could_hold_t
 }
 
 #[test]
+fn a_header_that_may_be_given_for_another_file_takes_no_row_away() {
+    for other in [("v", &b"account\n1"[..]), ("e/b", b"src,dst\n5,6")] {
+        let files = Files::new(&[("e/a", b"0,1\n3,4"), other]);
+        assert_refused(&told(files.input(), "--header"), "/e/a: its first line is numbers");
+    }
+    let files = Files::new(&[("e", b"0,1\n3,4"), ("v", b"id\n3")]);
+    assert_eq!(rows(&told(files.input(), "--header --src=0 --dst=1")).unwrap(), ["3 4", "3"]);
+}
+
+#[test]
 fn no_header_spares_a_header_that_names_the_ids_if_another_file_needs_it() {
     let files = Files::new(&[("e", b"ann,bob"), ("v", b"id,risk\nann,5")]);
     assert_settled(files.input(), "--no-header", &["'ann' 'bob'", "'ann' 5"]);

@@ -60,6 +60,7 @@ fn a_string_id_that_may_be_null_is_refused_wherever_it_is() {
         assert_settled(input.clone(), &format!("--null={word}"), &["'ann' 'bob'"]);
         assert_settled(input, "--null=", &["'ann' 'bob'", &format!("'cy' '{word}'")]);
     }
+    assert_refused(&told(edges("src,dst\nann,\\\\N").input(), "--null=\\N"), "may stand for NULL");
     assert_eq!(rows(&edges("src,dst\nGB,\"NA\"").input()).unwrap(), ["'GB' 'NA'"]);
     assert_refused(&edges("\"src\",\"dst\"\n\"ann\",\"NULL\"").input(), "--null");
 }

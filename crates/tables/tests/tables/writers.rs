@@ -44,6 +44,7 @@ fn an_ordinary_file_needs_no_flag() {
 fn a_file_that_says_that_it_is_symmetric_gives_each_edge_both_ways() {
     for text in [
         "%%MatrixMarket matrix coordinate pattern symmetric\n3 3 2\n2 1\n3 3\n",
+        "%MatrixMarket matrix coordinate real symmetric\n3 3 2\n2 1 5\n3 3 5\n",
         "% sym unweighted\n2 1\n3 3",
     ] {
         assert_eq!(rows(&edges(text).input()).unwrap(), ["2 1", "1 2", "3 3"]);
