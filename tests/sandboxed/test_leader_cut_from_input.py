@@ -1,19 +1,23 @@
 """The leader cannot reach S3 or a shared folder, though other machines can."""
 
+import io
 import os
+import shlex
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import boto3
+import pyarrow.parquet as pq
 import pytest
 from audit.testbed import network
 from moto.server import ThreadedMotoServer
 
 from .rigs import SCRATCH, Cluster, Machines, require, until, write_file
 
-GIVES_WAY = "gets no answer where a standby does"
+DELEGATES = "so another takes over"
 
 
 def start_s3(address: str):
@@ -39,18 +43,13 @@ class Refusal(BaseHTTPRequestHandler):
     do_HEAD = do_GET
 
 
-def offers(cluster: Machines) -> int:
-    return sum((SCRATCH / f"{head.name}.log").read_text().count(GIVES_WAY) for head in cluster.heads)
+def delegations(cluster: Machines) -> int:
+    return sum((SCRATCH / f"{head.name}.log").read_text().count(DELEGATES) for head in cluster.heads)
 
 
 def assert_a_load_succeeds(cluster: Machines):
-    end = time.monotonic() + 150
-    loads: list[subprocess.CompletedProcess] = []
-    while (left := end - time.monotonic()) > 0 and all(load.returncode for load in loads):
-        loads.append(cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=left))
-    assert loads[-1].returncode == 0, f"no load succeeded; the first said: {loads[0].stderr[-200:]}"
-    # A request is let through, and fails, if in one round no standby has an answer within five seconds.
-    require(len(loads) == 1, f"only a later load succeeded; the first said: {loads[0].stderr[-200:]}")
+    load = cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=150)
+    assert load.returncode == 0, f"the load failed, or had not ended: {load.stderr[-200:]}"
 
 
 def cut_from_s3(heads):
@@ -59,7 +58,7 @@ def cut_from_s3(heads):
 
 @pytest.mark.slow
 @pytest.mark.needs("etcd", "nft")
-def test_a_leader_that_alone_cannot_reach_s3_gives_way():
+def test_a_leader_that_alone_cannot_reach_s3_has_a_node_survey():
     start_s3(network.CLIENTS)
     cluster = Machines(2)
     until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
@@ -69,7 +68,7 @@ def test_a_leader_that_alone_cannot_reach_s3_gives_way():
 
 @pytest.mark.slow
 @pytest.mark.needs("etcd", "nft")
-def test_a_leader_whose_credentials_alone_are_refused_gives_way():
+def test_a_leader_whose_credentials_alone_are_refused_has_a_node_survey():
     start_s3(network.CLIENTS)
     cluster = Machines(2)
     until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
@@ -86,7 +85,7 @@ def test_a_leader_whose_credentials_alone_are_refused_gives_way():
 
 @pytest.mark.slow
 @pytest.mark.needs("etcd", "root")
-def test_a_leader_on_which_alone_a_shared_folder_hangs_gives_way():
+def test_a_leader_on_which_alone_a_shared_folder_hangs_has_a_node_publish():
     shared = SCRATCH / "shared"
     (shared / "earlier").mkdir(parents=True)
     # Each process gets mounts of its own.
@@ -110,19 +109,22 @@ def test_a_leader_on_which_alone_a_shared_folder_hangs_gives_way():
 
 @pytest.mark.slow
 @pytest.mark.needs("etcd", "nft")
-def test_no_leader_gives_way_for_a_bucket_that_is_missing_or_that_no_standby_reaches():
+def test_no_node_takes_over_a_bucket_that_is_missing_or_that_none_reaches():
     start_s3(network.CLIENTS)
     cluster = Machines(2)
+
+    leader = until("a leader", cluster.leader)
 
     def keep_loading(path: str):
         end = time.monotonic() + 50
         while time.monotonic() < end:
             cluster.attempt("load", "g", "--edges", path, seconds=15)
             time.sleep(1)
-        assert not offers(cluster), f"the lead was offered for {path}"
+        assert not delegations(cluster), f"a node took over {path}"
+        assert cluster.leader() == leader, f"the lead moved for {path}"
 
     keep_loading("s3://missing/edges.csv")
-    with cut_from_s3(cluster.heads):
+    with cut_from_s3(cluster.heads + cluster.workers):
         keep_loading("s3://graphs/edges.csv")
 
 
@@ -153,7 +155,6 @@ def test_an_export_waits_for_the_only_coordinator_to_reach_s3_for_the_first_time
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("only a coordinator surveys a load's input")
 def test_a_load_goes_on_although_the_only_coordinator_cannot_reach_s3():
     start_s3("127.0.0.1")
     cluster = Cluster(3)
@@ -163,3 +164,68 @@ def test_a_load_goes_on_although_the_only_coordinator_cannot_reach_s3():
     until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
     load = cluster.attempt("load", "g", "--edges", "s3://graphs/edges.csv", seconds=150)
     assert load.returncode == 0, f"the load failed, or had not ended: {load.stderr[-200:]}"
+
+
+def assert_a_user_has_a_night(cluster: Cluster, edges: str, out: str) -> None:
+    """A user loads and exports twice, so that a table is replaced too."""
+    token = cluster.user("ann")
+    commands = [("load", "g", "--edges", edges)]
+    for job, algorithm in [(1, "cc"), (2, "pagerank")]:
+        batch = cluster.batch({"name": "a", "algorithm": algorithm})
+        commands += [("submit", "g", batch, "--wait"), ("export", job, "--to", out)]
+    for command in commands:
+        ran = cluster.attempt(*command, token=token, seconds=60)
+        assert ran.returncode == 0, f"{command[0]} failed, or had not ended: {ran.stderr[-200:]}"
+
+
+@pytest.mark.slow
+def test_a_user_has_a_night_although_the_only_coordinator_cannot_reach_s3() -> None:
+    start_s3("127.0.0.1")
+    cluster = Cluster(3, "--load-root", "s3://graphs", "--export-root", "s3://graphs/out")
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:1"
+    cluster.restart_coordinator()
+    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    assert_a_user_has_a_night(cluster, "s3://graphs/e*.csv", "s3://graphs/out/ann")
+    s3 = boto3.client("s3", endpoint_url="http://127.0.0.1:5000")
+    owner, marker, *parts = (
+        it["Key"] for it in s3.list_objects_v2(Bucket="graphs", Prefix="out/")["Contents"]
+    )
+    assert (owner, marker) == ("out/ann/.owner-ann", "out/ann/a/_SUCCESS"), (
+        "something is missing or left over"
+    )
+    tables = [
+        pq.read_table(io.BytesIO(s3.get_object(Bucket="graphs", Key=key)["Body"].read())) for key in parts
+    ]
+    assert sum(len(table["rank"]) for table in tables) == 2, "rows are missing or doubled"
+
+
+def assert_a_night_beside_a_mount(mount: str, descriptors: Sequence[int] = ()) -> None:
+    """Only the coordinator has this `mount` over the shared folder, which the user reaches through a link."""
+    shared = SCRATCH / "shared"
+    shared.mkdir()
+    (shared / "edges.csv").write_text("src,dst\n1,2\n")
+    link = SCRATCH / "link"
+    link.symlink_to(shared)
+    cluster = Cluster(3, "--load-root", link, "--export-root", link)
+    coordinator = cluster.coordinator()
+    cluster.kill(coordinator)
+    script = f"mount -i {mount} {shared}; exec {shlex.join(coordinator['command'])}"
+    subprocess.Popen(["unshare", "--mount", "sh", "-ec", script], pass_fds=descriptors)
+    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    assert_a_user_has_a_night(cluster, f"{link}/edges.csv", f"{link}/ann")
+    assert (shared / "ann/a/_SUCCESS").exists(), "the table is missing"
+    assert len(pq.read_table(shared / "ann/a")["rank"]) == 2, "rows are missing or doubled"
+
+
+@pytest.mark.slow
+def test_a_user_has_a_night_although_the_shared_folder_hangs_on_the_only_coordinator() -> None:
+    require(os.path.exists("/dev/fuse"), "there is no FUSE")
+    server = os.open("/dev/fuse", os.O_RDWR)
+    assert_a_night_beside_a_mount(
+        f"-t fuse -o fd={server},rootmode=40000,user_id=0,group_id=0 dead", [server]
+    )
+
+
+@pytest.mark.slow
+def test_a_user_has_a_night_although_the_only_coordinator_lacks_the_shared_folder() -> None:
+    assert_a_night_beside_a_mount("-t tmpfs none")

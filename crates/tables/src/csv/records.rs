@@ -228,7 +228,7 @@ impl Records {
     }
 
     /// An error in the current record. Its line is counted only now: a split does not know where it starts.
-    pub fn error(&self, reason: impl std::fmt::Display) -> Error {
+    pub fn error(&self, reason: impl Into<phantom_store::Cause>) -> Error {
         let count =
             || count_lines(stream(&self.file, self.syntax.compression, 0).ok()?.take(self.start)).ok();
         match self.counts_lines.then(count).flatten() {
@@ -237,7 +237,7 @@ impl Records {
         }
     }
 
-    fn malformed(&mut self, reason: impl std::fmt::Display) -> Error {
+    fn malformed(&mut self, reason: impl Into<phantom_store::Cause>) -> Error {
         self.is_malformed = true;
         self.error(reason)
     }

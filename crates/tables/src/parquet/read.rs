@@ -142,8 +142,8 @@ impl Reader {
                 true => self.handle.fetch(range.clone()).map_err(|error| Error::at(file, error))?,
                 false => self.handle.clone(),
             };
-            let layout =
-                contain(file, || Layout::scan(&handle, chunk, range, self.rows_left, largest_whole))?;
+            let layout = contain(file, || Layout::scan(&handle, chunk, range, self.rows_left, largest_whole))
+                .map_err(|error| handle.cause_of(error))?;
             let footer = self.footer.metadata.clone();
             chunks.push(ColumnChunk {
                 file: file.clone(),
@@ -191,6 +191,10 @@ impl Reader {
 }
 
 impl Batches for Reader {
+    fn has(&self, field: usize) -> bool {
+        self.positions[field].is_some()
+    }
+
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         while self.rows_left == 0 {
             let Some(group) = self.groups.next() else { return Ok(None) };
