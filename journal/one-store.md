@@ -28,6 +28,9 @@ The second was the plan, and was given up on these counts before it was built. E
 - A leader without the mount does not fail, but writes to its own disk. So before an export to a new folder it asks three nodes how much of the path they find.
 - A node's probes take the turns of its loads, and its tasks those of its exports. With one set of turns, a long task would have passed for a silent store and been moved for ever.
 
+An export of 16 tables of 32 files to a local stand-in with 20 ms a request made 2,725 requests before and 2,830 after, the difference being the search for logs. It took 7.6, 8.5 and 34 s before
+and 7.2, 7.8 and 21 s after, on a crowded host and with a debug build against a release one, so only the counts mean much. Surveying one object four folders deep fell from 25 listings to 5.
+
 ## Real services
 
 | what | chosen | not chosen |
@@ -35,6 +38,8 @@ The second was the plan, and was given up on these counts before it was built. E
 | A copy takes over 30 s | A client for copies that waits 15 minutes. TCP's keep-alive still finds a dead connection in one | A limit by size fails on a server that is slow for any size. A second request beside the first may land after a later table |
 | No `DeleteObjects` | Plain `DELETE` always. Objects were removed one at a time anyway, and two guards against answers of the bulk request went with it | Finding out by trial |
 | Profiles | Keys, region and endpoint from the two files, read again every 30 s. A named profile without keys is refused | AWS's own crates, which bring a second HTTP stack into every node for signing in and assuming roles |
+
+`tests/sandboxed/test_real_s3.py` runs a night against SeaweedFS 4.18. Neither AWS's service nor Google's has been tried.
 
 ## Globs
 
@@ -46,3 +51,5 @@ together with the hidden names beside them, or `*.parquet` would be a way round 
 Spark, DuckDB and Arrow let a folder's value override a file's own column. Here the file wins, since earlier builds read that column and a folder may be named after the day of a run.
 That makes pruning a guess until files have been opened, so it is checked: if a file that was kept has the column itself, the folders no longer rule anything out by it.
 A test of other columns counts as true, and as false under a `NOT`. `month=03` is the integer 3 as in Spark, unless `month=3` exists too and the two would merge.
+
+Five filters on tables that Arrow and DuckDB had partitioned kept the edges that DuckDB counts. On about 2,100 files a window of a month loaded in 0.3 s, and the whole table in 1.2 s.

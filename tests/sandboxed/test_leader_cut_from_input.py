@@ -2,17 +2,22 @@
 
 import io
 import os
+import re
 import shlex
+import signal
 import subprocess
 import threading
 import time
 from collections.abc import Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 
 import boto3
+import flask
 import pyarrow.parquet as pq
 import pytest
 from audit.testbed import network
+from moto.s3.responses import S3Response
 from moto.server import ThreadedMotoServer
 
 from .rigs import SCRATCH, Cluster, Machines, require, until, write_file
@@ -197,6 +202,49 @@ def test_a_user_has_a_night_although_the_only_coordinator_cannot_reach_s3() -> N
         pq.read_table(io.BytesIO(s3.get_object(Bucket="graphs", Key=key)["Body"].read())) for key in parts
     ]
     assert sum(len(table["rank"]) for table in tables) == 2, "rows are missing or doubled"
+
+
+@pytest.mark.slow
+@pytest.mark.needs("ss")
+def test_a_node_that_freezes_while_it_publishes_for_the_leader_is_replaced_and_spoils_nothing() -> None:
+    start_s3("127.0.0.1")
+    cluster = Cluster(3)
+    cluster.run("load", "g", "--edges", write_file("".join(f"{vertex},0\n" for vertex in range(100))))
+    cluster.run("submit", "g", cluster.batch({"name": "cc", "algorithm": "cc"}), "--wait")
+    os.environ["AWS_ENDPOINT_URL"] = "http://127.0.0.1:1"
+    cluster.restart_coordinator()
+    until("the nodes to return", lambda: all(node["state"] == "up" for node in cluster.nodes()))
+    serve = S3Response._key_response
+    frozen: list[int] = []
+
+    def freeze_at_the_third_file(response: Any, *arguments: Any) -> Any:
+        if (
+            not frozen
+            and response.method == "PUT"
+            and re.search(r"cc/part-.*-00002-", response.parse_key_name())
+        ):
+            port = flask.request.environ["REMOTE_PORT"]
+            sockets = subprocess.check_output(["ss", "-tnpH", f"sport = :{port}"], text=True)
+            frozen.append(int(re.findall(r"pid=(\d+)", sockets)[0]))
+            os.kill(frozen[0], signal.SIGSTOP)
+        return serve(response, *arguments)
+
+    def assert_one_whole_table(when: str) -> None:
+        s3 = boto3.client("s3", endpoint_url="http://127.0.0.1:5000")
+        listing = s3.list_objects_v2(Bucket="graphs", Prefix="out/cc/", Delimiter="/")
+        marker, *parts = (it["Key"] for it in listing["Contents"] if "/." not in it["Key"])
+        bodies = [s3.get_object(Bucket="graphs", Key=key)["Body"].read() for key in parts]
+        ids = sorted(it for body in bodies for it in pq.read_table(io.BytesIO(body))["id"].to_pylist())
+        assert (marker, ids) == ("out/cc/_SUCCESS", list(range(100))), f"the table is not whole {when}"
+
+    pytest.MonkeyPatch().setattr(S3Response, "_key_response", freeze_at_the_third_file)
+    export = cluster.attempt("export", cluster.job("cc")["id"], "--to", "s3://graphs/out", seconds=150)
+    assert export.returncode == 0, f"the export failed, or had not ended: {export.stderr[-200:]}"
+    require(bool(frozen), "no node was frozen")
+    assert_one_whole_table("after the export")
+    os.kill(frozen[0], signal.SIGCONT)
+    time.sleep(10)
+    assert_one_whole_table("after the node woke")
 
 
 def assert_a_night_beside_a_mount(mount: str, descriptors: Sequence[int] = ()) -> None:

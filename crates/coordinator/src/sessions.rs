@@ -102,7 +102,7 @@ pub async fn stand_by(
         let (address, url) = leader.split_once(' ')?;
         *leader_url.lock() = Some(url.to_owned());
         let (mut reports, mut orders) = network.session::<Report, Order>(&address.into()).await.ok()?;
-        let hello = Hello::Standby(config.process.clone(), config.address.clone());
+        let hello = Hello::Standby(config.process.clone());
         reports.send(&Report::Hello(hello.into())).await.ok()?;
         while let Some(Ok(_)) = silence.bear(orders.receive()).await {
             reports.send(&Report::Callers(callers.recent())).await.ok()?;

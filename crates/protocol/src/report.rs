@@ -20,8 +20,8 @@ use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed
 pub enum Hello {
     /// From a node.
     Node(NodeHello),
-    /// From a standby coordinator at this address. It sends nothing else but [`Report::Callers`], as its heartbeats.
-    Standby(Process, Address),
+    /// From a standby coordinator. It sends nothing else but [`Report::Callers`], as its heartbeats.
+    Standby(Process),
 }
 
 /// Who a node is, and what it has.

@@ -22,11 +22,7 @@ const FOLDER_MARKER: &str = "_$folder$";
 /// The data files at or below each of `paths`, which may be globs. A file that several paths or links lead to is listed once.
 /// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
 /// data get a line in `warnings`.
-pub fn list(
-    paths: &[String],
-    roots: Option<&[String]>,
-    warnings: &mut Vec<String>,
-) -> Result<Vec<File>, Error> {
+pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<String>) -> Result<Listed, Error> {
     let mut listing = Listing { walk: Walk::within(roots), ..Listing::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
@@ -39,17 +35,25 @@ pub fn list(
             }
         };
         if found == 0 {
+            listing.emptied.iter().try_for_each(refuse_emptied)?;
             // A folder that has not been mounted here looks the same.
             return Err(Error::at(path, Cause::Store("there are no files here".into(), None)));
         }
     }
-    refuse_emptied_beside(&listing.empty, &listing.files)?;
+    listing.emptied.extend(emptied_beside(&listing.empty, &listing.files)?);
     listing.passed_over.retain(|file| !listing.seen.contains(&identity(&file.path)));
     warnings.extend(listing.passed_over.first().map(|first| {
         let count = listing.passed_over.len();
         format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
     }));
-    Ok(listing.files)
+    Ok(Listed { files: listing.files, emptied: listing.emptied })
+}
+
+/// The files of one table.
+pub struct Listed {
+    pub files: Vec<File>,
+    /// Those that have no bytes though their format needs some. Each must be [refused](refuse_emptied) unless it is ruled out.
+    pub emptied: Vec<File>,
 }
 
 #[derive(Default)]
@@ -62,6 +66,7 @@ struct Listing {
     seen: BTreeSet<PathBuf>,
     /// The data files that have no bytes.
     empty: Vec<File>,
+    emptied: Vec<File>,
     /// The hidden files that are named like data.
     passed_over: Vec<File>,
 }
@@ -99,7 +104,7 @@ impl Listing {
         for file in without_bytes(path, &files) {
             if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension))
             {
-                refuse_emptied(file)?;
+                self.emptied.push(file.clone());
             } else {
                 self.empty.push(file.clone());
             }
@@ -159,8 +164,9 @@ fn extension(file: &File) -> Option<String> {
     Path::new(&file.path).extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase())
 }
 
-/// Fails if one of the `empty` files has the extension of one of `files` that is Parquet or gzip, or lacks one as that does.
-fn refuse_emptied_beside(empty: &[File], files: &[File]) -> Result<(), Error> {
+/// Those of the `empty` files that have the extension of one of `files` that is Parquet or gzip, or lack one as that does.
+fn emptied_beside(empty: &[File], files: &[File]) -> Result<Vec<File>, Error> {
+    let mut emptied = Vec::new();
     let mut by_extension = BTreeMap::<_, Vec<_>>::new();
     for file in empty {
         by_extension.entry(extension(file)).or_default().push(file);
@@ -169,14 +175,14 @@ fn refuse_emptied_beside(empty: &[File], files: &[File]) -> Result<(), Error> {
         if let Some(alike) = by_extension.remove(&extension(file))
             && matches!(file.head(4)?[..], [b'P', b'A', b'R', b'1'] | [0x1f, 0x8b, ..])
         {
-            alike.into_iter().try_for_each(refuse_emptied)?;
+            emptied.extend(alike.into_iter().cloned());
         }
     }
-    Ok(())
+    Ok(emptied)
 }
 
 /// Fails for a file that has no bytes though its format needs some. It would be passed over.
-fn refuse_emptied(file: &File) -> Result<(), Error> {
+pub fn refuse_emptied(file: &File) -> Result<(), Error> {
     // An object may stand in for an empty folder. A listing drops the slash that ends such a key.
     if !phantom_store::of(&file.path).has(&file.path).map_err(|error| Error::at(file, error))? {
         return Ok(());

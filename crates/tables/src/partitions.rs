@@ -14,6 +14,7 @@ use phantom_format::columns::{Column, Field, Kind, Value, time};
 use phantom_store::file::File;
 
 use crate::csv::value;
+use crate::listing::{Listed, refuse_emptied};
 use crate::split::Batches;
 use crate::survey::{Evidence, Found, Survey, found};
 use crate::{Error, fixed_part};
@@ -68,13 +69,14 @@ impl Partitions {
     /// needs its columns. The folders' columns are added to the surveys. It also says whether any file was ruled out.
     pub fn survey(
         &self,
-        files: &[File],
+        Listed { files, emptied }: &Listed,
         filter: Option<&Filter>,
         mut survey: impl FnMut(&[File]) -> Result<Vec<Survey>, Error>,
     ) -> Result<(Vec<Survey>, bool), Error> {
         let mut only_in_folders = self.0.clone();
         let mut kept = candidates(files, filter, &only_in_folders);
         loop {
+            candidates(emptied, filter, &only_in_folders).iter().try_for_each(refuse_emptied)?;
             let mut surveys = survey(&kept)?;
             only_in_folders.retain(|field| found(&surveys, &field.name).next().is_none());
             let more = candidates(files, filter, &only_in_folders);

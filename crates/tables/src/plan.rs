@@ -45,8 +45,8 @@ impl Input {
         let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
         let edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
-        let edge_folders = Partitions::of(&self.edges, &edge_files, &self.types)?;
-        let vertex_folders = Partitions::of(&self.vertices, &vertex_files, &self.types)?;
+        let edge_folders = Partitions::of(&self.edges, &edge_files.files, &self.types)?;
+        let vertex_folders = Partitions::of(&self.vertices, &vertex_files.files, &self.types)?;
         let survey_both = |has_no_headers| {
             let Self { missing_header, ref text, undirected, .. } = *self;
             let reading =

@@ -24,7 +24,7 @@ impl Cluster {
     /// Opens a session, or turns it away.
     pub fn hello(&mut self, session: SessionId, hello: Hello) {
         let mut hello = match hello {
-            Hello::Standby(process, _) => {
+            Hello::Standby(process) => {
                 return self.coordinators.connect(session, process, &mut self.cx);
             }
             Hello::Node(hello) => hello,

@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts, SILENCE};
-use phantom_store::{Error, Outage, Reach};
+use phantom_store::{Error, Moves, Outage, Reach};
 use phantom_transport::{Address, Client};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -239,8 +239,9 @@ impl Delegates {
                     self.delegate(paths, &other);
                     return other;
                 }
-            } else if was_cut_off {
-                // If the mount has been replaced, the call hangs for good in the old one.
+            } else if was_cut_off && stores.iter().any(|it| phantom_store::of(it).moves() == Moves::ByRename)
+            {
+                // If a mount has been replaced, the call hangs for good in the old one. A request to S3 ends by itself.
                 sleep(SILENCE).await;
                 return agent.clone();
             }

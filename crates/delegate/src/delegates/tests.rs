@@ -103,7 +103,18 @@ async fn a_task_that_hangs_in_a_mount_which_has_been_replaced_is_begun_again() {
     let is_replaced = move || began.elapsed() >= 5 * SILENCE;
     let own = move || if is_replaced() { Reach::Answers } else { Reach::Silent };
     let here = |_| if is_replaced() { ready(Ok("leader".to_owned())).boxed() } else { pending().boxed() };
-    assert_eq!(leader(own, Reach::Silent).await.run(&look(), here).await.unwrap().0, "leader");
+    assert_eq!(
+        leader(own, Reach::Silent).await.run(&Look("/mnt/edges".into()), here).await.unwrap().0,
+        "leader"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_task_in_a_bucket_is_not_given_up_for_an_outage_that_has_passed() {
+    let began = Instant::now();
+    let own = move || if began.elapsed() >= 5 * SILENCE { Reach::Answers } else { Reach::Silent };
+    let slow = |_| sleep(20 * SILENCE).map(|()| Ok("leader".to_owned()));
+    assert!(leader(own, Reach::Silent).await.run_once(&Agent::Leader, &look(), slow).await.is_ok());
 }
 
 #[tokio::test]

@@ -68,6 +68,13 @@ fn a_file_that_the_filter_rules_out_is_not_opened() {
 }
 
 #[test]
+fn a_file_that_has_lost_its_bytes_is_refused_unless_it_is_ruled_out() {
+    let files = Files::new(&[("e/day=1/a.csv", b"src,dst\n1,0"), ("e/day=2/a.parquet", b"")]);
+    assert_eq!(rows(&filtered(&files, "day = 1")).unwrap(), ["1 0"]);
+    assert_refused(&filtered(&files, "day >= 1"), "it has no bytes");
+}
+
+#[test]
 fn a_filter_that_rules_out_every_file_must_still_keep_an_edge() {
     let files = Files::new(&[("e/day=1/a.csv", b"src,dst\n"), ("e/day=2/a.csv", b"src,dst\n1,2")]);
     let input = filtered(&files, "day = 3");

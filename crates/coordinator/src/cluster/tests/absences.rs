@@ -124,7 +124,7 @@ fn the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_bu
         let mut rig = one_job_done(4);
         let standby = SessionId(1000);
         let process = Process { id: "standby".into(), ..Process::default() };
-        rig.act(|cluster| cluster.hello(standby, Hello::Standby(process, "standby:1".into())));
+        rig.act(|cluster| cluster.hello(standby, Hello::Standby(process)));
         PARTNERS_FIRST[dead].iter().for_each(|&node| rig.kill(node));
         (0..30).any(|_| {
             let report = Report::Callers(callers.iter().map(|&name| name.into()).collect());
@@ -147,7 +147,7 @@ fn a_leader_that_hears_no_standby_offers_the_lead_for_a_shard_and_its_successor_
     for (dead, offers, successor_offers) in [(1, false, false), (2, true, false), (3, true, true)] {
         let mut rig = one_job_done(5);
         let process = Process { id: "standby".into(), ..Process::default() };
-        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
+        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
         rig.act(|cluster| cluster.goodbye(SessionId(1000)));
         // The first two are partners.
         let (dead, alive) = [0, 2, 1, 3, 4].split_at(dead);
@@ -184,7 +184,7 @@ fn a_leader_offers_the_lead_if_the_sessions_of_most_machines_keep_breaking() {
 fn with_standby(nodes: usize) -> Rig {
     let mut rig = one_job_done(nodes);
     let process = Process { id: "standby".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
     rig
 }
 
@@ -230,7 +230,7 @@ fn a_leader_on_a_starved_host_keeps_the_lead_though_it_evicts_nodes_again_and_ag
 fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keeps_the_nodes() {
     let mut rig = one_job_done(4);
     let process = Process { id: "other".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
     rig.change_leader();
     rig.wait(15);
     assert!(!rig.cluster.is_assembled());
@@ -242,7 +242,7 @@ fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keep
 fn a_leader_that_hears_no_standby_calls_nothing_lost_until_one_could_have_taken_over() {
     let mut rig = one_job_done(4);
     let process = Process { id: "standby".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
     rig.act(|cluster| cluster.goodbye(SessionId(1000)));
     (0..4).for_each(|node| rig.kill(node));
     for (seconds, kind) in [(25, ErrorKind::Unavailable), (10, ErrorKind::Lost)] {
@@ -255,13 +255,13 @@ fn a_leader_that_hears_no_standby_calls_nothing_lost_until_one_could_have_taken_
 fn status_describes_no_clone_of_a_coordinator_that_has_gone() {
     let mut rig = Rig::new(2, None);
     let standby = Process { id: "standby".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(standby, "standby:1".into())));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(standby)));
     let processes =
         |rig: &Rig| Vec::from_iter(rig.cluster.status().coordinators.into_iter().map(|it| it.process));
     let before = processes(&rig);
     for (session, original) in (1001..).map(SessionId).zip(&before) {
         let clone = Process { pid: 4242, url: "http://clone".into(), ..original.clone() };
-        rig.act(|cluster| cluster.hello(session, Hello::Standby(clone, "clone:1".into())));
+        rig.act(|cluster| cluster.hello(session, Hello::Standby(clone)));
         rig.act(|cluster| cluster.goodbye(session));
         assert_eq!(processes(&rig), before);
     }

@@ -305,7 +305,7 @@ fn no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it(
 fn no_token_is_called_wrong_while_the_machines_that_have_it_may_still_follow_the_last_leader() {
     let mut rig = Rig::new(4, None);
     let process = Process { id: "other".into(), ..Process::default() };
-    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process, "standby:1".into())));
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
     rig.change_leader();
     rig.cluster.note_store(true);
     (0..2).for_each(|node| rig.start(node));
