@@ -34,6 +34,13 @@ Among 6e10 edges, the chance of one false equality is 7e-9.
 `summary` finds each group's smallest id once, by a shuffle of one offer for each shard and key. After that it is the engine's `send_to` and `read`.
 Its keys have 128 bits, because 64 would collide among 3e9 groups. Sums carry their rounding error: 1e7 additions of 0.1 are otherwise off by 1.6e-10, and the error grows with the group.
 
+## Edge columns
+
+A layout knows nothing of rows, and they are stored by block, with one of its two shards. Putting them beside the layout's lists is the design for algorithms that
+iterate, and is not built. An aggregate reads each row once, so it folds them where they are stored instead: the holder asks for a record of each distinct far end
+of a block, and sends each of those its totals. No edge value travels. The price is that a vertex's record travels once for each block that it is in, and not once
+for each node, so a snapshot without edge columns still goes by the layout. It all happens while the pass reads its inputs, so there is no checkpoint in the middle.
+
 ## Stops
 
 `stop_where` changed nothing in the search. It runs on the graph without the stops, and the superstep that already found parents also reaches them.

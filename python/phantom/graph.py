@@ -126,9 +126,16 @@ class Graph:
         """`id` and strongly connected `component`, which is named by its smallest id."""
         return self._run("scc", where=where, uses=uses)
 
-    def degree(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
-        """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`."""
-        return self._run("degree", where=where, uses=uses)
+    def degree(
+        self,
+        *,
+        weight: str | None = None,
+        where: str | None = None,
+        edge_where: str | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`. A `weight` adds their sums."""
+        return self._run("degree", weight=weight, where=where, edge_where=edge_where, uses=uses)
 
     def triangles(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
         """`id`, its number of `triangles`, and its local clustering coefficient `lcc`."""
@@ -231,11 +238,18 @@ class Graph:
         direction: Direction | None = None,
         over: Literal["rows", "neighbours"] | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
         """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
         return self._run(
-            "aggregate", values=dict(values), direction=direction, over=over, where=where, uses=uses
+            "aggregate",
+            values=dict(values),
+            direction=direction,
+            over=over,
+            where=where,
+            edge_where=edge_where,
+            uses=uses,
         )
 
     def summary(

@@ -5,7 +5,7 @@ use phantom_format::jobs::Id;
 use serde_json::{Value as Json, json};
 
 use crate::fixture::Fixture;
-use crate::samples::Sample;
+use crate::samples::{Sample, noise};
 
 #[test]
 fn aggregates_use_results_and_are_used_with_ids_of_either_type() -> Result<()> {
@@ -115,12 +115,83 @@ fn the_report_lists_each_skipped_source_once() -> Result<()> {
     Ok(())
 }
 
+/// Payments among 400 accounts, of which one pair has more rows than a chunk. Some amounts are missing.
+fn payments(name: fn(u64) -> String) -> (String, String) {
+    let account = |draw| name(noise(draw) % 400 * (noise(draw + 7) % 400) / 400);
+    let mut edges = "src,dst,amount,kind\n".to_owned();
+    for row in 0..90_000 {
+        let [src, dst] =
+            if row < 20_000 { [account(2 * row), account(2 * row + 1)] } else { [name(1), name(2)] };
+        let amount = if row % 50 == 0 { String::new() } else { format!("{}.25", noise(row) % 900) };
+        edges += &format!("{src},{dst},{amount},{}\n", ["card", "wire", "cash"][noise(row) as usize % 3]);
+    }
+    let vertices = (0..390).map(|id| format!("{},{}\n", name(id), noise(id) % 10));
+    (edges, "id,score\n".to_owned() + &String::from_iter(vertices))
+}
+
 #[test]
-fn rows_are_not_miscounted_on_a_snapshot_that_keeps_several_for_a_pair() -> Result<()> {
+fn aggregates_and_degrees_read_every_stored_row_that_passes() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let names: [fn(u64) -> String; 2] = [|id| id.to_string(), |id| format!("account-{id}")];
+    for (graph, name) in ["integers", "strings"].into_iter().zip(names) {
+        let (edges, vertices) = payments(name);
+        let tables = [fixture.write("edges.csv", edges)?, fixture.write("vertices.csv", vertices)?];
+        let with_tables = |command: &str| {
+            fixture
+                .command(command)
+                .words("--edge-columns amount,kind")
+                .path("--edges", &tables[0])
+                .path("--vertices", &tables[1])
+        };
+        with_tables(&format!("load {graph}")).succeed()?;
+        let third = if graph == "strings" { format!("'{}'", name(3)) } else { name(3) };
+        let over_rows = json!({
+            "rows": "count(*)",
+            "paid": "sum(amount)",
+            "most": "max(amount)",
+            "wired": "avg(kind = 'wire')",
+            "uphill": "sum(amount * (other.score > self.score) + other.c.core)",
+            "third": format!("sum(dst = {third})"),
+        });
+        let over_neighbours = json!({"count": "count(*)", "gap": "avg(other.score - self.score)"});
+        let mut jobs = vec![json!({"algorithm": "kcore"}), json!({"algorithm": "degree"})];
+        for (filter, edge_where) in
+            [(None, None), (Some("score > 2"), Some(format!("amount > 800 AND src <> {third}")))]
+        {
+            for direction in ["out", "in", "both"] {
+                for (over, values) in [("rows", &over_rows), ("neighbours", &over_neighbours)] {
+                    jobs.push(
+                        json!({"algorithm": "aggregate", "uses": {"c": "j0"}, "values": values, "over": over,
+                                     "direction": direction, "where": filter, "edge_where": edge_where}),
+                    );
+                }
+            }
+            jobs.push(json!({"algorithm": "degree", "weight": "coalesce(amount, 0)", "where": filter, "edge_where": edge_where}));
+        }
+        for flags in ["--groups 1 --checkpoint-every 1", "--groups 4"] {
+            fixture.submit(graph, &jobs)?.words(flags).path("--out", fixture.path(graph)).succeed()?;
+            with_tables("verify")
+                .arg(fixture.path("jobs.jsonl"))
+                .path("--results", fixture.path(graph))
+                .succeed()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bad_weight_fails_its_job_and_names_the_ends_of_its_row() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
-    let edges = fixture.write("edges.csv", "src,dst,amount\n1,2,5\n1,2,7\n")?;
+    let edges = fixture.write("edges.csv", "src,dst,amount\nann,bob,5\nbob,cy,-7\ncy,ann,\n")?;
     fixture.command("load g --edge-columns amount").path("--edges", edges).succeed()?;
-    let over = |over: &str| json!({"algorithm": "aggregate", "over": over, "values": {"n": "count(*)"}});
-    fixture.submit("g", &[over("rows")])?.fail(&["cannot count the rows"])?;
-    fixture.check("g", &Sample::new([], [(1, 2)]).reference(), &[over("neighbours")], "")
+    let weighing = |rows: &str| [json!({"algorithm": "degree", "weight": "amount", "edge_where": rows})];
+    fixture.submit("g", &weighing("amount IS NULL"))?.arg("--wait").fail(&[r#"from "cy" to "ann""#])?;
+    fixture.submit("g", &weighing("amount < 9"))?.arg("--wait").fail(&[r#"from "bob" to "cy""#])?;
+    fixture.submit("g", &weighing("amount > 0"))?.arg("--wait").succeed()?;
+    fixture.submit("g", &weighing("other.id = 'ann'"))?.fail(&["is no edge column"])?;
+    fixture.submit("g", &weighing("fee > 0"))?.fail(&["unknown column `fee`"])?;
+    fixture
+        .submit("g", &[json!({"algorithm": "cc", "edge_where": "amount > 0"})])?
+        .fail(&["--edge-where"])
+        .map(drop)
 }

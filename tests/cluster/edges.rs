@@ -21,7 +21,7 @@ fn edge_columns_outlive_each_machine_in_turn_and_go_with_their_snapshot() -> Res
     assert_eq!([&graph["rows"], &graph["edges"]], [30_000, 500]);
 
     // It would report each pair as one row.
-    fixture.submit("g", &[json!({"algorithm": "degree"})])?.arg("--wait").fail(&["edge columns"])?;
+    fixture.submit("g", &[json!({"algorithm": "degree"})])?.arg("--wait").succeed()?;
     fixture.command("edges g --at 0").fail(&["30000 rows", "--limit"])?;
     let one: Json = fixture.command("edges g --among 0,8").arg("--edge-where=amount < 100").json()?;
     let memo = format!("x{}", memo(7));

@@ -1,14 +1,14 @@
 //! SQL's aggregate functions over each vertex's edges or neighbours, of expressions that read the columns of both ends.
 //!
 //! It is a join of the edges with the vertices, grouped by one end. Each distinct expression takes one superstep.
+//! A job that needs more of the edges than their ends is given its totals ready made, from the stored rows.
 
 use phantom_engine::{Direction, EdgeRuns, Error, Graph, Needs, Over, Result};
 use phantom_filter::Quantity;
-use phantom_format::jobs::Measure;
+use phantom_format::jobs::{Measure, OverRows, Totals};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
-use crate::totals::Totals;
 use crate::values::Values;
 
 #[derive(Deserialize)]
@@ -19,6 +19,7 @@ pub struct Aggregate {
     direction: Direction,
     #[serde(default)]
     over: Over,
+    edge_where: Option<String>,
 }
 
 impl SharedAlgorithm for Aggregate {
@@ -37,12 +38,34 @@ impl SharedAlgorithm for Aggregate {
         self.values.measures(true)
     }
 
-    fn counts_rows(&self) -> bool {
-        self.over == Over::Rows
+    fn row_measures(&self) -> Vec<Measure> {
+        let over_rows = |(number, measure): (usize, Measure)| {
+            let rows = OverRows {
+                roles: match self.direction {
+                    Direction::Out => vec![true],
+                    Direction::In => vec![false],
+                    Direction::Both => vec![true, false],
+                },
+                by_neighbour: self.over == Over::Neighbours,
+                filter: self.edge_where.clone(),
+                functions: self.values.functions_of(number).collect(),
+            };
+            Measure { rows: Some(rows), ..measure }
+        };
+        self.measures().into_iter().enumerate().map(over_rows).collect()
+    }
+
+    fn needs_stored_rows(&self, snapshot_has_edge_columns: bool) -> bool {
+        self.edge_where.is_some() || (snapshot_has_edge_columns && self.over == Over::Rows)
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
-        let [job @ Self { values, direction, over }] = jobs else { unreachable!("it has one lane") };
+        let [job @ Self { values, direction, over, .. }] = jobs else { unreachable!("it has one lane") };
+        if graph.reads_stored_rows() {
+            let output = values.output_readings(graph);
+            graph.answer(0, output).await;
+            return Ok(());
+        }
         let vertices = graph.vertices();
         let columns = values.columns(graph);
         for (number, measure) in job.measures().iter().enumerate() {
@@ -51,13 +74,15 @@ impl SharedAlgorithm for Aggregate {
             }
             let readings = graph.readings(number);
             // A node that has no shard has no edge to evaluate.
-            let combiner = readings.0.first().map(|shard| Quantity::parse(measure)?.combiner(shard));
+            let combiner = readings.0.first().map(|shard| Quantity::parse(measure)?.combiner(shard, &[]));
             let combiner =
                 combiner.transpose().map_err(|error| Error::Failed(error.in_measure(&measure.text)))?;
             let with_extremes = values.wants_extremes(number);
             let fold = |EdgeRuns { records, ends }: EdgeRuns, totals: &mut Vec<Totals>| {
                 let (Some(combiner), Some(&edges)) = (&combiner, ends.last()) else { return };
-                let numbers = combiner.numbers(records, edges as usize);
+                let numbers =
+                    combiner.numbers(records, edges as usize, |_| unreachable!("it has no edge column"));
+                let numbers = numbers.expect("only an edge column can fail");
                 let mut start = 0;
                 let runs = ends.iter().map(|&end| std::mem::replace(&mut start, end as usize)..end as usize);
                 totals.extend(runs.map(|run| Totals::of(&numbers[run], with_extremes)));
@@ -65,7 +90,7 @@ impl SharedAlgorithm for Aggregate {
             let totals = graph.gather(*direction, *over, &readings, fold).await?;
             values.fill(graph, &columns, number, &vertices, &totals).await?;
         }
-        let output = graph.output_numbers(&vertices, &columns);
+        let output = values.output(graph, &vertices, &columns);
         graph.answer(0, output).await;
         Ok(())
     }

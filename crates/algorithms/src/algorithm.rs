@@ -18,9 +18,14 @@ pub trait Algorithm: DeserializeOwned + Send + Sync + 'static {
     /// Computes one job's output. It runs on every node, and must keep the [engine's rules](phantom_engine).
     fn run(&self, graph: &mut Graph) -> impl Future<Output = Result<Output>> + Send;
 
-    /// Whether its answer depends on how many rows join two vertices. It is then refused on a snapshot that keeps
-    /// several, since a program sees each pair once.
-    fn counts_rows(&self) -> bool {
+    /// What it has aggregated over the stored rows of the edges, if it [needs those](Self::needs_stored_rows).
+    fn row_measures(&self) -> Vec<Measure> {
+        Vec::new()
+    }
+
+    /// Whether its answer depends on more than which vertices are joined, which is all that a layout knows. The program
+    /// is then given its [`row_measures`](Self::row_measures), as [`Graph::reads_stored_rows`] says.
+    fn needs_stored_rows(&self, _snapshot_has_edge_columns: bool) -> bool {
         false
     }
 
@@ -67,7 +72,12 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     }
 
     /// As in [`Algorithm`].
-    fn counts_rows(&self) -> bool {
+    fn row_measures(&self) -> Vec<Measure> {
+        Vec::new()
+    }
+
+    /// As in [`Algorithm`].
+    fn needs_stored_rows(&self, _snapshot_has_edge_columns: bool) -> bool {
         false
     }
 
@@ -171,8 +181,12 @@ impl<A: Algorithm> SharedAlgorithm for Alone<A> {
         jobs.iter().map(needs).fold(Needs::default(), Needs::max)
     }
 
-    fn counts_rows(&self) -> bool {
-        self.0.counts_rows()
+    fn row_measures(&self) -> Vec<Measure> {
+        self.0.row_measures()
+    }
+
+    fn needs_stored_rows(&self, snapshot_has_edge_columns: bool) -> bool {
+        self.0.needs_stored_rows(snapshot_has_edge_columns)
     }
 
     fn check(&self, has_sources: bool) -> Result<(), String> {

@@ -1,4 +1,4 @@
-//! Parameters that name a column of the edges. No program can read one, so these are refused with that reason.
+//! Parameters that name a column of the edges. No superstep can read one, so these are refused with that reason.
 
 use serde::de::{Deserialize, Deserializer, Error};
 
@@ -7,6 +7,8 @@ pub enum EdgeColumn {}
 
 impl<'de> Deserialize<'de> for EdgeColumn {
     fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
-        Err(D::Error::custom("it names an edge column, and jobs cannot read those yet; leave it out"))
+        Err(D::Error::custom(
+            "it names an edge column, and only `aggregate` and `degree` read those yet; leave it out",
+        ))
     }
 }

@@ -19,7 +19,8 @@ pub struct Entry {
     /// The output's, beside `id`.
     pub columns: fn(&Job) -> Vec<String>,
     pub measures: fn(&Job) -> Vec<Measure>,
-    pub counts_rows: fn(&Job) -> bool,
+    /// Is also told whether the snapshot has edge columns.
+    pub needs_stored_rows: fn(&Job, bool) -> bool,
     pub sweeps: fn(&Job) -> f64,
     /// Of the whole job, whatever its share.
     pub summed_sources: fn(&Job) -> Option<u64>,
@@ -43,8 +44,13 @@ impl Entry {
                 let job = parameters::<A>(job);
                 job.columns().iter().map(|&name| name.to_owned()).chain(job.chosen_columns()).collect()
             },
-            measures: |job| parameters::<A>(job).measures(),
-            counts_rows: |job| parameters::<A>(job).counts_rows(),
+            measures: |job| match job.reads_stored_rows {
+                true => parameters::<A>(job).row_measures(),
+                false => parameters::<A>(job).measures(),
+            },
+            needs_stored_rows: |job, has_edge_columns| {
+                parameters::<A>(job).needs_stored_rows(has_edge_columns)
+            },
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
             can_share: can_share::<A>,
@@ -126,6 +132,10 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
 
 /// Serde names Rust's types, which mean nothing to a job's user.
 fn plainly(error: impl ToString) -> String {
+    if error.to_string().contains("unknown field `edge_where`") {
+        return "only `aggregate` and `degree` take `edge_where` yet; for the others, load with --edge-where"
+            .into();
+    }
     let text = error.to_string().replace("expected u64", "expected a whole number, 0 or more");
     text.replace("expected i128", "expected a whole number").replace("expected f64", "expected a number")
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Measure, Totals};
 use phantom_layout::Census;
 
 use crate::entry::Entry;
@@ -44,11 +44,26 @@ fn joining_bytes(jobs: &[&Job], census: &Census) -> u64 {
     if widths.is_empty() { 0 } else { census.vertices * (INDEXED + words * size_of::<u64>()) as u64 }
 }
 
-/// Adds the inputs of some jobs to their program's footprint. A join has ended before the program takes any memory.
+/// What it takes to aggregate any one of some jobs' measures over the stored rows.
+fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
+    /// A node has at least so many shards' worth of edges, and lists the blocks that one shard holds at a time.
+    const SHARDS: u64 = 8;
+    /// An edge in such a list, with its far end's index.
+    const LISTED: usize = 24;
+    let measures = jobs.iter().filter(|job| job.reads_stored_rows).flat_map(|job| (entry.measures)(job));
+    let bytes = |measure: Measure| {
+        let vertex = size_of::<Totals>() + size_of::<u64>() * measure.most_words_of_parts();
+        census.vertices * vertex as u64 + census.edge_ends / 2 / SHARDS * (vertex + LISTED) as u64
+    };
+    measures.map(bytes).max().unwrap_or(0)
+}
+
+/// Adds the inputs of some jobs to their program's footprint. They have been made before the program takes any memory.
 fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
-    let joining = joining_bytes(jobs, census).saturating_sub(footprint.total());
+    let making =
+        (joining_bytes(jobs, census) + folding_bytes(entry, jobs, census)).saturating_sub(footprint.total());
     let fixed = footprint.fixed + input_bytes(entry, jobs, census);
-    Footprint { fixed, scratch: footprint.scratch + joining, ..footprint }
+    Footprint { fixed, scratch: footprint.scratch + making, ..footprint }
 }
 
 impl Registry {

@@ -82,6 +82,7 @@ impl Registry {
                 skipped,
                 stops: stops.map(|it| Stops { certain: select(&it.certain), doubtful: select(&it.doubtful) }),
                 readings: input.readings.clone(),
+                reads_stored_rows: input.job.reads_stored_rows,
                 failure,
             });
         }
@@ -122,6 +123,7 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
             stop_where,
             used,
             share,
+            reads_stored_rows: _,
             params,
         } = job;
         let question =

@@ -64,9 +64,9 @@ impl Registry {
         self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()
     }
 
-    /// Whether a job's answer depends on [how many rows](Algorithm::counts_rows) join two vertices.
-    pub fn counts_rows(self, job: &Job) -> bool {
-        self.checked(job).is_ok_and(|entry| (entry.counts_rows)(job))
+    /// Whether a job must be [answered from the stored rows](Algorithm::needs_stored_rows) of its snapshot.
+    pub fn needs_stored_rows(self, job: &Job, snapshot_has_edge_columns: bool) -> bool {
+        self.checked(job).is_ok_and(|entry| (entry.needs_stored_rows)(job, snapshot_has_edge_columns))
     }
 
     /// Whether a job has any expression over the vertices' columns.

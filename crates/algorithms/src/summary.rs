@@ -3,11 +3,10 @@
 //! The smallest id of a group is its *leader*. Members send it their numbers, which merge on the way, and read its totals.
 
 use phantom_engine::{Cost, Graph, Needs, Result, Vertex};
-use phantom_format::jobs::{Measure, Measured, Number, Purpose};
+use phantom_format::jobs::{Measure, Measured, Number, Purpose, Totals};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
-use crate::totals::Totals;
 use crate::values::Values;
 
 #[derive(Deserialize)]
@@ -31,7 +30,7 @@ impl SharedAlgorithm for Summary {
     }
 
     fn measures(&self) -> Vec<Measure> {
-        let key = Measure { text: self.by.clone(), is_of_edges: false, purpose: Purpose::Key };
+        let key = Measure { text: self.by.clone(), is_of_edges: false, purpose: Purpose::Key, rows: None };
         self.values.measures(false).into_iter().chain([key]).collect()
     }
 
@@ -57,7 +56,7 @@ impl SharedAlgorithm for Summary {
             }
             values.fill(graph, &columns, measure, &rows, &totals).await?;
         }
-        let output = graph.output_numbers(&rows, &columns);
+        let output = values.output(graph, &rows, &columns);
         graph.answer(0, output).await;
         Ok(())
     }

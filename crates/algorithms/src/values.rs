@@ -4,11 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use phantom_engine::{Cost, Error, Field, Graph, Needs, NumberColumn, Or, Result, Vertices};
-use phantom_format::jobs::{Measure, Number, Purpose};
+use phantom_engine::{Cost, Error, Field, Graph, Needs, Or, Output, Result, Vertices};
+use phantom_format::jobs::{Function, Measure, Number, Purpose, Totals};
 use serde::Deserialize;
-
-use crate::totals::Totals;
 
 const MOST_VALUES: usize = 32;
 const LONGEST_NAME: usize = 200;
@@ -29,50 +27,14 @@ struct Value {
     argument: usize,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Function {
-    CountRows,
-    Count,
-    Sum,
-    Average,
-    Least,
-    Greatest,
-}
-
-impl Function {
-    const NAMED: [(&str, Self); 5] = [
-        ("count", Self::Count),
-        ("sum", Self::Sum),
-        ("avg", Self::Average),
-        ("min", Self::Least),
-        ("max", Self::Greatest),
-    ];
-
-    /// Splits a call into its function and its argument.
-    fn parse(call: &str) -> Option<(Self, &str)> {
-        let (name, rest) = call.split_once('(')?;
-        let &(_, function) = Self::NAMED.iter().find(|(known, _)| known.eq_ignore_ascii_case(name.trim()))?;
-        let argument = rest.trim_end().strip_suffix(')')?.trim();
-        Some((if (function, argument) == (Self::Count, "*") { Self::CountRows } else { function }, argument))
-    }
-
-    fn counts(self) -> bool {
-        matches!(self, Self::CountRows | Self::Count)
-    }
-
-    #[inline]
-    fn of(self, totals: Totals) -> Number {
-        let count = totals.rows - totals.nulls;
-        Number::of(match self {
-            Self::CountRows => totals.rows as f64,
-            Self::Count => count as f64,
-            _ if count == 0 => return Number::NULL,
-            Self::Sum => totals.sum(),
-            Self::Average => totals.sum() / count as f64,
-            Self::Least => totals.least(),
-            Self::Greatest => totals.greatest(),
-        })
-    }
+/// Splits a call into its function and its argument.
+fn parse_call(call: &str) -> Option<(Function, &str)> {
+    use Function::{Average, Count, CountRows, Greatest, Least, Sum};
+    let named = [("count", Count), ("sum", Sum), ("avg", Average), ("min", Least), ("max", Greatest)];
+    let (name, rest) = call.split_once('(')?;
+    let (_, function) = named.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name.trim()))?;
+    let argument = rest.trim_end().strip_suffix(')')?.trim();
+    Some((if (function, argument) == (Count, "*") { CountRows } else { function }, argument))
 }
 
 impl TryFrom<BTreeMap<String, String>> for Values {
@@ -91,7 +53,7 @@ impl TryFrom<BTreeMap<String, String>> for Values {
                     "{name:.200?} cannot name a column; use 1 to {LONGEST_NAME} printable bytes other than id"
                 ));
             }
-            let (function, text) = Function::parse(&call).ok_or_else(|| {
+            let (function, text) = parse_call(&call).ok_or_else(|| {
                 format!("`{name}` must be count(*), or count, sum, avg, min or max of an expression")
             })?;
             let known = arguments.iter().position(|known| known == text);
@@ -122,14 +84,14 @@ impl Values {
         let measure = |(number, text): (usize, &String)| {
             let is_only_counted = self.functions_of(number).all(Function::counts);
             let purpose = if is_only_counted { Purpose::Presence } else { Purpose::Number };
-            Measure { text: text.clone(), is_of_edges, purpose }
+            Measure { text: text.clone(), is_of_edges, purpose, rows: None }
         };
         self.arguments.iter().enumerate().map(measure).collect()
     }
 
     /// Whether the least or the greatest of a measure is wanted.
     pub fn wants_extremes(&self, measure: usize) -> bool {
-        self.functions_of(measure).any(|function| matches!(function, Function::Least | Function::Greatest))
+        self.functions_of(measure).any(Function::needs_extremes)
     }
 
     /// What it takes to hold the columns and to pack them, beside what `finding` the totals takes.
@@ -140,17 +102,37 @@ impl Values {
     }
 
     /// A column for each value, still to be filled.
-    pub fn columns(&self, graph: &mut Graph) -> Vec<NumberColumn> {
-        let column =
-            |value: &Value| NumberColumn { numbers: graph.field(), is_count: value.function.counts() };
-        self.values.iter().map(column).collect()
+    pub fn columns(&self, graph: &mut Graph) -> Vec<Field<Number>> {
+        self.values.iter().map(|_| graph.field()).collect()
+    }
+
+    /// Makes an output of some rows of the columns.
+    pub fn output(&self, graph: &mut Graph, rows: &Vertices, columns: &[Field<Number>]) -> Output {
+        graph.output_numbers(rows, &self.counts(), |v, column| columns[column].get(v))
+    }
+
+    /// Makes an output of measures that have been aggregated over the stored rows.
+    pub fn output_readings(&self, graph: &mut Graph) -> Output {
+        let place = |(position, value): (usize, &Value)| {
+            let word =
+                self.values[..position].iter().filter(|earlier| earlier.argument == value.argument).count();
+            (graph.readings(value.argument), word)
+        };
+        let places = Vec::from_iter(self.values.iter().enumerate().map(place));
+        graph.output_numbers(&graph.vertices(), &self.counts(), |v, column| {
+            Number(places[column].0.of(v)[places[column].1])
+        })
+    }
+
+    fn counts(&self) -> Vec<bool> {
+        self.values.iter().map(|value| value.function.counts()).collect()
     }
 
     /// Fills in some rows of the columns that go by a measure, from each row's totals.
     pub async fn fill(
         &self,
         graph: &mut Graph,
-        columns: &[NumberColumn],
+        columns: &[Field<Number>],
         measure: usize,
         rows: &Vertices,
         totals: &Field<Totals>,
@@ -159,7 +141,7 @@ impl Values {
             Vec::from_iter(self.values.iter().zip(columns).filter(|(value, _)| value.argument == measure));
         let overflows = graph.reduce(rows, |v| {
             let totals = totals.get(v);
-            filled.iter().for_each(|(value, column)| column.numbers.set(v, value.function.of(totals)));
+            filled.iter().for_each(|(value, column)| column.set(v, value.function.of(totals)));
             Or(u8::from(totals.has_overflowed()))
         });
         match overflows.await? {
@@ -168,7 +150,8 @@ impl Values {
         }
     }
 
-    fn functions_of(&self, measure: usize) -> impl Iterator<Item = Function> {
+    /// The functions of a measure, in the order of their columns.
+    pub fn functions_of(&self, measure: usize) -> impl Iterator<Item = Function> {
         self.values.iter().filter(move |value| value.argument == measure).map(|value| value.function)
     }
 }

@@ -1,6 +1,7 @@
 //! How several values become one, in a mailbox or in a reduction.
 
 use bytemuck::{Pod, Zeroable};
+use phantom_format::jobs::Totals;
 use phantom_layout::Address;
 
 /// A value of which several are merged into one, anywhere on their way and in any order.
@@ -52,6 +53,15 @@ impl<M: Merge, const N: usize> Merge for [M; N] {
     #[inline]
     fn merge(self, other: Self) -> Self {
         std::array::from_fn(|i| self[i].merge(other[i]))
+    }
+}
+
+impl Merge for Totals {
+    const NOTHING: Self = Self::NOTHING;
+
+    #[inline]
+    fn merge(self, other: Self) -> Self {
+        self.plus(other)
     }
 }
 

@@ -49,6 +49,8 @@ pub struct JobGraph {
     pub stops: Option<Stops>,
     /// For each of its measures.
     pub readings: Vec<Readings>,
+    /// Whether those were aggregated over the stored rows.
+    pub reads_stored_rows: bool,
     /// Why it has no answer, if that is known before it runs.
     pub failure: Option<String>,
 }
@@ -66,6 +68,7 @@ impl JobGraph {
             skipped: Vec::new(),
             stops: None,
             readings: Vec::new(),
+            reads_stored_rows: false,
             failure: None,
         }
     }

@@ -85,12 +85,19 @@ impl Expression {
 
     /// The same expression, with NULL in place of some columns.
     pub fn with_nulls(&self, columns: &[String]) -> Self {
+        self.replacing(&|name| columns.iter().any(|it| it == name).then_some(Operand::Literal(Literal::Null)))
+    }
+
+    /// The same expression, with another operand in place of each column that is given one.
+    pub fn replacing(&self, replacement: &dyn Fn(&str) -> Option<Operand>) -> Self {
         match self {
-            Self::Operand(Operand::Column(name)) if columns.contains(name) => Self::literal(Literal::Null),
+            Self::Operand(Operand::Column(name)) if let Some(operand) = replacement(name) => {
+                Self::Operand(operand)
+            }
             Self::Operand(_) => self.clone(),
             Self::Operation(operation, parts) => Self::Operation(
                 operation.clone(),
-                parts.iter().map(|part| part.with_nulls(columns)).collect(),
+                parts.iter().map(|part| part.replacing(replacement)).collect(),
             ),
         }
     }

@@ -35,7 +35,7 @@ pub struct Quantity {
     prefixes: &'static [&'static str],
     /// By end.
     terms: [Vec<Expression>; 2],
-    /// The expression with a column in place of each term, if it reads both ends.
+    /// The expression with a column in place of each term, if it reads both ends or an edge column.
     rest: Option<Expression>,
 }
 
@@ -49,18 +49,38 @@ impl Quantity {
         };
         let prefixes: &[&str] = if measure.is_of_edges { &["self.", "other."] } else { &[""] };
         let has_prefix = |name: &&str| prefixes.iter().any(|prefix| name.starts_with(prefix));
-        if let Some(name) = whole.columns().into_iter().find(|name| !has_prefix(name)) {
+        let reads_only_rows = matches!(measure.purpose, Purpose::Condition | Purpose::Weight);
+        let names = whole.columns();
+        if let Some(name) = names.iter().copied().find(has_prefix).filter(|_| reads_only_rows) {
             return Err(Error(format!(
-                "`{name:.200}` would be an edge column, and jobs cannot read those yet; \
+                "`{name:.200}` is no edge column; only those, `src` and `dst` can be read here"
+            )));
+        }
+        if let Some(name) = names.iter().find(|name| !has_prefix(name)).filter(|_| measure.rows.is_none()) {
+            return Err(Error(format!(
+                "`{name:.200}` would be an edge column, which needs \"over\": \"rows\" and a load with --edge-columns; \
                  a vertex's columns are `other.{name:.200}` and `self.{name:.200}`"
             )));
+        }
+        let mut whole = match &measure.rows {
+            Some(rows) => {
+                let [own, other] = if rows.roles[0] { ["src", "dst"] } else { ["dst", "src"] };
+                let id_of = |end: &str| Some(Operand::Column(format!("{end}.id")));
+                whole.replacing(&|name| {
+                    if name == own { id_of("self") } else { id_of("other").filter(|_| name == other) }
+                })
+            }
+            None => whole,
+        };
+        if measure.purpose == Purpose::Condition {
+            whole = Expression::Operation(Operation::Is(Some(true)), vec![whole]);
         }
         let mut quantity =
             Self { whole, purpose: measure.purpose, prefixes, terms: Default::default(), rest: None };
         let whole = quantity.whole.clone();
         match quantity.ends_read_by(&whole) {
-            [true, true] => quantity.rest = Some(quantity.cut(whole)),
-            [_, reads_other] => quantity.terms[usize::from(reads_other)].push(whole),
+            [true, true, _] | [_, _, true] => quantity.rest = Some(quantity.cut(whole)),
+            [_, reads_other, _] => quantity.terms[usize::from(reads_other)].push(whole),
         }
         if quantity.terms.iter().any(|terms| terms.len() > Measure::MOST_TERMS) {
             return Err(Error(format!(
@@ -73,7 +93,13 @@ impl Quantity {
 
     /// The vertex columns that it reads at either end.
     pub fn columns(&self) -> BTreeSet<&str> {
-        self.whole.columns().into_iter().map(|name| without_prefix(name, self.prefixes)).collect()
+        self.whole.columns().into_iter().filter_map(|name| without_prefix(name, self.prefixes)).collect()
+    }
+
+    /// The edge columns that it reads, and the digits of the decimals among them, if the edges have these `fields`.
+    pub fn edge_columns_in(&self, fields: &[Field]) -> BTreeSet<String> {
+        let is_of_edges = |name: &&str| without_prefix(name, self.prefixes).is_none();
+        with_digits(&self.whole.columns().into_iter().filter(is_of_edges).collect(), fields)
     }
 
     /// Those, and the digits of the decimals among them, in a table with these `fields`.
@@ -81,20 +107,14 @@ impl Quantity {
         with_digits(&self.columns(), fields)
     }
 
-    /// Checks it against the fields of the vertices, and prepares it for them.
-    pub fn bind(&self, fields: &[Field]) -> Result<Recorder, Error> {
+    /// Checks it against the fields of the vertices and of the edges, and prepares it for the vertices.
+    pub fn bind(&self, fields: &[Field], edge_fields: &[Field]) -> Result<Recorder, Error> {
         let at_end = |prefix| {
             fields.iter().map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
         };
-        let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end));
-        let (of_type, untyped) = or_untyped_as_null(&self.whole, &fields, |whole| {
-            match Formula::bind(whole, &fields, bind)?.of_type {
-                of_type if self.purpose == Purpose::Number && !of_type.is_number() => {
-                    Err(Error(format!("it must be a number or a boolean, and is {}", of_type.kind())))
-                }
-                of_type => Ok(of_type),
-            }
-        })?;
+        let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end).chain(edge_fields.iter().cloned()));
+        let (Formula { of_type, .. }, untyped) =
+            or_untyped_as_null(&self.whole, &fields, |whole| self.bind_value(whole, &fields))?;
         if self.purpose == Purpose::Key && of_type.kind() == Kind::Float {
             return Err(Error("a float cannot name a group; use a column of another type".into()));
         }
@@ -106,16 +126,19 @@ impl Quantity {
         };
         let recorder = Recorder {
             terms: [bind_all(End::Own)?, bind_all(End::Other)?],
-            untyped,
+            untyped: untyped
+                .into_iter()
+                .filter(|name| without_prefix(name, self.prefixes).is_some())
+                .collect(),
             prefixes: self.prefixes,
             is_key: self.purpose == Purpose::Key,
             is_cut: self.rest.is_some(),
         };
-        self.combiner(&recorder.blank(0)).map(|_| recorder)
+        self.combiner(&recorder.blank(0), edge_fields).map(|_| recorder)
     }
 
     /// Prepares to evaluate it from records like these.
-    pub fn combiner(&self, measured: &Measured) -> Result<Combiner, Error> {
+    pub fn combiner(&self, measured: &Measured, edge_fields: &[Field]) -> Result<Combiner, Error> {
         let Some(rest) = &self.rest else { return Ok(Combiner(None)) };
         let mut types = measured.types.iter().map(|&code| Type::ALL[usize::from(code)]);
         let mut terms = Vec::new();
@@ -125,25 +148,44 @@ impl Quantity {
             }
         }
         refuse_more_than_equality(rest, &terms)?;
-        let fields = Vec::from_iter(terms.iter().flat_map(|term| term.packed_type().fields(&term.name)));
-        Ok(Combiner(Some((terms, Formula::bind(rest, &fields, bind)?))))
+        let fields = Vec::from_iter(
+            terms
+                .iter()
+                .flat_map(|term| term.packed_type().fields(&term.name))
+                .chain(edge_fields.iter().cloned()),
+        );
+        let (formula, untyped) = or_untyped_as_null(rest, &fields, |rest| self.bind_value(rest, &fields))?;
+        Ok(Combiner(Some(Rest { terms, formula, untyped })))
     }
 
-    fn ends_read_by(&self, expression: &Expression) -> [bool; 2] {
-        let names = expression.columns();
-        [0, 1].map(|end| {
-            self.prefixes.get(end).is_some_and(|&it| names.iter().any(|name| name.starts_with(it)))
-        })
+    fn bind_value(&self, expression: &Expression, fields: &[Field]) -> Result<Formula<Test>, Error> {
+        let formula = Formula::bind(expression, fields, bind)?;
+        if matches!(self.purpose, Purpose::Number | Purpose::Weight) && !formula.of_type.is_number() {
+            return Err(Error(format!(
+                "it must be a number or a boolean, and is {}",
+                formula.of_type.kind()
+            )));
+        }
+        Ok(formula)
+    }
+
+    /// Whether an expression reads each [`End`], and then whether it reads an edge column.
+    fn ends_read_by(&self, expression: &Expression) -> [bool; 3] {
+        let mut reads = [false; 3];
+        for name in expression.columns() {
+            reads[self.prefixes.iter().position(|&prefix| name.starts_with(prefix)).unwrap_or(2)] = true;
+        }
+        reads
     }
 
     /// Moves the terms out of an expression.
     fn cut(&mut self, expression: Expression) -> Expression {
         match (self.ends_read_by(&expression), expression) {
-            ([true, true], Expression::Operation(operation, parts)) => {
+            ([true, true, _] | [_, _, true], Expression::Operation(operation, parts)) => {
                 Expression::Operation(operation, parts.into_iter().map(|part| self.cut(part)).collect())
             }
-            ([false, false], constant) => constant,
-            ([_, reads_other], term) => {
+            ([false, false, _], of_neither_end) => of_neither_end,
+            ([_, reads_other, _], term) => {
                 let end = End::BOTH[usize::from(reads_other)];
                 let terms = &mut self.terms[end as usize];
                 terms.push(term);
@@ -154,11 +196,12 @@ impl Quantity {
 }
 
 fn term_name(end: End, position: usize) -> String {
-    format!("{end:?} {position}")
+    format!("{end:?} {position}\0")
 }
 
-fn without_prefix<'a>(name: &'a str, prefixes: &[&str]) -> &'a str {
-    prefixes.iter().find_map(|prefix| name.strip_prefix(prefix)).expect("each name has been checked")
+/// The name of a vertex's column, unless this is an edge's.
+fn without_prefix<'a>(name: &'a str, prefixes: &[&str]) -> Option<&'a str> {
+    prefixes.iter().find_map(|prefix| name.strip_prefix(prefix))
 }
 
 /// A hash says nothing of its text but whether it is another's.
@@ -173,9 +216,10 @@ fn refuse_more_than_equality(expression: &Expression, terms: &[Term]) -> Result<
         {
             Ok(())
         }
-        _ if is_text(expression) => {
-            Err(Error("text at one end of an edge meets text at the other only in = or <>".into()))
-        }
+        _ if is_text(expression) => Err(Error(
+            "text at one end of an edge meets text at the other only in = or <>, and never an edge column"
+                .into(),
+        )),
         _ => expression.parts().iter().try_for_each(|part| refuse_more_than_equality(part, terms)),
     }
 }
@@ -210,7 +254,7 @@ impl Recorder {
         column: impl Fn(&str) -> &'a Column,
         measured: &mut Measured,
     ) -> Result<(), Error> {
-        let column = |name: &str| column(without_prefix(name, self.prefixes));
+        let column = |name: &str| column(without_prefix(name, self.prefixes).expect("a term reads one end"));
         let chunk = Chunk::new(indices.len(), &column);
         chunk.check_untyped(&self.untyped)?;
         for ((terms, words), width) in self.terms.iter().zip(&mut measured.words).zip(measured.widths) {
@@ -318,18 +362,32 @@ impl Term {
 }
 
 /// Evaluates a measure on edges, from the records of their ends.
-pub struct Combiner(Option<(Vec<Term>, Formula<Test>)>);
+pub struct Combiner(Option<Rest>);
+
+/// What is left of an expression once its terms are cut out.
+struct Rest {
+    terms: Vec<Term>,
+    formula: Formula<Test>,
+    /// The edge columns that were bound as NULLs.
+    untyped: Vec<String>,
+}
 
 impl Combiner {
-    /// The number of each of one or more `edges`, given the records of each [`End`], edge by edge.
-    pub fn numbers(&self, records: [&[u64]; 2], edges: usize) -> Vec<Number> {
-        let Some((terms, rest)) = &self.0 else {
-            return records.iter().flat_map(|words| words.iter().copied().map(Number)).collect();
+    /// The number of each of one or more `edges`, given the records of each [`End`], edge by edge. `column` gives each of the
+    /// [edge columns](Quantity::edge_columns_in), and only those can make it fail.
+    pub fn numbers<'a>(
+        &self,
+        records: [&[u64]; 2],
+        edges: usize,
+        column: impl Fn(&str) -> &'a Column,
+    ) -> Result<Vec<Number>, Error> {
+        let Some(Rest { terms, formula, untyped }) = &self.0 else {
+            return Ok(records.iter().flat_map(|words| words.iter().copied().map(Number)).collect());
         };
         let unpack = |term: &Term| term.unpack(records[term.end as usize], edges);
         let given = Vec::from_iter(terms.iter().map(|term| (term.name.as_str(), unpack(term))));
-        let no_column = |name: &str| unreachable!("{name:?} is a term");
-        let computed = rest.compute(&Chunk { given: &given, ..Chunk::new(edges, &no_column) });
-        numbers(computed.expect("only text fails a comparison, and none is left"))
+        let chunk = Chunk { given: &given, ..Chunk::new(edges, &column) };
+        chunk.check_untyped(untyped)?;
+        formula.compute(&chunk).map(numbers)
     }
 }

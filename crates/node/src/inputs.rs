@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::filters::{Condition, Verdicts};
 use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
-use crate::measures::Measuring;
+use crate::measures::{Measurement, Measuring};
 use crate::run::Routes;
 use crate::used::Elsewhere;
 
@@ -57,6 +57,19 @@ impl Lookups {
 
     pub fn by_shard(&self) -> &[Answer] {
         &self.0
+    }
+
+    /// For each shard, the vertices that pass the `where` of one of the jobs.
+    pub fn graph_of(&self, job: &Job, jobs: &[Job], graph: &LocalGraph) -> Vec<Bitmap> {
+        match filters_of(jobs).into_keys().position(|text| Some(text) == job.filter.as_deref()) {
+            Some(filter) => self.select(filter, graph).vertices.to_vec(),
+            None => graph.layout.numbering.sizes().map(Bitmap::ones).collect(),
+        }
+    }
+
+    /// Gives one of the jobs' measures its measurement in each shard.
+    pub fn set_measurements(&mut self, measure: usize, by_shard: Vec<Measurement>) {
+        self.0.iter_mut().zip(by_shard).for_each(|(shard, measured)| shard.measurements[measure] = measured);
     }
 
     /// Each job's input to the engine.
@@ -175,6 +188,8 @@ impl InputReader<'_> {
                 };
                 let by_shard = match withdrawn.contains(lane) {
                     true => vec![Err(WITHDRAWN.to_owned()); shards.len()],
+                    // All members aggregate these together, once each has its filters' verdicts.
+                    false if job.reads_stored_rows => vec![Err(String::new()); shards.len()],
                     false => measuring.run(self.node, &self.routes).await?,
                 };
                 shards

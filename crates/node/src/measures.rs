@@ -54,7 +54,9 @@ impl Measuring {
     ) -> Result<Measurement, Fault> {
         let shard = &ShardColumns { node, snapshot: &self.snapshot, route, sharing: self.sharing };
         let names = &quantity.columns_in(&self.snapshot.fields);
-        let begin = |fields: &[Field]| quantity.bind(fields).map(|it| (it.blank(shard.vertices()), it));
+        let begin = |fields: &[Field]| {
+            quantity.bind(fields, &self.snapshot.edge_fields).map(|it| (it.blank(shard.vertices()), it))
+        };
         let record = |(measured, recorder): &mut (Measured, Recorder), rows: &Rows| {
             recorder.record(rows.indices, |name| &rows.columns[name], measured)
         };

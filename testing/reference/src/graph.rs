@@ -1,6 +1,7 @@
 //! The whole graph in one machine's memory.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use phantom_format::jobs::Id;
 use rayon::prelude::*;
@@ -16,6 +17,10 @@ pub struct Graph {
     pub(crate) successors: Adjacency,
     pub(crate) predecessors: Adjacency,
     pub(crate) columns: BTreeMap<String, Property>,
+    /// By row, if any are kept.
+    pub(crate) edge_columns: BTreeMap<String, Property>,
+    /// The source and the target of each row. Without edge columns, it is filled in when it is first asked for.
+    pub(crate) rows: OnceLock<Vec<[u32; 2]>>,
     /// Whether it has only the vertices that one filter keeps.
     pub(crate) is_partial: bool,
 }
@@ -47,7 +52,21 @@ impl Graph {
         let successors = Adjacency::from_sorted(numbering.len(), &edges);
         drop(edges);
         let predecessors = successors.reversed();
-        Self { numbering, successors, predecessors, columns: BTreeMap::new(), is_partial: false }
+        Self {
+            numbering,
+            successors,
+            predecessors,
+            columns: BTreeMap::new(),
+            edge_columns: BTreeMap::new(),
+            rows: OnceLock::new(),
+            is_partial: false,
+        }
+    }
+
+    /// The source and the target of each row.
+    pub(crate) fn row_ends(&self) -> &[[u32; 2]] {
+        let edges_of = |v| self.successors.of(v).map(move |w| [v as u32, w as u32]);
+        self.rows.get_or_init(|| (0..self.ids().len()).flat_map(edges_of).collect())
     }
 
     /// Adds a property that filters can name.

@@ -23,7 +23,7 @@ const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// Builds the graph from the chunks that `read` gives for each split of its two tables. `edge_rows` only reserves memory.
 pub(crate) fn build<S: Sync>(
-    fields: &[columns::Field],
+    [fields, edge_fields]: [&[columns::Field]; 2],
     vertices: &[S],
     edges: &[S],
     edge_rows: u64,
@@ -36,6 +36,7 @@ pub(crate) fn build<S: Sync>(
         Ok(())
     })?;
     let mut ids = ids.into_ids();
+    let splits = edges;
     let (numbering, edges) = loop {
         let numbering = Numbering::new(ids)?;
         match read_edges(edges.par_iter().flat_map_iter(&read), edge_rows, &numbering)? {
@@ -43,7 +44,10 @@ pub(crate) fn build<S: Sync>(
             Edges::UnknownEnds(ends) => ids = [numbering.ids(), &ends].concat(),
         }
     };
-    let graph = Graph::new(numbering, edges);
+    let mut graph = Graph::new(numbering, edges);
+    if !edge_fields.is_empty() {
+        read_rows(&mut graph, splits.iter().flat_map(&read), edge_fields)?;
+    }
     let properties = read_properties(vertices.par_iter().flat_map_iter(&read), fields, &graph.numbering)?;
     Ok(Graph { columns: fields.iter().map(|field| field.name.clone()).zip(properties).collect(), ..graph })
 }
@@ -78,17 +82,49 @@ fn read_edges(
     Ok(if unknown.is_empty() { Edges::All(edges.into_inner()) } else { Edges::UnknownEnds(unknown) })
 }
 
+/// Gives a graph its rows, self-loops included, with their columns.
+fn read_rows(
+    graph: &mut Graph,
+    chunks: impl Iterator<Item = Result<Chunk, Error>>,
+    fields: &[columns::Field],
+) -> Result<()> {
+    let mut ends = Vec::new();
+    let mut values = vec![Vec::new(); fields.len()];
+    for chunk in chunks {
+        let Chunk::Edges { src, dst, columns } = chunk? else { bail!("the edge table holds vertices") };
+        let number = |id: Id| {
+            graph.numbering.find(&id).map(|v| v as u32).context("the edge table changed while it was read")
+        };
+        for (src, dst) in each_id(&src).zip(each_id(&dst)) {
+            ends.push([number(src)?, number(dst)?]);
+        }
+        for ((values, field), column) in values.iter_mut().zip(fields).zip(&columns) {
+            values.extend(column.iter().map(|cell| value(field, cell)));
+        }
+    }
+    graph.rows = ends.into();
+    let column = |(field, values): (&columns::Field, _)| {
+        (field.name.clone(), Property::of_each(values).like(example(field)))
+    };
+    graph.edge_columns = fields.iter().zip(values).map(column).collect();
+    Ok(())
+}
+
+/// Any value that a field could have.
+fn example(field: &columns::Field) -> Value {
+    match field.kind {
+        Kind::Float => value(field, columns::Value::Float(0.0)),
+        Kind::Text | Kind::Bytes => "".into(),
+        _ => value(field, columns::Value::Int(0)),
+    }
+}
+
 fn read_properties(
     chunks: impl ParallelIterator<Item = Result<Chunk, Error>>,
     fields: &[columns::Field],
     numbering: &Numbering,
 ) -> Result<Vec<Property>> {
     let is_listed = Mutex::new(vec![false; numbering.len()]);
-    let example = |field: &columns::Field| match field.kind {
-        Kind::Float => value(field, columns::Value::Float(0.0)),
-        Kind::Text | Kind::Bytes => "".into(),
-        _ => value(field, columns::Value::Int(0)),
-    };
     let properties: Vec<_> = fields
         .iter()
         .map(|field| Mutex::new(PropertyBuilder::new(numbering.len(), example(field))))

@@ -35,6 +35,7 @@ mod partial;
 mod proof;
 mod property;
 mod results;
+mod rows;
 mod source;
 mod subgraph;
 mod uses;

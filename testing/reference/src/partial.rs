@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use foldhash::HashSet;
+use phantom_format::columns::Column;
 use phantom_format::jobs::Id;
 use phantom_tables::{Chunk, Chunks, Ids, Plan};
 use rayon::prelude::*;
@@ -48,17 +49,26 @@ fn keep_rows(chunk: Chunk, kept: &HashSet<Id>) -> Chunk {
     match chunk {
         Chunk::Vertices { ids, columns } => {
             let rows = rows_of(&ids);
-            let columns = columns.iter().map(|column| column.take(rows.iter().copied().map(Some))).collect();
+            let columns = take_each(&columns, &rows);
             Chunk::Vertices { ids: take(&ids, &rows), columns }
         }
-        Chunk::Edges { src, dst, .. } => {
+        Chunk::Edges { src, dst, columns } => {
             let rows = rows_of(&src);
+            let columns = take_each(&columns, &rows);
             let src = take(&src, &rows);
             let dst = take(&dst, &rows);
             let rows = rows_of(&dst);
-            Chunk::Edges { src: take(&src, &rows), dst: take(&dst, &rows), columns: Vec::new() }
+            Chunk::Edges {
+                src: take(&src, &rows),
+                dst: take(&dst, &rows),
+                columns: take_each(&columns, &rows),
+            }
         }
     }
+}
+
+fn take_each(columns: &[Column], rows: &[u32]) -> Vec<Column> {
+    columns.iter().map(|column| column.take(rows.iter().copied().map(Some))).collect()
 }
 
 fn take(ids: &Ids, rows: &[u32]) -> Ids {
@@ -71,7 +81,9 @@ fn take(ids: &Ids, rows: &[u32]) -> Ids {
 pub(crate) fn from_chunks<S>(plan: &Plan<S>, chunks: Vec<Chunk>) -> Result<Graph> {
     let (vertices, edges): (Vec<_>, _) =
         chunks.into_iter().partition(|chunk| matches!(chunk, Chunk::Vertices { .. }));
-    build(&plan.fields, &vertices, &edges, 0, |chunk| Box::new(std::iter::once(Ok(chunk.clone()))))
+    build([&plan.fields, &plan.edge_fields], &vertices, &edges, 0, |chunk| {
+        Box::new(std::iter::once(Ok(chunk.clone())))
+    })
 }
 
 #[cfg(test)]

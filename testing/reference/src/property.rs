@@ -20,6 +20,11 @@ impl Property {
         Self { places: (0..values.len() as u32).collect(), values, example }
     }
 
+    /// The same, with the type of another value.
+    pub fn like(self, example: Value) -> Self {
+        Self { example, ..self }
+    }
+
     pub fn example(&self) -> &Value {
         &self.example
     }

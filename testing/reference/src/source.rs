@@ -46,6 +46,9 @@ impl Graph {
             Source::Files(input) => {
                 let mut plan = input.plan()?;
                 plan.keep_columns(is_named);
+                if !jobs.iter().any(|job| ["aggregate", "degree"].contains(&job.algorithm.as_str())) {
+                    plan.edge_fields.clear();
+                }
                 or_uncut(&plan, |plan| from_plan(plan, |split| split.read(), within))
             }
             Source::Generated(spec) => {
@@ -68,6 +71,6 @@ fn from_plan<S: Sync>(
 ) -> Result<Graph> {
     match within {
         Some(filter) => build_within(plan, read, filter),
-        None => build(&plan.fields, &plan.vertices, &plan.edges, plan.edge_rows, read),
+        None => build([&plan.fields, &plan.edge_fields], &plan.vertices, &plan.edges, plan.edge_rows, read),
     }
 }

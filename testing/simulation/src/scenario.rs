@@ -304,6 +304,7 @@ fn analysis_pools(_: &Spec) -> Result<Pools> {
         json!({"name": "", "uses": uses, "algorithm": "summary", "by": "c.id", "values": within, "one_row": true}),
         json!({"name": "", "uses": uses, "algorithm": "bfs", "sources_where": flagged, "stop_where": "c.core > 3"}),
         json!({"name": "", "algorithm": "betweenness", "sources": [-1, 1, 2], "missing_sources": "skip"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "edge_where": "src < dst"}),
         json!({"name": "", "algorithm": "pagerank", "direction": "in", "iterations": 6}),
         json!({"name": "", "algorithm": "pagerank", "direction": "both", "iterations": 6}),
         json!({"name": "", "algorithm": "cycles", "max_length": 4, "members": true, "sources_where": flagged}),

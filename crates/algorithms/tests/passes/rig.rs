@@ -385,7 +385,7 @@ impl Rig {
 fn measured(measure: &Measure, keys: &[i64]) -> Measured {
     let [ids, buckets] = [keys.to_vec(), keys.iter().copied().map(bucket).collect()].map(Column::ints);
     let fields = ["id", "bucket"].map(|name| Field::new(name, Kind::Int));
-    let recorder = Quantity::parse(measure).unwrap().bind(&fields).unwrap();
+    let recorder = Quantity::parse(measure).unwrap().bind(&fields, &[]).unwrap();
     let mut measured = recorder.blank(keys.len());
     let indices = Vec::from_iter(0..keys.len() as u32);
     recorder.record(&indices, |name| if name == "id" { &ids } else { &buckets }, &mut measured).unwrap();

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use phantom_algorithms::Registry;
 use phantom_filter::{Filter, Quantity};
 use phantom_format::columns::Field;
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Measure};
 use phantom_protocol::Snapshot;
 
 use crate::tables::records::Use;
@@ -23,18 +23,21 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
             filter.check(&fields).map_err(|error| error.to_string())?;
         }
     }
-    for measure in algorithms.measures(job) {
+    for measure in algorithms.measures(job).iter().flat_map(Measure::parts) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
         let quantity = Quantity::parse(&measure).map_err(describe)?;
         if !reads_a_result(quantity.columns(), uses, &fields)? {
-            quantity.bind(&fields).map_err(describe)?;
+            quantity.bind(&fields, &snapshot.edge_fields).map_err(describe)?;
         }
     }
     Ok(())
 }
 
-/// The numbers of the snapshot's columns that a job reads, if it has any expression.
+/// The numbers of the snapshot's columns that a job reads, if it has any expression and needs nothing else of the load.
 pub fn columns_named_by(job: &Job, snapshot: &Snapshot, algorithms: Registry) -> Option<Vec<usize>> {
+    if job.reads_stored_rows {
+        return None;
+    }
     let mut names = BTreeSet::new();
     for text in job.filters() {
         names.extend(Filter::parse(text).ok()?.columns_in(&snapshot.fields));

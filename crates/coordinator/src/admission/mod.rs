@@ -150,15 +150,9 @@ pub fn read_job(line: &JobLine, algorithms: Registry) -> Verdict {
     Ok(job)
 }
 
-fn check_parsed(job: Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
+fn check_parsed(mut job: Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
     algorithms.check(&job)?;
-    if !snapshot.edge_fields.is_empty() && algorithms.counts_rows(&job) {
-        return Err(format!(
-            "`{}` cannot count the rows of a snapshot with edge columns; load one without them, or aggregate with \
-             \"over\": \"neighbours\"",
-            job.algorithm
-        ));
-    }
+    job.reads_stored_rows = algorithms.needs_stored_rows(&job, !snapshot.edge_fields.is_empty());
     if uses.len() < job.uses.len() {
         return Err("its `uses` was refused when it was submitted; correct that, and submit it again".into());
     }

@@ -208,7 +208,9 @@ impl Cluster {
     }
 
     /// Queues a job that has nothing to wait for but its turn.
-    pub(super) fn hand_to_scheduler(&mut self, id: JobId, job: Job) {
+    pub(super) fn hand_to_scheduler(&mut self, id: JobId, mut job: Job) {
+        let edge_fields = &self.tables.snapshots[self.tables.jobs[id].snapshot].shape.edge_fields;
+        job.reads_stored_rows = self.algorithms.needs_stored_rows(&job, !edge_fields.is_empty());
         self.queue_pieces(id, &job);
         self.cx.wake_scheduler();
     }

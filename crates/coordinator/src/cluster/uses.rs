@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use phantom_format::jobs::UsedResult;
+use phantom_format::jobs::{Purpose, UsedResult};
 use phantom_protocol::{Directory, ForeignResult, RunId, Snapshot, used_output};
 use phantom_storage::Object;
 
@@ -54,10 +54,14 @@ impl Cluster {
         foreign_outputs(pass).into_iter().map(locate).collect()
     }
 
-    /// Where a pass finds the string ids of the vertices that those outputs name.
+    /// Where a pass finds the string ids of the vertices that those outputs name, and the ends of a row whose weight is bad.
     pub(super) fn directory_for(&self, pass: &PassRecord) -> Directory {
         let is_needed = self.tables.snapshots[pass.snapshot].shape.text_ids && !used_outputs(pass).is_empty();
-        if is_needed {
+        let mut measures = pass
+            .open_lanes()
+            .filter(|(_, job)| job.reads_stored_rows)
+            .flat_map(|(_, job)| self.algorithms.measures(job));
+        if is_needed || measures.any(|measure| measure.purpose == Purpose::Weight) {
             results::routes(self.view(), &[pass.snapshot.ids()]).into()
         } else {
             Directory::default()

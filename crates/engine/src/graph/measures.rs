@@ -64,6 +64,11 @@ impl Graph {
         self.jobs[self.job].readings[measure].clone()
     }
 
+    /// Whether the job's measures have been aggregated over the stored rows, so that its readings are its answer.
+    pub fn reads_stored_rows(&self) -> bool {
+        self.jobs[self.job].reads_stored_rows
+    }
+
     /// Runs a superstep that gives each vertex the merged values of its edges in a direction. `fold` is shown some runs of
     /// edges with the records of their ends, and appends the value of each run. It runs wherever those edges are.
     pub async fn gather<M: Merge>(

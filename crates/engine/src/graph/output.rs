@@ -15,7 +15,7 @@ use crate::checkpoint::Persist;
 use crate::footprint::Needs;
 use crate::pass::Answer;
 use crate::shard::{Shard, take};
-use crate::state::{Field, Levels, Vertices};
+use crate::state::{Levels, Vertices};
 use crate::vertex::Vertex;
 
 /// One job's output on one node. Checkpoints hold it, so a pass may go on after making it.
@@ -29,14 +29,6 @@ pub struct Output {
     pub iterations: Option<u64>,
     /// Whether it reached the accuracy that it was asked for, if it was asked for one. Its user is warned if not.
     pub converged: Option<bool>,
-}
-
-/// One column of [`output_numbers`](Graph::output_numbers).
-pub struct NumberColumn {
-    /// Each vertex's value.
-    pub numbers: Field<Number>,
-    /// Whether they are whole and never NULL, and are shown as integers.
-    pub is_count: bool,
 }
 
 impl Output {
@@ -85,10 +77,17 @@ impl Graph {
     }
 
     /// Makes an output whose columns a job has chosen, with a row for each member of a set. Floats keep all their bits.
-    pub fn output_numbers(&mut self, set: &Vertices, columns: &[NumberColumn]) -> Output {
-        self.output_parts(set, columns.len(), |shard, len| {
-            let column = |NumberColumn { numbers, is_count }: &NumberColumn| {
-                let numbers = shard.map_members(&set.bits, len, |v| numbers.get(v));
+    ///
+    /// `counts` says of each column whether its numbers are whole and never NULL. `number` is also given a column's position.
+    pub fn output_numbers(
+        &mut self,
+        set: &Vertices,
+        counts: &[bool],
+        number: impl Fn(Vertex, usize) -> Number + Sync,
+    ) -> Output {
+        self.output_parts(set, counts.len(), |shard, len| {
+            let column = |(column, is_count): (usize, &bool)| {
+                let numbers = shard.map_members(&set.bits, len, |v| number(v, column));
                 let floats = numbers.iter().filter_map(|number| number.get());
                 if *is_count {
                     return Values::Integers(floats.map(|count| count as i64).collect()).into();
@@ -96,7 +95,7 @@ impl Graph {
                 let present = Some(Bitmap::matching(&numbers, |number| number.get().is_some()));
                 PartColumn { present, values: Values::Doubles(floats.collect()) }
             };
-            columns.iter().map(column).collect()
+            counts.iter().enumerate().map(column).collect()
         })
     }
 

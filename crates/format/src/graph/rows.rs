@@ -75,6 +75,11 @@ impl RowIndex {
         chunk
     }
 
+    /// The spans of each chunk, in order.
+    pub fn chunks(&self) -> &[Vec<Span>] {
+        &self.chunks
+    }
+
     /// How many rows a chunk has.
     pub fn rows_of(&self, chunk: usize) -> usize {
         self.chunks[chunk].last().map_or(0, |span| span.rows.end)

@@ -113,8 +113,10 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     if value.get("used").is_some() {
         return Err("unknown field `used`; did you mean `uses`?".to_owned());
     }
-    if value.get("share_of_sources").is_some() {
-        return Err("unknown field `share_of_sources`".to_owned());
+    if let Some(field) =
+        ["share_of_sources", "reads_stored_rows"].iter().find(|&field| value.get(field).is_some())
+    {
+        return Err(format!("unknown field `{field}`"));
     }
     if !value["uses"].is_null() {
         uses::check(&value["uses"])?;

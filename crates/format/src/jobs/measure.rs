@@ -1,6 +1,6 @@
 //! Values that an algorithm reads from the vertices' columns, and the form in which it is given them.
 
-use bytemuck::{Pod, Zeroable};
+use super::totals::Function;
 
 /// An expression that an algorithm wants evaluated for each vertex, or for each edge.
 #[derive(Clone, Debug, PartialEq)]
@@ -11,25 +11,68 @@ pub struct Measure {
     pub is_of_edges: bool,
     /// What is wanted of it.
     pub purpose: Purpose,
+    /// If it goes over the stored rows of the edges, how. It may then also read edge columns, `src` and `dst`.
+    pub rows: Option<OverRows>,
+}
+
+/// How a [`Measure`] is aggregated over the stored rows at each vertex. A vertex's record is then the value of each function.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OverRows {
+    /// In which roles a vertex has its rows, each of which is whether it is their source. There are one or both.
+    pub roles: Vec<bool>,
+    /// Whether each neighbour counts once, however many of its rows pass. Edge columns cannot be read then.
+    pub by_neighbour: bool,
+    /// A SQL boolean over edge columns, which a row must pass.
+    pub filter: Option<String>,
+    /// What is computed of it.
+    pub functions: Vec<Function>,
 }
 
 /// What is wanted of a [`Measure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// Its [`Number`].
+    /// Its [`Number`](super::Number).
     Number,
     /// Only whether that is NULL, so it may be of any type.
     Presence,
     /// Two words that are equal only for equal values, or [`Measured::NO_KEY`] for NULL. Its text is a column's name.
     Key,
+    /// Whether it is true. It reads only a row's own columns.
+    Condition,
+    /// A number that reads only a row's own columns, and must be finite and not negative.
+    Weight,
 }
 
 impl Measure {
     /// The most parts of an expression that may read one end of an edge, apart from each other.
     pub const MOST_TERMS: usize = 32;
 
+    /// The most words that the records of its [parts](Self::parts) take for one vertex, while rows are read.
+    pub fn most_words_of_parts(&self) -> usize {
+        let terms = |part: &Self| ["self", "other", "src", "dst"].map(|end| part.text.matches(end).count());
+        let words = |part: &Self| terms(part).iter().sum::<usize>().min(2 * Self::MOST_TERMS);
+        self.parts().iter().map(words).map(|words| words + words.min(2)).sum()
+    }
+
+    /// The expressions that it comes down to. Over rows, those are itself in each role, and then any filter.
+    pub fn parts(&self) -> Vec<Self> {
+        let Some(rows) = &self.rows else { return vec![self.clone()] };
+        let in_role = |role| OverRows { roles: vec![role], filter: None, ..rows.clone() };
+        let value = |&role| Self { rows: (!rows.by_neighbour).then(|| in_role(role)), ..self.clone() };
+        let filter = |text: &String| Self {
+            text: text.clone(),
+            is_of_edges: true,
+            purpose: Purpose::Condition,
+            rows: Some(in_role(true)),
+        };
+        rows.roles.iter().map(value).chain(rows.filter.as_ref().map(filter)).collect()
+    }
+
     /// The most words that its records take for one vertex. It is found without parsing the expression.
     pub fn most_words(&self) -> usize {
+        if let Some(rows) = &self.rows {
+            return rows.functions.len();
+        }
         let terms = ["self", "other"].map(|end| self.text.matches(end).take(Self::MOST_TERMS).count());
         match (self.purpose, terms) {
             (Purpose::Key, _) => Measured::NO_KEY.len(),
@@ -75,7 +118,14 @@ impl Measured {
         &self.words[end as usize][index * width..][..width]
     }
 
-    /// Appends the form in which a checkpoint keeps it, which only the same build reads.
+    /// The records at some indices.
+    pub fn select(&self, indices: &[u32]) -> Self {
+        let of_end =
+            |end| indices.iter().flat_map(|&index| self.record(end, index as usize)).copied().collect();
+        Self { types: self.types.clone(), widths: self.widths, words: End::BOTH.map(of_end) }
+    }
+
+    /// Appends the form in which it is sent, and a checkpoint keeps it, which only the same build reads.
     pub fn put(&self, out: &mut Vec<u8>) {
         out.extend([self.widths[0], self.widths[1], self.types.len()].map(|count| count as u8));
         out.extend(&self.types);
@@ -90,30 +140,5 @@ impl Measured {
             bytes.split_off(..width * vertices * size_of::<u64>()).map(bytemuck::pod_collect_to_vec)
         };
         Some(Self { types, widths: [own, other], words: [words(own)?, words(other)?] })
-    }
-}
-
-/// A float, a NULL or an overflow, in one word. The last two are NaNs that no float is stored as.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct Number(pub u64);
-
-impl Number {
-    const NAN: u64 = 0x7ff8 << 48;
-    /// SQL's NULL.
-    pub const NULL: Self = Self(Self::NAN + 1);
-    /// The value of arithmetic that has overflowed.
-    pub const OVERFLOWED: Self = Self(Self::NAN + 2);
-
-    /// Any float.
-    #[inline]
-    pub fn of(float: f64) -> Self {
-        Self(if float.is_nan() { Self::NAN } else { float.to_bits() })
-    }
-
-    /// Its float, if it has one.
-    #[inline]
-    pub fn get(self) -> Option<f64> {
-        (self != Self::NULL && self != Self::OVERFLOWED).then(|| f64::from_bits(self.0))
     }
 }

@@ -6,6 +6,7 @@ mod batch;
 mod measure;
 mod share;
 mod sources;
+mod totals;
 mod uses;
 
 use std::collections::BTreeMap;
@@ -14,9 +15,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
-pub use measure::{End, Measure, Measured, Number, Purpose};
+pub use measure::{End, Measure, Measured, OverRows, Purpose};
 pub use share::Share;
 pub use sources::SourceList;
+pub use totals::{Function, Number, Totals};
 pub use uses::{MAX_USES, Target, UsedResult, as_written};
 
 /// A vertex as its user names it.
@@ -82,6 +84,9 @@ pub struct Job {
     /// Which of its sources to run, if it is one piece of a job that was split. Only the coordinator sets it.
     #[serde(default, rename = "share_of_sources", skip_serializing_if = "Share::is_whole")]
     pub share: Share,
+    /// Whether it is answered from the stored rows of the edges, and not from the layout. Only the coordinator sets it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reads_stored_rows: bool,
     /// Every other field of the line.
     #[serde(flatten)]
     pub params: serde_json::Map<String, serde_json::Value>,

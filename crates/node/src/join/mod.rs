@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_algorithms::Registry;
-use phantom_bsp::{Error, Frame, FrameReader, Outbox, Round, Rounds, Tasks};
+use phantom_bsp::{Error, Frame, FrameReader, Outbox, Rounds};
 use phantom_filter::{Filter, Quantity};
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::ResultColumn;
@@ -30,7 +30,8 @@ use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};
 use crate::directory;
 use crate::local_graph::LocalGraph;
-use crate::run::{Channel, Routes, Run};
+use crate::run::{Routes, Run};
+use crate::shuffle::shuffle;
 
 /// Results of other snapshots as if they were of this one, by output and by shard of this node.
 pub type Joined = BTreeMap<(Object, u32), Arc<ShardResult>>;
@@ -42,12 +43,17 @@ struct Rows<T> {
 }
 
 /// Joins the results that a pass's order lists. Every member must call it, from a driver.
-pub async fn join(run: &Run, graph: &LocalGraph, order: &Pass, routes: Routes) -> Result<Joined, Fault> {
+pub async fn join(
+    run: &Run,
+    graph: &LocalGraph,
+    order: &Pass,
+    routes: Routes,
+    rounds: &mut Rounds<()>,
+) -> Result<Joined, Fault> {
     let mut joined = Joined::new();
     if order.foreign.is_empty() {
         return Ok(joined);
     }
-    let rounds = Rounds::new(run.exchange(&graph.peers, Channel::Properties), run.node.workers.clone(), ());
     let mut join = Join { run, graph, rounds, sharing: order.sharing };
     let index = join.index(&routes).await?;
     for result in order.foreign.iter() {
@@ -79,14 +85,18 @@ fn wanted_columns(order: &Pass, output: Object, algorithms: Registry) -> Vec<usi
 /// An expression that cannot be parsed names nothing, and fails its job when it is evaluated.
 fn names_in(job: &Job, algorithms: Registry) -> BTreeSet<String> {
     let filters = job.filters().filter_map(|text| Filter::parse(as_written(text, &job.used)).ok());
-    let measures = algorithms.measures(job).into_iter().filter_map(|measure| Quantity::parse(&measure).ok());
+    let measures = algorithms
+        .measures(job)
+        .into_iter()
+        .flat_map(|it| it.parts())
+        .filter_map(|part| Quantity::parse(&part).ok());
     filters.flat_map(|it| it.columns_in(&[])).chain(measures.flat_map(|it| it.columns_in(&[]))).collect()
 }
 
 struct Join<'a> {
     run: &'a Run,
     graph: &'a LocalGraph,
-    rounds: Rounds<()>,
+    rounds: &'a mut Rounds<()>,
     sharing: bool,
 }
 
@@ -118,10 +128,8 @@ impl Join<'_> {
                     outbox.send(owner, &Frame::default().bytes(&Unsorted::pack(entries)))
                 })
             };
-            shuffle(&mut self.rounds, &shards, send, |message| {
-                message.bytes().map(|entries| index.add(entries))
-            })
-            .await?;
+            shuffle(self.rounds, &shards, send, |message| message.bytes().map(|entries| index.add(entries)))
+                .await?;
         }
         Ok(index.sorted(&self.run.node.workers))
     }
@@ -171,7 +179,7 @@ impl Join<'_> {
                 }
                 Ok(())
             };
-            shuffle(&mut self.rounds, &shards, send, look_up).await?;
+            shuffle(self.rounds, &shards, send, look_up).await?;
             drop(shards);
 
             let pass_on = |(shard, rows): &(u32, Rows<u32>), outbox: &Outbox| {
@@ -182,7 +190,7 @@ impl Join<'_> {
                 arrived.lock().entry(shard).or_default().push(rows);
                 Ok(())
             };
-            shuffle(&mut self.rounds, &found.into_inner(), pass_on, keep).await?;
+            shuffle(self.rounds, &found.into_inner(), pass_on, keep).await?;
         }
         Ok((empty.into_inner(), arrived.into_inner()))
     }
@@ -249,45 +257,5 @@ impl<T: bytemuck::Pod> Rows<T> {
         let columns =
             std::iter::from_fn(|| (!message.is_empty()).then(|| message.decoded(Column::decode_from)));
         Ok(Self { owners, columns: columns.collect::<Result<_, _>>()? })
-    }
-}
-
-/// Runs a round in which each of some items sends messages.
-async fn shuffle<T: Sync>(
-    rounds: &mut Rounds<()>,
-    items: &[T],
-    send: impl Fn(&T, &Outbox) -> Result<(), Error> + Sync,
-    receive: impl Fn(&mut FrameReader) -> Result<(), Error> + Sync,
-) -> Result<(), Fault> {
-    let round = Shuffle {
-        tasks: Tasks::new(items.len()),
-        send: |task: usize, outbox: &Outbox| send(&items[task], outbox),
-        receive,
-    };
-    rounds.run(&round).await.map_err(|error| match error {
-        Error::Broken(broken) => broken.into(),
-        other => Fault::Network(None, other.to_string()),
-    })
-}
-
-struct Shuffle<S, R> {
-    tasks: Tasks,
-    send: S,
-    receive: R,
-}
-
-impl<S, R> Round for Shuffle<S, R>
-where
-    S: Fn(usize, &Outbox) -> Result<(), Error> + Sync,
-    R: Fn(&mut FrameReader) -> Result<(), Error> + Sync,
-{
-    type Total = ();
-
-    fn produce(&self, outbox: &Outbox) -> Result<bool, Error> {
-        self.tasks.next().map_or(Ok(false), |task| (self.send)(task, outbox).map(|()| true))
-    }
-
-    fn consume(&self, _: usize, message: &mut FrameReader) -> Result<(), Error> {
-        (self.receive)(message)
     }
 }

@@ -10,6 +10,7 @@ mod parts;
 
 use std::sync::Arc;
 
+use phantom_bsp::Rounds;
 use phantom_engine::{Budget, Cadence, Narrowing, Stop};
 use phantom_protocol::{Event, Fault, LaneSet, Pass};
 use tokio::sync::watch;
@@ -21,6 +22,7 @@ use crate::join::join;
 use crate::local_graph::LocalGraph;
 use crate::memory::affordable_workers;
 use crate::routes::LatestRoutes;
+use crate::row_totals::RowReader;
 use crate::run::{Channel, Run};
 use crate::used::Elsewhere;
 
@@ -91,14 +93,33 @@ async fn look_up(
     order: &Pass,
     routes: &LatestRoutes,
 ) -> Result<Lookups, Fault> {
-    // All members take part in the join, so new routes cannot begin it again.
-    let joined = join(run, graph, order, routes.latest()).await?.into();
-    let elsewhere = Elsewhere { directory: order.directory.clone(), joined };
+    // All members take part in these rounds, so new routes cannot begin them again.
+    let has_rounds = !order.foreign.is_empty() || order.jobs.iter().any(|job| job.reads_stored_rows);
+    let open = || Rounds::new(run.exchange(&graph.peers, Channel::Properties), run.node.workers.clone(), ());
+    let mut rounds = has_rounds.then(open);
+    let mut elsewhere = Elsewhere { directory: order.directory.clone(), ..Elsewhere::default() };
+    if let Some(rounds) = &mut rounds {
+        elsewhere.joined = join(run, graph, order, routes.latest(), rounds).await?.into();
+    }
     let look_up = async |routes| {
         let reader = InputReader { node: &run.node, graph, routes, sharing: order.sharing };
         reader.look_up(&order.jobs, order.withdrawn, &elsewhere).await
     };
-    Ok(routes.attempt(run, look_up).await?.0)
+    let (mut lookups, _) = routes.attempt(run, look_up).await?;
+    let Some(rounds) = &mut rounds else { return Ok(lookups) };
+
+    let reader =
+        RowReader { node: &run.node, graph, routes: routes.latest(), elsewhere, sharing: order.sharing };
+    let measures =
+        |(lane, job)| run.node.config.algorithms.measures(job).into_iter().map(move |it| (lane, job, it));
+    let measures = Vec::from_iter(order.jobs.iter().enumerate().flat_map(measures));
+    for (number, (lane, job, measure)) in measures.into_iter().enumerate() {
+        if job.reads_stored_rows && !order.withdrawn.contains(lane) {
+            let vertices = lookups.graph_of(job, &order.jobs, graph);
+            lookups.set_measurements(number, reader.aggregate(rounds, job, &measure, vertices).await?);
+        }
+    }
+    Ok(lookups)
 }
 
 fn fault_of(stop: Stop) -> Fault {

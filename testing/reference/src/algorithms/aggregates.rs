@@ -9,14 +9,15 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::answer::{Answer, Values};
-use crate::filter::{Expression, Row, Width, double};
+use crate::filter::{Expression, Row, Scope, Width, double};
 use crate::graph::Vertex;
+use crate::rows::Passing;
 use crate::subgraph::{Direction, Subgraph};
 use crate::uses::Used;
 use crate::value::{Value, compare_floats};
 
 /// The promised error of a sum, relative to the sum of its terms' sizes.
-const SUM_ERROR: f64 = 1e-9;
+pub(super) const SUM_ERROR: f64 = 1e-9;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +27,7 @@ pub struct Aggregate {
     direction: Direction,
     #[serde(default)]
     over: Over,
+    edge_where: Option<String>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -46,17 +48,19 @@ pub struct Summary {
 }
 
 pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -> Result<Answer<'g>> {
+    let passing = Passing::of(graph, parameters.edge_where.as_deref())?;
     let rows_of = |v: Vertex| {
-        let others = match parameters.direction {
-            _ if !graph.contains(v) => Vec::new(),
-            Direction::Both if parameters.over == Over::Rows => {
-                graph.successors(v).chain(graph.predecessors(v)).collect()
-            }
-            direction => graph.next(v, direction).collect(),
+        let mut rows = match parameters.direction {
+            Direction::Both => [passing.at(v, true), passing.at(v, false)].concat(),
+            direction => passing.at(v, direction == Direction::Out).to_vec(),
         };
-        others.into_iter().map(|other| [v, other]).collect()
+        if parameters.over == Over::Neighbours {
+            rows = rows.into_iter().unique_by(|&[_, other, _]| other).collect();
+        }
+        rows
     };
-    let calls = parse_calls(graph, used, &parameters.values, true)?;
+    let scope = if parameters.over == Over::Rows { Scope::RowAndEnds } else { Scope::Ends };
+    let calls = parse_calls(graph, used, &parameters.values, scope)?;
     let column = |call: &Call| {
         let results = (0..graph.selected.len()).into_par_iter().map(|v| call.apply(rows_of(v)));
         Ok((call.name.clone(), call.column(results.collect::<Result<_>>()?)))
@@ -65,11 +69,11 @@ pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -
 }
 
 pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Result<Answer<'g>> {
-    let parse = |text: &str| Expression::parse(graph.graph, used, text, false);
+    let parse = |text: &str| Expression::parse(graph.graph, used, text, Scope::Vertex);
     let by =
         parse(&format!("\"{}\"", parameters.by.replace('"', "\"\""))).or_else(|_| parse(&parameters.by))?;
     ensure!(by.width() <= Some(Width::Integer), "`by` is a float");
-    let mut keyed: Vec<_> = graph.vertices().map(|v| Ok((by.value([v, v])?, v))).collect::<Result<_>>()?;
+    let mut keyed: Vec<_> = graph.vertices().map(|v| Ok((by.value([v; 3])?, v))).collect::<Result<_>>()?;
     keyed.retain(|(key, _)| *key != Value::Null);
     keyed.sort_by(|(a, _), (b, _)| a.compare(b).ok().flatten().unwrap_or(Ordering::Equal));
     // Vertices are numbered in the order of their ids, and the sort is stable, so a group begins with its smallest.
@@ -80,12 +84,12 @@ pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Re
     let column = |call: &Call| {
         let mut results = graph.array(None);
         for group in &groups {
-            let result = call.apply(group.iter().map(|&v| [v, v]).collect())?;
+            let result = call.apply(group.iter().map(|&v| [v; 3]).collect())?;
             group.iter().for_each(|&v| results[v] = result);
         }
         Ok((call.name.clone(), call.column(results)))
     };
-    let calls = parse_calls(graph, used, &parameters.values, false)?;
+    let calls = parse_calls(graph, used, &parameters.values, Scope::Vertex)?;
     let rows = groups.iter().flat_map(|group| if parameters.one_row { &group[..1] } else { group }).copied();
     Ok(super::answer(graph, rows, calls.iter().map(column).collect::<Result<Vec<_>>>()?))
 }
@@ -104,7 +108,7 @@ fn parse_calls<'g>(
     graph: &Subgraph<'g>,
     used: &'g Used,
     values: &BTreeMap<String, String>,
-    is_of_edges: bool,
+    scope: Scope,
 ) -> Result<Vec<Call<'g>>> {
     ensure!((1..=32).contains(&values.len()) && !values.contains_key("id"), "`values` has the wrong names");
     let parse = |(name, text): (&String, &String)| {
@@ -119,7 +123,7 @@ fn parse_calls<'g>(
         Ok(Call {
             name: name.clone(),
             function,
-            argument: Expression::parse(graph.graph, used, argument, is_of_edges)?,
+            argument: Expression::parse(graph.graph, used, argument, scope)?,
         })
     };
     values.iter().map(parse).collect()

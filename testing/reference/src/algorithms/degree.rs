@@ -1,15 +1,57 @@
 //! Degrees, by counting.
 
+use anyhow::{Result, ensure};
+use itertools::Itertools;
 use serde::Deserialize;
 
+use super::aggregates::SUM_ERROR;
 use crate::answer::{Answer, Values};
+use crate::filter::{Expression, Row, Scope, double};
+use crate::rows::Passing;
 use crate::subgraph::Subgraph;
+use crate::uses::Used;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Parameters {}
+pub struct Parameters {
+    weight: Option<String>,
+    edge_where: Option<String>,
+}
 
-pub fn solve<'g>(graph: &Subgraph<'g>, _: Parameters) -> Answer<'g> {
+pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, edge_where }: Parameters) -> Result<Answer<'g>> {
+    if graph.graph.edge_columns.is_empty() && weight.is_none() && edge_where.is_none() {
+        return Ok(of_simple_graph(graph));
+    }
+    let passing = Passing::of(graph, edge_where.as_deref())?;
+    let count = |is_source, count: fn(&[Row]) -> usize| {
+        Values::LargeCounts(graph.map(0, |v| count(passing.at(v, is_source)) as u64))
+    };
+    let neighbours = |rows: &[Row]| rows.iter().unique_by(|[_, other, _]| *other).count();
+    let mut columns = vec![
+        ("in_degree", count(false, neighbours)),
+        ("out_degree", count(true, neighbours)),
+        ("in_rows", count(false, <[Row]>::len)),
+        ("out_rows", count(true, <[Row]>::len)),
+    ];
+    let unused = Used::default();
+    if let Some(weight) =
+        weight.map(|text| Expression::parse(graph.graph, &unused, &text, Scope::Row)).transpose()?
+    {
+        let weigh = |&row: &Row| {
+            let weight = double(&weight.value(row)?)?;
+            ensure!(weight >= 0.0 && weight.is_finite(), "a row weighs {weight}");
+            Ok(weight)
+        };
+        for (name, is_source) in [("in_sum", false), ("out_sum", true)] {
+            let sum = |v| passing.at(v, is_source).iter().map(weigh).sum::<Result<f64>>();
+            let sums = (0..graph.selected.len()).map(|v| sum(v).map(|sum| Some((sum, SUM_ERROR * sum))));
+            columns.push((name, Values::Bounded(sums.try_collect()?)));
+        }
+    }
+    Ok(super::answer(graph, graph.vertices(), columns))
+}
+
+fn of_simple_graph<'g>(graph: &Subgraph<'g>) -> Answer<'g> {
     let mut incoming = graph.array(0);
     let mut outgoing = graph.array(0);
     for v in graph.vertices() {

@@ -45,7 +45,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job, used: &Used) -> R
         "cc" => Ok(cc::solve(subgraph, parameters(job)?)),
         "communities" => Ok(communities::solve(subgraph, parameters(job)?)),
         "cycles" => cycles::solve(subgraph, parameters(job)?),
-        "degree" => Ok(degree::solve(subgraph, parameters(job)?)),
+        "degree" => degree::solve(subgraph, parameters(job)?),
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),

@@ -22,8 +22,21 @@ use crate::value::Value;
 /// Which orders of its two sides make a comparison true.
 type Comparison = fn(Ordering) -> bool;
 
-/// A vertex, and the far end of one of its edges. Without an edge, both are the vertex.
-pub(crate) type Row = [Vertex; 2];
+/// A vertex, the far end of one of its edges, and the number of a row of that edge. Without an edge, all are the vertex.
+pub(crate) type Row = [usize; 3];
+
+/// Which columns an expression may name.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Scope {
+    /// A vertex's.
+    Vertex,
+    /// Those of the ends of an edge, as `self.x` and `other.x`.
+    Ends,
+    /// Edge columns, `src` and `dst`.
+    Row,
+    /// Those of a row and of its ends.
+    RowAndEnds,
+}
 
 /// `IN` and `BETWEEN` are absent: the parser spells them out as SQL defines them.
 #[derive(Clone)]
@@ -37,6 +50,10 @@ pub(crate) enum Expression<'g> {
     Id(&'g [Id]),
     /// A column at the far end.
     Other(Box<Self>),
+    /// A column of the row.
+    OfRow(Box<Self>),
+    /// The id of the row's source (0) or target (1).
+    End(&'g Graph, usize),
     Arithmetic(Box<Self>, Vec<(char, Self)>),
     Abs(Box<Self>),
     /// With the widest type among its parts, if they are numbers.
@@ -78,9 +95,8 @@ pub(crate) fn select_using(
 /// For each vertex, whether `filter` is true of it, unless an overflow leaves that open.
 pub(crate) fn verdicts(graph: &Graph, used: &Used, filter: &str) -> Result<Vec<Option<bool>>> {
     let verdicts = || -> Result<_> {
-        let expression = parse::parse(graph, used, filter, false)?;
-        let verdict = |(least, most): Truths| ((least == 2) == (most == 2)).then_some(least == 2);
-        (0..graph.ids().len()).into_par_iter().map(|v| expression.truths([v, v]).map(verdict)).collect()
+        let expression = parse::parse(graph, used, filter, Scope::Vertex)?;
+        (0..graph.ids().len()).into_par_iter().map(|v| expression.verdict([v; 3])).collect()
     };
     verdicts().with_context(|| format!("in the filter {filter:?}"))
 }
@@ -91,9 +107,13 @@ pub(crate) fn may_name_id(filter: &str) -> bool {
 }
 
 impl<'g> Expression<'g> {
-    /// One of edges names its columns `self.x` and `other.x`.
-    pub fn parse(graph: &'g Graph, used: &'g Used, text: &str, is_of_edges: bool) -> Result<Self> {
-        parse::parse(graph, used, text, is_of_edges).with_context(|| format!("in the expression {text:?}"))
+    pub fn parse(graph: &'g Graph, used: &'g Used, text: &str, scope: Scope) -> Result<Self> {
+        parse::parse(graph, used, text, scope).with_context(|| format!("in the expression {text:?}"))
+    }
+
+    /// Whether it is true, unless an overflow leaves that open.
+    pub fn verdict(&self, row: Row) -> Result<Option<bool>> {
+        self.truths(row).map(|(least, most)| ((least == 2) == (most == 2)).then_some(least == 2))
     }
 
     pub fn value(&self, row: Row) -> Result<Value> {
@@ -107,8 +127,8 @@ impl<'g> Expression<'g> {
             Self::Property(property) => Width::of(property.example()),
             Self::Decimal(..) => Some(Width::Decimal),
             Self::Used(values) => values.iter().find_map(Width::of),
-            Self::Id(_) => None,
-            Self::Other(inner) | Self::Abs(inner) => inner.width(),
+            Self::Id(_) | Self::End(..) => None,
+            Self::Other(inner) | Self::OfRow(inner) | Self::Abs(inner) => inner.width(),
             Self::Arithmetic(first, rest) => {
                 let first = first.width().unwrap_or(Width::Integer);
                 Some(
@@ -172,7 +192,7 @@ impl<'g> Expression<'g> {
         Ok(all)
     }
 
-    fn with_value<T>(&self, row @ [v, _]: Row, visit: impl FnOnce(&Value) -> Result<T>) -> Result<T> {
+    fn with_value<T>(&self, row @ [v, ..]: Row, visit: impl FnOnce(&Value) -> Result<T>) -> Result<T> {
         match self {
             Self::Literal(value) => visit(value),
             Self::Property(property) => visit(property.of(v)),
@@ -181,7 +201,7 @@ impl<'g> Expression<'g> {
         }
     }
 
-    fn compute(&self, row @ [v, other]: Row) -> Result<Value> {
+    fn compute(&self, row @ [v, other, number]: Row) -> Result<Value> {
         Ok(match self {
             Self::Decimal(floats, digits) => match (floats.of(v), digits.of(v)) {
                 (Value::Float(float), Value::Text(text)) => {
@@ -191,7 +211,9 @@ impl<'g> Expression<'g> {
                 _ => Value::Null,
             },
             Self::Id(ids) => Value::from(&ids[v]),
-            Self::Other(column) => column.value([other, other])?,
+            Self::Other(column) => column.value([other; 3])?,
+            Self::OfRow(column) => column.value([number; 3])?,
+            Self::End(graph, end) => Value::from(&graph.ids()[graph.row_ends()[number][*end] as usize]),
             Self::Arithmetic(first, rest) => {
                 rest.iter().try_fold(first.value(row)?, |all, (operator, next)| {
                     arithmetic::apply(&all, *operator, &next.value(row)?)

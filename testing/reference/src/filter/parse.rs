@@ -1,14 +1,16 @@
 //! A recursive-descent parser, with one function for each level of precedence.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::vec;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::tokens::{self, Token};
-use super::{Comparison, Expression};
+use super::{Comparison, Expression, Scope};
 use crate::graph::Graph;
+use crate::property::Property;
 use crate::uses::Used;
 use crate::value::{Value, parse_time};
 
@@ -30,10 +32,10 @@ pub(super) fn parse<'g>(
     graph: &'g Graph,
     used: &'g Used,
     text: &str,
-    is_of_edges: bool,
+    scope: Scope,
 ) -> Result<Expression<'g>> {
     let tokens = tokens::split(text)?.into_iter().peekable();
-    let mut parser = Parser { graph, used, is_of_edges, tokens, depth: 0 };
+    let mut parser = Parser { graph, used, scope, tokens, depth: 0 };
     let expression = parser.disjunction()?;
     match parser.tokens.next() {
         Some(token) => bail!("unexpected {token:?}"),
@@ -44,7 +46,7 @@ pub(super) fn parse<'g>(
 struct Parser<'g> {
     graph: &'g Graph,
     used: &'g Used,
-    is_of_edges: bool,
+    scope: Scope,
     tokens: Peekable<vec::IntoIter<Token>>,
     depth: usize,
 }
@@ -181,20 +183,24 @@ impl<'g> Parser<'g> {
             };
             return self.column(&format!("{name}.{column}"));
         }
+        let reads_ends = matches!(self.scope, Scope::Ends | Scope::RowAndEnds);
+        let reads_row = matches!(self.scope, Scope::Row | Scope::RowAndEnds);
         match name.split_once('.') {
-            _ if !self.is_of_edges => self.vertex_column(name),
-            Some(("self", name)) => self.vertex_column(name),
-            Some(("other", name)) => Ok(Expression::Other(Box::new(self.vertex_column(name)?))),
+            _ if self.scope == Scope::Vertex => self.vertex_column(name),
+            Some(("self", name)) if reads_ends => self.vertex_column(name),
+            Some(("other", name)) if reads_ends => Ok(Expression::Other(Box::new(self.vertex_column(name)?))),
+            _ if reads_row && ["src", "dst"].contains(&name) => {
+                Ok(Expression::End(self.graph, usize::from(name == "dst")))
+            }
+            _ if reads_row && let Some(column) = stored(&self.graph.edge_columns, name) => {
+                Ok(Expression::OfRow(Box::new(column)))
+            }
             _ => bail!("there is no edge column {name:?}"),
         }
     }
 
     fn vertex_column(&self, name: &str) -> Result<Expression<'g>> {
-        let digits = self.graph.columns.get(&phantom_format::columns::decimal::digits_name(name));
-        let property = self.graph.columns.get(name).map(|values| match digits {
-            Some(digits) => Expression::Decimal(values, digits),
-            None => Expression::Property(values),
-        });
+        let property = stored(&self.graph.columns, name);
         match property.or(self.used.0.get(name).map(|values| Expression::Used(values))) {
             Some(column) => Ok(column),
             None if name == "id" => Ok(Expression::Id(self.graph.ids())),
@@ -226,6 +232,14 @@ impl<'g> Parser<'g> {
         ensure!(self.eat(expected), "expected {expected:?}");
         Ok(())
     }
+}
+
+fn stored<'g>(columns: &'g BTreeMap<String, Property>, name: &str) -> Option<Expression<'g>> {
+    let digits = columns.get(&phantom_format::columns::decimal::digits_name(name));
+    columns.get(name).map(|values| match digits {
+        Some(digits) => Expression::Decimal(values, digits),
+        None => Expression::Property(values),
+    })
 }
 
 fn negate_if(negated: bool, expression: Expression) -> Expression {

@@ -54,7 +54,7 @@ impl Quotient {
         let edges: Vec<Split> =
             cut(lift.quotient_rows()).map(|rows| (Lift::quotient_edges as _, rows)).collect();
         let graph =
-            input::build(&lift.fields(), &vertices, &edges, lift.quotient_rows(), |(table, rows)| {
+            input::build([&lift.fields(), &[]], &vertices, &edges, lift.quotient_rows(), |(table, rows)| {
                 Box::new(once(Ok(table(&lift, rows.clone()))))
             })?;
         let bits = (0..lift.fibres()).map(|fibre| lift.bits_of(fibre) as u8).collect();

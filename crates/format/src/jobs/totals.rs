@@ -1,8 +1,31 @@
 //! What SQL's aggregate functions need to know of some numbers, in a form that merges in any order.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::Merge;
-use phantom_format::jobs::Number;
+
+/// A float, a NULL or an overflow, in one word. The last two are NaNs that no float is stored as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Number(pub u64);
+
+impl Number {
+    const NAN: u64 = 0x7ff8 << 48;
+    /// SQL's NULL.
+    pub const NULL: Self = Self(Self::NAN + 1);
+    /// The value of arithmetic that has overflowed.
+    pub const OVERFLOWED: Self = Self(Self::NAN + 2);
+
+    /// Any float.
+    #[inline]
+    pub fn of(float: f64) -> Self {
+        Self(if float.is_nan() { Self::NAN } else { float.to_bits() })
+    }
+
+    /// Its float, if it has one.
+    #[inline]
+    pub fn get(self) -> Option<f64> {
+        (self != Self::NULL && self != Self::OVERFLOWED).then(|| f64::from_bits(self.0))
+    }
+}
 
 /// The totals of some numbers. That of none is all zeros, which take no room in a message.
 #[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
@@ -45,28 +68,29 @@ impl Totals {
         totals
     }
 
+    /// Whether any of the numbers is the result of an overflow.
     pub fn has_overflowed(self) -> bool {
         self.greatest == OVERFLOWED
     }
 
-    pub fn sum(self) -> f64 {
+    fn sum(self) -> f64 {
         if self.sum.is_finite() { self.sum + self.lost } else { self.sum }
     }
 
-    pub fn least(self) -> f64 {
+    fn least(self) -> f64 {
         float_of(!self.least)
     }
 
-    pub fn greatest(self) -> f64 {
+    fn greatest(self) -> f64 {
         float_of(self.greatest)
     }
-}
 
-impl Merge for Totals {
-    const NOTHING: Self = Self { rows: 0, nulls: 0, sum: 0.0, lost: 0.0, greatest: 0, least: 0 };
+    /// Those of no number.
+    pub const NOTHING: Self = Self { rows: 0, nulls: 0, sum: 0.0, lost: 0.0, greatest: 0, least: 0 };
 
+    /// Those of the numbers of both.
     #[inline]
-    fn merge(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         let sum = self.sum + other.sum;
         let kept_of_other = sum - self.sum;
         let lost = (self.sum - (sum - kept_of_other)) + (other.sum - kept_of_other);
@@ -78,6 +102,53 @@ impl Merge for Totals {
             greatest: self.greatest.max(other.greatest),
             least: self.least.max(other.least),
         }
+    }
+}
+
+/// An aggregate function.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Function {
+    /// `count(*)`.
+    CountRows,
+    /// How many numbers are not NULL.
+    Count,
+    /// Their sum. Like all that follow but the last, it is NULL if there are none.
+    Sum,
+    /// Their mean.
+    Average,
+    /// The least of them.
+    Least,
+    /// The greatest of them.
+    Greatest,
+    /// Their sum, or 0 if there are none.
+    Total,
+}
+
+impl Function {
+    /// Whether it gives a whole number that is never NULL.
+    pub fn counts(self) -> bool {
+        matches!(self, Self::CountRows | Self::Count)
+    }
+
+    /// Whether it needs totals that were made with their extremes.
+    pub fn needs_extremes(self) -> bool {
+        matches!(self, Self::Least | Self::Greatest)
+    }
+
+    /// Its value for the numbers that have these totals.
+    #[inline]
+    pub fn of(self, totals: Totals) -> Number {
+        let count = totals.rows - totals.nulls;
+        Number::of(match self {
+            Self::CountRows => totals.rows as f64,
+            Self::Count => count as f64,
+            Self::Total => totals.sum(),
+            _ if count == 0 => return Number::NULL,
+            Self::Sum => totals.sum(),
+            Self::Average => totals.sum() / count as f64,
+            Self::Least => totals.least(),
+            Self::Greatest => totals.greatest(),
+        })
     }
 }
 
@@ -97,7 +168,7 @@ mod tests {
     #[test]
     fn the_error_of_a_sum_does_not_grow_with_its_terms() {
         let tenth = Totals::of(&[Number::of(0.1)], false);
-        let sum = (0..10_000_000).fold(Totals::NOTHING, |all, _| all.merge(tenth)).sum();
+        let sum = (0..10_000_000).fold(Totals::NOTHING, |all, _| all.plus(tenth)).sum();
         assert!((sum - 1e6).abs() < 1e-9, "{sum}");
     }
 }
