@@ -46,13 +46,21 @@ class Cluster:
         string_ids: bool = False,
         types: Mapping[str, str] | None = None,
         missing_header: str | None = None,
+        header: bool | None = None,
+        delimiter: str | None = None,
+        comment: str | None = None,
+        quote: str | None = None,
+        escape: str | None = None,
+        null: str | Iterable[str] = (),
+        allow_empty: bool = False,
+        allow_unmatched: bool = False,
         mirroring: Mirroring | None = None,
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
 
         A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
         or a list of any of these. `edges` may also be a NetworkX graph.
-        The other arguments are the flags of `phantom load`.
+        The other arguments are the flags of `phantom load`, and `header=False` is `--no-header`.
         If the name is taken, it succeeds only if the same unchanged files and flags made that snapshot.
         """
         if not isinstance(edge_where, str | None):
@@ -81,6 +89,15 @@ class Cluster:
                 string_ids=string_ids,
                 type=[f"{column}={kind}" for column, kind in (types or {}).items()],
                 missing_header=missing_header,
+                header=bool(header),
+                no_header=header is not None and not header,
+                delimiter=delimiter,
+                comment=comment,
+                quote=quote,
+                escape=escape,
+                null=null if isinstance(null, str) else list(null),
+                allow_empty=allow_empty,
+                allow_unmatched=allow_unmatched,
                 mirroring=mirroring,
             )
         for warning in described["warnings"]:
@@ -139,6 +156,13 @@ class Cluster:
         Each node's `slow` is None, or why work is being kept from it although it is up.
         """
         return dict(self._command("status"))
+
+    def give_up(self, *names: str, yes: bool = False) -> dict[str, Any]:
+        """Says what is lost without these nodes, machines or racks, by default all that are down.
+
+        With `yes` the cluster forgets them, and the jobs that wait for them fail. Only the operator may.
+        """
+        return dict(self._command("give-up", *names, yes=yes))
 
     def grant(self, pattern: str, user: str, *, except_: str | Iterable[str] = ()) -> dict[str, Any]:
         """Lets `user` run jobs on the snapshots whose names match a glob, now or later.
@@ -253,6 +277,7 @@ def local(
     *,
     dir: StrPath | None = None,
     machines: int | None = None,
+    racks: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
 ) -> LocalCluster:
@@ -262,7 +287,9 @@ def local(
     """
     folder = Path(dir or tempfile.mkdtemp(prefix="phantom-")).absolute()
     try:
-        Command()("up", dir=folder, nodes=nodes, machines=machines, threads=threads, memory=memory)
+        Command()(
+            "up", dir=folder, nodes=nodes, machines=machines, racks=racks, threads=threads, memory=memory
+        )
     except BaseException:
         if dir is None:
             _stop_local(folder, True, os.getpid())

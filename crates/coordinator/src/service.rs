@@ -194,6 +194,14 @@ impl Service for Coordinator {
         self.change_once(Subject::Administration, |cluster| cluster.drain(node)).await
     }
 
+    async fn losses(&self, names: &[String]) -> Result<phantom_api::Losses> {
+        self.leadership()?.query(|view, _| crate::queries::losses::losses(view, names)).await
+    }
+
+    async fn give_up(&self, names: &[String]) -> Result<()> {
+        self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
+    }
+
     async fn accept_loss(&self) -> Result<()> {
         let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());

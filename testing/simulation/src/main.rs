@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm,
-    sick_storm, sparse_storm, storm, structure_storm,
+    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
+    rack_lost_for_good, rack_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -48,6 +48,12 @@ struct Args {
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
+    /// Gives the machines racks, some of which are away at a time, and adds spot machines.
+    #[arg(long)]
+    racks: bool,
+    /// Loses one rack for good.
+    #[arg(long)]
+    rack_lost: bool,
 }
 
 fn main() -> ExitCode {
@@ -64,6 +70,8 @@ fn main() -> ExitCode {
         sick,
         cramped,
         loading,
+        racks,
+        rack_lost,
     } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
@@ -72,6 +80,8 @@ fn main() -> ExitCode {
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
         _ if sick => sick_storm,
+        _ if racks => rack_storm,
+        _ if rack_lost => rack_lost_for_good,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

@@ -16,6 +16,9 @@ use crate::view::View;
 
 impl Cluster {
     pub(super) fn on_run_event(&mut self, run: RunId, node: NodeId, event: Event) {
+        if let Event::Saved(bytes) = event {
+            return self.activity.note_saved(run, bytes);
+        }
         let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the
         // consequence. A stalled attempt's reports are heard when it goes on.
@@ -30,7 +33,7 @@ impl Cluster {
             _ => None,
         };
         let mut is_ring_stale = false;
-        if let Some((work, milestone)) = self.runs.hear(run, node, event) {
+        if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
                 is_ring_stale = self.judge_link(&work, node, fault);
             }
@@ -75,9 +78,7 @@ impl Cluster {
         if let Err(error) = snapshots::check_name_is_free(self.view(), &load.name, load.user.as_deref()) {
             return self.fail_load(key, ErrorKind::Conflict.because(error.message));
         }
-        if let Ok(lost) = self.tables.snapshots.named(&load.name) {
-            self.remove_snapshot(lost.id());
-        }
+        let lost = self.tables.snapshots.named(&load.name).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let Progress::Load(LoadProgress { summary: Some(summary), .. }) = &attempt.progress else {
             unreachable!("rank 0 has reported the summary");
@@ -98,6 +99,7 @@ impl Cluster {
         self.members.note_commit(attempt.group.nodes());
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
         self.release_early_jobs(load, run);
+        lost.into_iter().for_each(|lost| self.replace_lost_snapshot(lost, run));
         self.cx.announce_end();
     }
 

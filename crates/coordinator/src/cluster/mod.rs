@@ -6,6 +6,8 @@
 //! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures;
+//! - [`losses`]: the end of a wait for machines that are down;
+//! - [`precautions`]: checkpoints ahead of faults that are expected;
 //! - [`history`]: what waits until the catalogue is known to lack no write;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
@@ -28,9 +30,11 @@ mod exports;
 mod faults;
 mod grants;
 mod history;
+mod losses;
 mod moves;
 mod nodes;
 mod pieces;
+mod precautions;
 mod repeated_loads;
 mod requests;
 mod restless;
@@ -91,6 +95,7 @@ pub struct Cluster {
     /// Only in fault tests.
     restless: Option<Restless>,
     activity: Activity,
+    precautions: precautions::Precautions,
     reviewed_at: Duration,
     /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
     awaits_loads_since: Option<Duration>,
@@ -126,6 +131,7 @@ impl Cluster {
                 term.first_epoch(),
                 config.copies,
                 config.failure_timeout,
+                config.longest_absence,
                 now,
             ),
             history,
@@ -138,6 +144,7 @@ impl Cluster {
             runs: Runs::default(),
             scheduler: Scheduler::default(),
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
+            precautions: Default::default(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
@@ -149,6 +156,7 @@ impl Cluster {
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
         cluster.review_rights_of_jobs();
+        cluster.inherit_rate_of_faults();
         Ok(cluster)
     }
 
@@ -172,6 +180,7 @@ impl Cluster {
             nodes: self.members.roster().statuses(),
             coordinators: self.coordinators.statuses(),
             under_replicated: self.replication.under_replicated(&self.members),
+            racks_with_both_copies: self.replication.racks_with_both_copies(&self.members),
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
             waiting: self.history.waiting(),
@@ -217,6 +226,8 @@ impl Cluster {
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
         self.consider_hedging();
+        self.save_ahead_of_faults();
+        self.release_leaving_nodes();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();
         }
@@ -225,7 +236,7 @@ impl Cluster {
             self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
             self.release_slow_nodes();
-            self.retire_dead_draining_nodes();
+            self.retire_departed_nodes();
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);

@@ -1,0 +1,79 @@
+//! Records that may not be the rows that they seem. Every record is looked at, and not only those in the samples.
+
+use serde::{Deserialize, Serialize};
+
+use super::line::{Line, Shape};
+use super::records::{Cell, Records, excerpt};
+
+/// A row is taken for a header if it has the ids' names and so many of the first, in any order.
+const NAMES_COMPARED: usize = 8;
+
+/// Enough of a record to know it again, however long it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    /// The start of its last field, which spares nearly every other record from being hashed.
+    start: u64,
+    /// Of its fields, and of which are in quotes.
+    hash: u64,
+}
+
+impl Mark {
+    /// That of the current record.
+    pub fn of(records: &Records) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for cell in records.cells() {
+            hasher.update(cell.text).update(&[u8::from(cell.quoted)]);
+        }
+        let hash = u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]);
+        Self { start: Self::start_of(records.cells().next_back()), hash }
+    }
+
+    #[inline]
+    pub fn is_of(&self, records: &Records) -> bool {
+        self.may_end_in(records.cells().next_back()) && *self == Self::of(records)
+    }
+
+    /// Whether it could be that of a record with this `last` field.
+    #[inline]
+    pub fn may_end_in(&self, last: Option<Cell>) -> bool {
+        self.start == Self::start_of(last)
+    }
+
+    #[inline]
+    fn start_of(last: Option<Cell>) -> u64 {
+        let text = last.map_or(&[][..], |cell| cell.text);
+        let short = || text.iter().fold(0, |start, &byte| start << 8 | u64::from(byte));
+        text.first_chunk().map_or_else(short, |&start| u64::from_be_bytes(start))
+    }
+}
+
+/// Whether the current record has, without quotes, the `names` of a header, of which `ids` are at these positions.
+#[inline]
+pub fn is_like_header(records: &Records, names: &[String], ids: &[usize]) -> bool {
+    let is_there = |name: &String| {
+        records.cells().any(|cell| !cell.quoted && cell.text.eq_ignore_ascii_case(name.as_bytes()))
+    };
+    ids.iter().map(|&position| &names[position]).all(is_there)
+        && names.iter().filter(|name| !name.is_empty()).take(NAMES_COMPARED).all(is_there)
+}
+
+/// If the current record has several lines, and each would be a row were its quotes mere text, the second of them.
+pub fn row_in_quotes(records: &Records, shape: &Shape) -> Option<String> {
+    let delimiter = records.syntax.delimiter;
+    let hidden_row = |(position, cell): (usize, Cell<'_>)| {
+        let mut lines = cell.text.split(|byte| b"\r\n".contains(byte));
+        let first = lines.next()?;
+        let last = lines.next_back()?;
+        let mut between = lines.filter(|line| !line.is_empty());
+        // The first row has the fields before the quote too, and the last has those after it.
+        let are_rows = position + Line::new(first, delimiter, None).fields.len().max(1) == shape.width
+            && between.clone().all(|line| Line::new(line, delimiter, None).fits(shape))
+            && is_start_of_row(Line::new(last, delimiter, None), position + 1, shape);
+        (are_rows && shape.width > 1).then(|| excerpt(between.next().unwrap_or(last)))
+    };
+    records.cells().enumerate().find_map(hidden_row)
+}
+
+fn is_start_of_row(line: Line, width: usize, shape: &Shape) -> bool {
+    line.fields.len() == width && line.has_integers(shape)
+}
