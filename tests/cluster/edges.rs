@@ -20,8 +20,9 @@ fn edge_columns_outlive_each_machine_in_turn_and_go_with_their_snapshot() -> Res
         fixture.command("load g --edge-columns amount,ts,memo").path("--edges", input).json()?;
     assert_eq!([&graph["rows"], &graph["edges"]], [30_000, 500]);
 
-    // It would report each pair as one row.
-    fixture.submit("g", &[json!({"algorithm": "degree"})])?.arg("--wait").succeed()?;
+    fixture.submit("g", &[json!({"name": "degrees", "algorithm": "degree"})])?.arg("--wait").succeed()?;
+    let hub: Json = fixture.command(&format!("result {} --ids 0", fixture.job("degrees")?.id)).json()?;
+    assert!(hub.to_string().contains("30000"), "{hub}");
     fixture.command("edges g --at 0").fail(&["30000 rows", "--limit"])?;
     let one: Json = fixture.command("edges g --among 0,8").arg("--edge-where=amount < 100").json()?;
     let memo = format!("x{}", memo(7));

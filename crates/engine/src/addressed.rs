@@ -157,7 +157,7 @@ pub(crate) async fn read<T: Pod + Send + Sync>(
         );
     });
     lists.retain(|list| !list.is_empty());
-    context.workers.map(&mut lists, |list| list.sort_unstable());
+    context.workers.map(&mut lists, |list| list.sort_unstable_by_key(|&(location, _)| location));
     let asking = Asking { groups: groups(&lists, Batch::<T>::MOST), questions: Mutex::default() };
     engine.channel.exchange::<Or<u8>>(&asking, &[]).await?;
 

@@ -45,17 +45,19 @@ pub(crate) async fn group(
     let here = numbering.rank() as u32;
     let by_shard = engine.for_each_shard(|shard| {
         let mut members = Vec::from_iter(shard.members(set).map(|v| (key(v), v.key(), v.master as u32)));
-        members.sort_unstable();
+        members.sort_unstable_by_key(|&(key, ..)| key);
         let mut offers = vec![Vec::new(); LISTS];
         // Each master whose group has a smaller id in this shard, and the master of the smallest.
         let mut followers = Vec::new();
         for group in members.chunk_by(|a, b| a.0 == b.0) {
-            let (key, id, slot) = group[0];
+            let &(key, id, slot) = group.iter().min_by_key(|&&(_, id, _)| id).expect("no group is empty");
             let hash = mix(mix(key[0]) ^ key[1]);
             let peer = (((hash >> 32) * numbering.nodes() as u64) >> 32) as u32;
             let value = Offer { key, id, address: numbering.address(slot as usize) };
             offers[hash as usize % LISTS].push(Letter { peer, slot, value });
-            followers.extend(group[1..].iter().map(|&(.., master)| (master, slot)));
+            followers.extend(
+                group.iter().map(|&(.., master)| (master, slot)).filter(|&(master, _)| master != slot),
+            );
         }
         (offers, followers)
     });
