@@ -153,3 +153,26 @@ def test_aggregates_and_summaries_are_those_of_duckdb(cluster: phantom.Cluster, 
         assert_same_rows(graph.summary(by, values).to_arrow(), peer.sql(expected), values)
         expected = f"SELECT min(id) AS id, {select(values)} FROM vertices WHERE {by} NOT NULL GROUP BY {by}"
         assert_same_rows(graph.summary(by, values, one_row=True).to_arrow(), peer.sql(expected), values)
+
+
+def test_sums_over_stored_rows_are_those_of_duckdb(cluster: phantom.Cluster, name: str) -> None:
+    draw = random.Random(3)
+    vertices = accounts(draw, 100)
+    edges = accounts(draw, 5000).drop_columns("id")
+    for end in ["src", "dst"]:
+        edges = edges.append_column(end, pa.array([draw.randrange(40) for _ in range(5000)]))
+    graph = cluster.load(name, edges=edges, vertices=vertices, edge_columns=["n", "x", "f", "d", "town"])
+    peer = connect()
+    peer.register("vertices", vertices)
+    peer.register("edges", edges)
+    values = {
+        f"v{i}": f"sum({number(draw, ['e.n', 'e.d', 'e.f', 'other.x', 'self.d'], 2)})" for i in range(30)
+    }
+    sums = ", ".join(f"{call} AS {column}" for column, call in values.items())
+    rows = "edges e JOIN vertices self ON dst = self.id JOIN vertices other ON src = other.id"
+    passes = "src <> dst AND e.town <> 'Ely' AND e.f >= 0.1"
+    grouped = f"SELECT dst AS id, {sums} FROM {rows} WHERE {passes} GROUP BY dst"
+    expected = peer.sql(f"FROM (SELECT id FROM vertices) LEFT JOIN ({grouped}) USING (id)")
+    plain = {column: call.replace("e.", "") for column, call in values.items()}
+    found = graph.aggregate(plain, direction="in", edge_where="town <> 'Ely' AND f >= 0.1")
+    assert_same_rows(found.to_arrow(), expected, values)

@@ -276,8 +276,16 @@ fn a_batch_that_was_finished_on_a_reloaded_snapshot_is_exported() -> Result<()> 
     load()?;
     fixture.command("rerun --batch 1").succeed()?;
     fixture.await_job("late", |job| job.state == "done")?;
-    export(&fixture, "--batch 1").fail(&["2 results were exported", "submit both again"])?;
-    for name in ["early", "late"] {
+    // It reads a result of the first snapshot, which has the same vertices.
+    let reader = fixture.await_job("reader", |job| job.state == "done")?.id;
+    fixture
+        .submit("g", &[json!({"name": "direct", "algorithm": "cc", "where": "id > 3"})])?
+        .arg("--wait")
+        .succeed()?;
+    let rows = |id| fixture.command(&format!("result {id} --top 1000")).succeed().map(|run| run.stdout);
+    ensure!(rows(reader)? == rows(fixture.job("direct")?.id)?);
+    export(&fixture, "--batch 1").succeed()?;
+    for name in ["early", "late", "reader"] {
         ensure!(fixture.path("out").join(name).join("_SUCCESS").exists(), "{name} has no table");
     }
     Ok(())

@@ -172,6 +172,14 @@ pub fn crash_during_dependent_search(crash: Crash) -> Result<Option<Tally>> {
     crash_during(&[serde_json::from_value(search)?, serde_json::from_value(cores)?], crash, None, false)
 }
 
+/// As [`crash_during_commits`], with an aggregate of enough expressions to have checkpoints between them.
+pub fn crash_during_aggregate(crash: Crash) -> Result<Option<Tally>> {
+    let value = |power: u32| (format!("v{power}"), json!(format!("sum(other.risk * {power} - self.risk)")));
+    let values = serde_json::Value::from_iter((1..=8).map(value));
+    let job = json!({"name": "around", "algorithm": "aggregate", "values": values});
+    crash_during(&[serde_json::from_value(job)?], crash, None, false)
+}
+
 /// As [`crash_during_commits`], with jobs that a restless leader may split, so that pieces and their sums are committed.
 pub fn crash_during_split_jobs(crash: Crash) -> Result<Option<Tally>> {
     let job =

@@ -379,9 +379,16 @@ fn every_promise_holds_for_aggregates_and_the_other_questions_of_an_investigatio
     let storm = phantom_simulation::analysis_storm;
     let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --analysis: {error:#}"));
     let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["aggregate", "summary", "pagerank", "cycles"] {
+    for algorithm in ["summary", "pagerank", "cycles"] {
         assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
     }
+}
+
+/// An aggregate is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
+#[test]
+fn an_aggregate_resumes_from_its_checkpoints() {
+    let tally = at_every_step(Some(0), phantom_simulation::crash_during_aggregate);
+    assert!(tally.get("resumed from a checkpoint: aggregate") > 0, "{tally}");
 }
 
 /// A search is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
