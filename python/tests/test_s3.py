@@ -257,18 +257,16 @@ def test_a_download_outlasts_a_busy_server(s3, cluster, monkeypatch, step, metho
 
 def test_an_export_ends_though_each_key_is_removed_only_at_the_second_try(s3, cluster, monkeypatch):
     graph = cluster.load("twice", "s3://graphs/small.csv")
-    serve = S3Response._bucket_response_delete_keys
+    serve = S3Response.delete_object
     refused = set()
 
-    def serve_or_refuse(response, *arguments):
-        key = re.search("<Key>(.*?)</Key>", str(response.body))[1]
-        if key in refused:
-            return serve(response, *arguments)
+    def serve_or_refuse(request):
+        if (key := request.parse_key_name()) in refused:
+            return serve(request)
         refused.add(key)
-        error = f"<Error><Key>{key}</Key><Code>InternalError</Code><Message>Try again.</Message></Error>"
-        return 200, {}, f"<DeleteResult>{error}</DeleteResult>"
+        return 500, {}, "<Error><Code>InternalError</Code><Message>Try again.</Message></Error>"
 
-    monkeypatch.setattr(S3Response, "_bucket_response_delete_keys", serve_or_refuse)
+    monkeypatch.setattr(S3Response, "delete_object", serve_or_refuse)
     for algorithm in ["cc", "pagerank"]:
         graph.submit([{"name": "a", "algorithm": algorithm}]).export("s3://graphs/twice")
     assert refused
