@@ -41,6 +41,29 @@ iterate, and is not built. An aggregate reads each row once, so it folds them wh
 of a block, and sends each of those its totals. No edge value travels. The price is that a vertex's record travels once for each block that it is in, and not once
 for each node, so a snapshot without edge columns still goes by the layout. It all happens while the pass reads its inputs, so there is no checkpoint in the middle.
 
+## Against DuckDB
+
+The payments graph of 1e7 rows and 500,000 vertices, on one node with four threads, and DuckDB with four threads on the same cores. Its tables were
+already in memory and its result stayed there. Phantom's time is that of `submit --wait`, with the result stored. They ran alternately three times, on a host
+that was three to four times oversubscribed, so gaps under 1.5 times are ties. Each cell is the best and the worst run, in seconds.
+
+| | Phantom | DuckDB |
+|---|---|---|
+| `avg(other.risk)` | 0.14, 0.17 | 0.87, 1.40 |
+| four functions of one expression | 0.18, 0.23 | 0.76, 1.07 |
+| four expressions | 0.34, 0.55 | 0.83, 1.04 |
+| `avg(abs(other.risk - self.risk))` | 0.26, 0.31 | 1.05, 1.43 |
+| `sum(other.country = self.country)`, before short text went unhashed | 0.39, 0.49 | 1.11, 1.37 |
+| `sum(amount)` | 0.76, 0.79 | 0.50, 1.16 |
+| `sum(amount * other.risk)` in a window of half the rows | 1.06, 1.38 | 0.55, 0.94 |
+| `degree` with a weight | 2.36, 2.69 | 1.55, 1.90 |
+| `summary` by country | 0.17, 0.20 | 0.04, 0.05 |
+
+The aim of twice DuckDB's speed is met through the layout, and missed over stored rows and by `summary`. Over rows the profile is flat, at about 70 ns a row:
+decoding blocks and chunks anew for each expression, and totals of 48 bytes for each far end even when that is on the same node. `degree` makes four such sweeps
+where one would do. In `summary` the largest cost is faulting in the lists and fields of totals, which are as long for ten groups as for a million.
+Leaving short text unhashed, and sorting by the key alone, together took it from 0.26 to 0.17.
+
 ## Stops
 
 `stop_where` changed nothing in the search. It runs on the graph without the stops, and the superstep that already found parents also reaches them.
