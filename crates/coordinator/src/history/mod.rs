@@ -9,12 +9,14 @@
 //!
 //! - [`proof`] weighs what nodes tell a new leader, [`quorum`] counts the votes, and [`turnout`] says who should vote;
 //! - [`keepers`] hold the writes themselves, and [`release`] holds back the orders that must wait for them or for the votes;
+//! - [`pending`] says which answers must wait for a write;
 //! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue.
 //!
 //! The embedded store forgets nothing under a running leader. With it no answer waits for the nodes, the voters are simply those
 //! that were last up, and half of them are proof enough.
 
 mod keepers;
+mod pending;
 mod proof;
 mod quorum;
 mod release;
@@ -34,6 +36,7 @@ use phantom_protocol::{Order, RunId};
 use tracing::{info, warn};
 
 pub use self::keepers::{Content, Part};
+pub use self::pending::{Pending, Scope};
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};
@@ -63,6 +66,8 @@ struct Loss {
     last_committed: Option<RangeInclusive<RunId>>,
     /// The stamp of a keeper's write, if that and not a voter has shown it.
     sought: Option<RunId>,
+    /// The nodes that have called since, and so have been asked for their tails.
+    callers: BTreeSet<String>,
 }
 
 pub struct History {
@@ -107,6 +112,11 @@ impl History {
     /// The stamp of a keeper's write, if only that has shown that the catalogue has gone back.
     pub fn sought(&self) -> Option<RunId> {
         self.loss()?.sought
+    }
+
+    /// Whether the catalogue has gone back, and some voter that may have kept what it lacks has yet to call.
+    pub fn awaits_a_tail(&self) -> bool {
+        self.loss().is_some_and(|loss| self.quorum.names().iter().any(|&node| !loss.callers.contains(node)))
     }
 
     /// Why no write can be acknowledged until more nodes are up, if that is so.
