@@ -37,6 +37,7 @@ mod partition;
 mod proof;
 mod property;
 mod results;
+mod rows;
 mod source;
 mod subgraph;
 mod uses;
