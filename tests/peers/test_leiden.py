@@ -16,7 +16,15 @@ import pytest
 
 def lfr(vertices: int, mixing: float) -> igraph.Graph:
     graph = nx.LFR_benchmark_graph(
-        vertices, 2.5, 1.5, mixing, average_degree=12, max_degree=60, min_community=20, max_community=300, seed=1
+        vertices,
+        2.5,
+        1.5,
+        mixing,
+        average_degree=12,
+        max_degree=60,
+        min_community=20,
+        max_community=300,
+        seed=1,
     )
     return igraph.Graph(list(graph.edges))
 
@@ -118,7 +126,9 @@ def test_verify_accepts_igraphs_communities_and_names_what_is_wrong_with_others(
     graph = write(tmp_path, family, [{"name": name, "algorithm": "leiden"} for name in names])
     right = by_smallest_id(peer(graph, 1))
     largest = {label: vertex for vertex, label in enumerate(right)}
-    far = next(v for v in reversed(range(graph.vcount())) if all(right[w] != 0 for w in [v, *graph.neighbors(v)]))
+    far = next(
+        v for v in reversed(range(graph.vcount())) if all(right[w] != 0 for w in [v, *graph.neighbors(v)])
+    )
     answers = {
         "right": right,
         "misnamed": [largest[label] for label in right],
@@ -130,7 +140,9 @@ def test_verify_accepts_igraphs_communities_and_names_what_is_wrong_with_others(
         table = pa.table({"id": range(graph.vcount()), "community": labels})
         pq.write_table(table, tmp_path / "results" / name / "part.parquet")
 
-    verdicts = json.loads(run(binary, tmp_path, f"verify jobs.jsonl {SOURCE} --results results --json").stdout)
+    verdicts = json.loads(
+        run(binary, tmp_path, f"verify jobs.jsonl {SOURCE} --results results --json").stdout
+    )
     errors = {verdict["name"]: verdict["error"] for verdict in verdicts}
     assert errors["right"] is None
     assert "smallest id" in errors["misnamed"]

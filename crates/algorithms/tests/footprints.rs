@@ -66,7 +66,8 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "betweenness", "sources": [0]}),
         json!({"algorithm": "betweenness", "sources": sources}),
         json!({"algorithm": "communities", "iterations": 2}),
-        json!({"algorithm": "leiden"}),
+        // At this resolution it still contracts level after level, but ends after two iterations.
+        json!({"algorithm": "leiden", "resolution": 0}),
         json!({"algorithm": "scc"}),
         json!({"algorithm": "degree"}),
         json!({"algorithm": "triangles"}),

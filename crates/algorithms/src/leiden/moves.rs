@@ -3,10 +3,11 @@
 //! Blocks take [`turns`] in a drawn order. Those that share a turn all choose from the same state, and then all move. A
 //! community or a part is named by a block, which keeps its volume.
 
+use std::hint::select_unpredictable;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Block, Coarsening, Level, Link, Result, Sum, Wanted, Weights};
+use phantom_engine::{Block, Coarsening, Level, Link, Outbox, Result, Sum, Wanted, Weights};
 
 /// How many turns the blocks of a level share, unless it is replicated.
 const TURNS: usize = 16;
@@ -15,7 +16,7 @@ const TURNS: usize = 16;
 const MOST_SWEEPS: u64 = 32;
 
 /// A phase ends once no more than one block in so many has moved in a sweep.
-const SETTLED: u64 = 1000;
+const SETTLED: u64 = 256;
 
 /// A seed from which orders are drawn.
 #[derive(Clone, Copy)]
@@ -49,6 +50,7 @@ pub(super) struct Objective {
 
 impl Objective {
     /// What a block gains by joining others of some volume, to which it has links of some weight, rather than being alone.
+    #[inline]
     fn gain(self, own_volume: u64, weight: u64, volume: u64) -> f64 {
         weight as f64 - self.resolution / self.volume * own_volume as f64 * volume as f64
     }
@@ -71,27 +73,53 @@ impl Candidates {
         Self(level.indices().map(|index| (volume(index).into(), level.key(index))).collect())
     }
 
+    #[inline(always)]
     fn get(&self, index: usize) -> Candidate {
         let (volume, key) = &self.0[index];
         Candidate { volume: volume.load(Relaxed), key: *key }
     }
 
+    #[inline]
     fn add(&self, index: usize, change: i64) {
         self.0[index].0.fetch_add(change as u64, Relaxed);
     }
 }
 
-/// The choice with the highest gain, if that is above `least`. Ties go by the drawn order.
-fn best(choices: impl Iterator<Item = (Block, f64, i64)>, least: f64, draw: Draw) -> Option<Block> {
-    let mut best = None;
-    let mut highest = least;
-    for (block, gain, key) in choices {
-        if gain > highest || gain == highest && best.is_some_and(|(_, it)| draw.place(key) < draw.place(it)) {
-            best = Some((block, key));
-            highest = gain;
-        }
+/// What one thread needs in order to choose for many blocks.
+#[derive(Default)]
+struct Chooser {
+    weights: Weights,
+    /// The links of the block at hand to each of its candidates.
+    choices: Vec<(Link, Candidate)>,
+}
+
+impl Chooser {
+    /// Lists the candidates that a block's neighbours are in.
+    #[inline]
+    fn list(
+        &mut self,
+        links: &[Link],
+        is_in: impl Fn(Block) -> Block,
+        candidate: impl Fn(Block) -> Candidate,
+    ) {
+        self.choices.clear();
+        self.choices.extend(self.weights.add_up([links], is_in).iter().map(|&sum| (sum, candidate(sum.to))));
     }
-    best.map(|(block, _)| block)
+
+    /// The choice with the highest gain for a block of some volume, if that is above `least`. Ties go by the drawn order.
+    fn best(&self, objective: Objective, volume: u64, least: f64, draw: Draw) -> Option<Block> {
+        let mut best = None;
+        let mut highest = least;
+        for &(link, candidate) in &self.choices {
+            let gain = objective.gain(volume, link.weight, candidate.volume);
+            let wins_tie = |(_, key)| draw.place(candidate.key) < draw.place(key);
+            if gain > highest || gain == highest && best.is_some_and(wins_tie) {
+                best = Some((link.to, candidate.key));
+                highest = gain;
+            }
+        }
+        best.map(|(block, _)| block)
+    }
 }
 
 /// The indices of the chosen blocks that have links, turn by turn. On a replicated level, each has a turn to itself.
@@ -120,13 +148,17 @@ fn turns(
 /// Has each block of a turn choose, in parallel. Gives those that move, and where to.
 fn choose(
     coarsening: &Coarsening,
+    level: &Level,
     turn: &[u32],
-    choice: impl Fn(usize, &mut Weights) -> Option<Block> + Sync,
+    choice: impl Fn(usize, &mut Chooser) -> Option<Block> + Sync,
 ) -> Vec<(usize, Block)> {
     let of_task = |task: std::ops::Range<usize>| {
-        let mut weights = Weights::default();
-        let indices = turn[task].iter().map(|&index| index as usize);
-        Vec::from_iter(indices.filter_map(|index| Some((index, choice(index, &mut weights)?))))
+        let mut chooser = Chooser::default();
+        Vec::from_iter(task.filter_map(|item| {
+            level.prefetch(&turn[item..]);
+            let index = turn[item] as usize;
+            Some((index, choice(index, &mut chooser)?))
+        }))
     };
     coarsening.in_tasks(turn.len(), of_task).concat()
 }
@@ -177,40 +209,33 @@ pub(super) async fn improve(
             };
             let candidate = coarsening.read(turn.len(), want, |index| candidates.get(index)).await?;
 
-            let moves = choose(coarsening, &turn, |index, weights| {
+            let moves = choose(coarsening, level, &turn, |index, chooser| {
                 is_unsettled[index].store(false, Relaxed);
                 let links = level.heaviest_links(index);
-                let sums = weights.add_up(links.iter().map(|&it| Link { to: community.get(it.to), ..it }));
+                chooser.list(links, |neighbour| community.get(neighbour), |it| candidate.get(it));
                 let present = communities[index];
                 let own = level.volume(index);
-                let weight = sums.iter().find(|sum| sum.to == present).map_or(0, |sum| sum.weight);
+                let listed = chooser.choices.iter().position(|(link, _)| link.to == present);
+                let weight = listed.map_or(0, |place| chooser.choices.swap_remove(place).0.weight);
                 let staying = objective.gain(own, weight, candidate.get(present).volume - own);
-                // A block is alone in the community that it names, unless others are in that. A hub cannot tell what it would lose.
-                let may_leave = staying < 0.0 && links.len() == level.links(index).len();
-                let alone = may_leave.then_some(Link { to: level.block(index), weight: 0 });
-                let choices = sums.iter().copied().chain(alone).filter(|sum| sum.to != present).map(|sum| {
-                    let Candidate { volume, key } = candidate.get(sum.to);
-                    (sum.to, objective.gain(own, sum.weight, volume), key)
-                });
-                best(choices, staying, draw.then(level.key(index) as u64))
+                // A block can be alone in the community that it names, unless others are in that. A hub cannot tell
+                // what it would lose.
+                let alone = level.block(index);
+                if staying < 0.0 && alone != present && links.len() == level.links(index).len() {
+                    chooser.choices.push((Link { to: alone, weight: 0 }, candidate.get(alone)));
+                }
+                chooser.best(objective, own, staying, draw.then(level.key(index) as u64))
             });
-            coarsening
-                .send(
-                    moves.len(),
-                    |item, outbox| {
-                        let (index, to) = moves[item];
-                        outbox.send(communities[index], -volume(index));
-                        outbox.send(to, volume(index));
-                        // Others may have moved in the same turn.
-                        outbox.send(level.block(index), LOOK_AGAIN);
-                        for link in level.heaviest_links(index).iter().filter(|it| community.get(it.to) != to)
-                        {
-                            outbox.send(link.to, LOOK_AGAIN);
-                        }
-                    },
-                    receive,
-                )
-                .await?;
+            let announce = |item: usize, outbox: &mut Outbox<_, _>| {
+                let (index, to) = moves[item];
+                outbox.send(communities[index], -volume(index));
+                outbox.send(to, volume(index));
+                // Others may have moved in the same turn.
+                outbox.send(level.block(index), LOOK_AGAIN);
+                let elsewhere = level.heaviest_links(index).iter().filter(|it| community.get(it.to) != to);
+                elsewhere.for_each(|link| outbox.send(link.to, LOOK_AGAIN));
+            };
+            coarsening.send(moves.len(), announce, receive).await?;
             moved += moves.len() as u64;
             moves.into_iter().for_each(|(index, to)| communities[index] = to);
         }
@@ -233,25 +258,25 @@ pub(super) async fn refine(
 ) -> Result<bool> {
     let candidates = Candidates::new(level, |index| level.volume(index));
     let is_joined = Vec::from_iter(level.indices().map(|_| AtomicBool::new(false)));
+    // Each block's community and part, side by side.
+    let mut places = coarsening.map(parts.len(), |index| [communities[index], parts[index]]);
     let mut moved = 0;
     for mut turn in turns(coarsening, level, draw, |_| true) {
         turn.retain(|&index| !is_joined[index as usize].load(Relaxed));
-        turn.iter().for_each(|&index| parts[index as usize] = Block::NONE);
-        let place = |index: usize| [communities[index], parts[index]];
+        turn.iter().for_each(|&index| places[index as usize][1] = Block::NONE);
+        let place = |index: usize| places[index];
         let place = coarsening.read(turn.len(), of_neighbours(level, &turn, |it| it), place).await?;
         let want = of_neighbours(level, &turn, |neighbour| place.get(neighbour)[1]);
         let candidate = coarsening.read(turn.len(), want, |index| candidates.get(index)).await?;
 
-        let moves = choose(coarsening, &turn, |index, weights| {
-            let within = level.heaviest_links(index).iter().filter_map(|&link| {
-                let [community, to] = place.get(link.to);
-                (community == communities[index] && to != Block::NONE).then_some(Link { to, ..link })
-            });
-            let choices = weights.add_up(within).iter().map(|sum| {
-                let Candidate { volume, key } = candidate.get(sum.to);
-                (sum.to, objective.gain(level.volume(index), sum.weight, volume), key)
-            });
-            best(choices, 0.0, draw.then(level.key(index) as u64))
+        let moves = choose(coarsening, level, &turn, |index, chooser| {
+            let own_community = communities[index];
+            let part_within = |neighbour| {
+                let [community, part] = place.get(neighbour);
+                select_unpredictable(community == own_community, part, Block::NONE)
+            };
+            chooser.list(level.heaviest_links(index), part_within, |part| candidate.get(part));
+            chooser.best(objective, level.volume(index), 0.0, draw.then(level.key(index) as u64))
         });
         let receive = |index: usize, volume| {
             candidates.add(index, volume);
@@ -261,9 +286,9 @@ pub(super) async fn refine(
         coarsening
             .send(moves.len(), |item, outbox| outbox.send(moves[item].1, volume(item)), receive)
             .await?;
-        turn.iter().for_each(|&index| parts[index as usize] = level.block(index as usize));
         moved += moves.len() as u64;
         moves.into_iter().for_each(|(index, to)| parts[index] = to);
+        turn.iter().for_each(|&index| places[index as usize][1] = parts[index as usize]);
     }
     Ok(coarsening.merge(Sum(moved)).await?.0 > 0)
 }

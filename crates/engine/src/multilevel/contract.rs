@@ -4,12 +4,13 @@
 //! and rows are freed as they go, so little more than one level's links is held at a time.
 
 use std::cmp::Reverse;
+use std::hint::select_unpredictable;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use super::level::{Block, Head, LONG_ROW, Level, Link, Weights};
-use super::talk::Coarsening;
+use super::talk::{Coarsening, Wanted};
 use crate::error::Result;
 
 const WAVES: usize = 16;
@@ -152,7 +153,7 @@ impl Coarsening<'_> {
         let mut waves = waves(rows, successors);
         self.context.workers.map(&mut waves, |pieces| pieces.sort_unstable_by_key(|&(block, _)| block));
         for pieces in waves {
-            let want = |piece: usize, wanted: &mut super::Wanted| {
+            let want = |piece: usize, wanted: &mut Wanted| {
                 pieces[piece].1.iter().for_each(|link| wanted.add(link.to));
             };
             let successors = self.read(pieces.len(), want, |index| successors[index]).await?;
@@ -162,9 +163,10 @@ impl Coarsening<'_> {
                 let mut leaving = Vec::new();
                 for pieces in &by_block[task] {
                     let block = pieces[0].0;
-                    let links = pieces.iter().flat_map(|(_, links)| links);
-                    let links = links.map(|&link| Link { to: successors.get(link.to), ..link });
-                    let sums = weights.add_up(links.filter(|link| link.to != block));
+                    let sums = weights.add_up(pieces.iter().map(|(_, links)| &links[..]), |to| {
+                        let to = successors.get(to);
+                        select_unpredictable(to == block, Block::NONE, to)
+                    });
                     match block.rank() == self.rank {
                         true => collected[block.index()].add(sums),
                         false => leaving.extend(sums.iter().map(|&link| (block, link))),

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use bytemuck::{Pod, Zeroable};
 use foldhash::fast::FixedState;
 use phantom_layout::Address;
+use phantom_runtime::prefetch;
 
 /// Names a block of one level: its node, and its index there. It differs from one layout to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
@@ -121,6 +122,20 @@ impl Level {
         &self.rows[index]
     }
 
+    /// Starts loading what will be read of the next few of some blocks.
+    #[inline]
+    pub fn prefetch(&self, next: &[u32]) {
+        // A row is found through its entry, so entries are loaded further ahead.
+        if let Some(&far) = next.get(6) {
+            prefetch(&self.rows, far as usize);
+            prefetch(&self.heads, far as usize);
+        }
+        if let Some(&near) = next.get(2) {
+            let row = self.links(near as usize);
+            (0..row.len().min(32)).step_by(4).for_each(|link| prefetch(row, link));
+        }
+    }
+
     /// A block's links, or for a hub only those that weigh more than the rest. They are few enough for a value to be
     /// [read](super::Coarsening::read) for each, and are the same on any layout.
     #[inline]
@@ -139,38 +154,57 @@ pub(super) type ByBlock<T> = HashMap<Block, T, FixedState>;
 /// Adds up the weights of links that lead to the same block. One thread uses it for many rows.
 #[derive(Default)]
 pub struct Weights {
+    /// Where each block's sum is, once they are more than a few.
     places: ByBlock<u32>,
     sums: Vec<Link>,
+    renamed: Vec<Block>,
 }
 
 impl Weights {
     /// So few sums are found sooner by looking at each.
     const FEW: usize = 12;
 
-    /// One link for each block that any of these leads to.
+    /// So many links are renamed before any is added, which lets their cache misses overlap.
+    const CHUNK: usize = 256;
+
+    /// Renames the far ends of some rows' links, and gives one link for each name but [`Block::NONE`].
     #[inline]
-    pub fn add_up(&mut self, links: impl Iterator<Item = Link>) -> &[Link] {
+    pub fn add_up<'a>(
+        &mut self,
+        rows: impl IntoIterator<Item = &'a [Link]>,
+        rename: impl Fn(Block) -> Block,
+    ) -> &[Link] {
         // Emptying a map takes as long as it has ever been.
         if self.places.capacity() > 16 * self.sums.len() + 1024 {
             self.places = ByBlock::default();
         }
         self.places.clear();
         self.sums.clear();
-        for link in links {
+        for row in rows {
+            for links in row.chunks(Self::CHUNK) {
+                self.renamed.clear();
+                self.renamed.extend(links.iter().map(|link| rename(link.to)));
+                self.add(links);
+            }
+        }
+        &self.sums
+    }
+
+    fn add(&mut self, links: &[Link]) {
+        for (link, &to) in links.iter().zip(&self.renamed).filter(|&(_, &to)| to != Block::NONE) {
             let next = self.sums.len();
             let place = if next <= Self::FEW {
-                self.sums.iter().position(|sum| sum.to == link.to).unwrap_or(next)
+                self.sums.iter().position(|sum| sum.to == to).unwrap_or(next)
             } else {
                 if self.places.is_empty() {
                     self.places.extend(self.sums.iter().map(|sum| sum.to).zip(0..));
                 }
-                *self.places.entry(link.to).or_insert(next as u32) as usize
+                *self.places.entry(to).or_insert(next as u32) as usize
             };
             match self.sums.get_mut(place) {
                 Some(sum) => sum.weight += link.weight,
-                None => self.sums.push(link),
+                None => self.sums.push(Link { to, ..*link }),
             }
         }
-        &self.sums
     }
 }

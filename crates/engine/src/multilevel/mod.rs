@@ -35,7 +35,7 @@ pub trait Multilevel: Sync {
 
     /// Contracts the first level as often as it likes. `groups` names a block for each of this node's blocks.
     ///
-    /// It may hold 48 bytes for each block, beside what the coarsening returns.
+    /// It may hold 56 bytes for each block, beside what the coarsening returns.
     fn run(
         &self,
         coarsening: &mut Coarsening,

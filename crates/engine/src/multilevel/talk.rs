@@ -64,12 +64,14 @@ pub struct Fetched<T, F> {
 
 impl<T: Copy, F: Fn(usize) -> T> Fetched<T, F> {
     /// The value of a block that was wanted, or of any on this node. The latter must not have changed since it was read.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, block: Block) -> T {
-        match block.rank() == self.rank {
-            true => (self.own)(block.index()),
-            false => self.others[block.index() % LISTS][&block],
-        }
+        if block.rank() == self.rank { (self.own)(block.index()) } else { self.of_another_node(block) }
+    }
+
+    #[inline(never)]
+    fn of_another_node(&self, block: Block) -> T {
+        self.others[block.index() % LISTS][&block]
     }
 }
 
