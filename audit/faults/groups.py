@@ -4,11 +4,13 @@ Each has a snapshot of its own, so that no other batch changes its groups, and n
 """
 
 import itertools
+import re
 import signal
 import time
 from contextlib import contextmanager
 
 from ..client import until
+from ..testbed.machine import Machine
 from ..workload import Batch
 from .fault import Target
 from .power import look_for_survivors, powered_off
@@ -61,6 +63,7 @@ def lose_power_under_checkpoints(target: Target):
                     node.start()
                 for process in [process for machine in returning for process in machine.processes]:
                     process.start()
+                _go_on_without(target, target.other)
                 after = workload.await_newer_checkpoints(batch)
         for was, now in zip(before, after, strict=True):
             restarts = now["resumed_from"][len(was["resumed_from"]) :]
@@ -68,6 +71,25 @@ def lose_power_under_checkpoints(target: Target):
                 "resumed", job=now["name"], checkpoint=was["checkpointed_superstep"], restarts=restarts
             )
             workload.client.run("cancel", now["id"], job=now["name"])
+
+
+def _go_on_without(target: Target, absent: Machine):
+    """Does the operator's part, if the leader has heard all other machines and still waits for that one."""
+    client = target.workload.client
+    others = {
+        node.name for machine in target.cluster.machines if machine is not absent for node in machine.nodes
+    }
+
+    def is_settled() -> bool:
+        status = client.ask("/v1/status")
+        if not status or not status.get("waiting"):
+            return bool(status)
+        awaited = set(re.split("[ ,;]+", status["waiting"]))
+        if awaited & {node.name for node in absent.nodes} and not awaited & others:
+            client.run("catalogue", "accept-loss")
+        return False
+
+    until(f"the leader to go on without {absent.name}", is_settled)
 
 
 def _one_group_each(target: Target) -> list:
