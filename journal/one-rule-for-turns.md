@@ -35,6 +35,41 @@ One comparison decides everything: running work is *long* if it is expected to g
   came to rest. The random test found it.
 - We timed a checkpoint from the latest that a pass had begun. A pass that is asked every second begins the next as soon as one is stored, so saving seemed to be free, and took 14% of the time.
 - We marked what had been let past a waiter by the clock. A night's first passes all start at one instant, so none counted. Run numbers do.
+- We asked again every second while a pass was saving, and asked passes on a load's preview, whose checkpoints cannot be committed. Both stored checkpoints that the budget had not paid for.
+
+## What it gains
+
+`benchmarks.long_night --slow --by-user --searches --edges 2.5e8 --memory 1100MiB`, on 16 nodes of 2 threads and a quiet host, in alternating runs with every answer verified.
+The new build, 2a7c49d3, also has the changes of [the next section](#memory), so these figures do not tell the two apart.
+
+| | 4da87425 | 2a7c49d3 |
+|---|---|---|
+| the night, s | 76.9, 76.7, 70.8 | 75.3, 67.9, 66.0 |
+| of which the batches | 48.2, 52.6, 47.3 | 49.5, 44.4, 42.5 |
+| core-seconds | 1,562, 1,620, 1,478 | 1,504, 1,381, 1,333 |
+| passes | 37, 23, 32 | 14, 12, 12 |
+| jobs that were stopped and resumed | 0, 6, 6 | 0, 0, 0 |
+| the slowest of about 60 searches, s | 2.7, 12.3, 2.4 | 0.72, 0.47, 0.47 |
+
+The rule by itself was run on `lifted` at 1e8 edges, on nodes of one thread and 800 MiB. These are single runs on a busy host, and their answers were not checked.
+
+| core-seconds (passes) | 4da87425: one batch | forty | the rule: one batch | forty |
+|---|---|---|---|---|
+| 4 nodes | 154 (9) | 188 (37) | 137 (7) | 138 (21) |
+| 8 nodes | 152 (8) | 214 (30) | 150 (6) | 173 (23) |
+
+About a dozen of the forty batches' passes were single short searches, which now share a pass. The first batch to arrive still starts up to three thin passes before the others have come.
+Holding every pass back in case more jobs follow would delay each lone user, so that was not built.
+
+## Memory
+
+Sixteen lanes of betweenness reserved about 550 bytes a vertex: 128 for numbers, 96 for levels, 128 for the sums of 16 jobs, 41 for tails, and three eighths of the first three for a checkpoint.
+
+- **A round now holds the sums of at most eight jobs,** which saves 88. A night's rounds have two or three. Many jobs of one source each now run eight at a time, which was not timed.
+  A bound from each job's number of sources would save 33 more, but sources that a filter drops would then leave lanes empty.
+- **Levels were left alone.** A vertex is in few levels, but the counts that the backward pass sets aside use most of what that spares.
+- **The largest pass starts first.** Betweenness used to find no room once PageRank had begun, and ran last and alone.
+- **Memory is not given back as lanes end.** Betweenness and PageRank hold their rows until the pass ends, and the passes whose lanes do free memory take a fifth of a night.
 
 ## What it costs
 

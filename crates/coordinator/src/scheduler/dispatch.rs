@@ -220,9 +220,10 @@ impl<'a> Dispatcher<'a> {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         if !plan.has_groups() {
-            return layouts::whole(view, snapshot).map(Place::Ring);
+            let layout = layouts::whole(view, snapshot)?;
+            return self.step_to_new_nodes(layout, job).map_or(Ok(Place::Ring(layout)), Err);
         }
-        let ring = view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring());
+        let ring = layouts::over_ring(view, snapshot);
         match (layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()), ring) {
             // Running work leaves no room to form a group, and may go on for ever.
             (Err(Verdict::Wait(Obstacle::Snapshot(wait))), Some(ring)) => {
@@ -233,6 +234,23 @@ impl<'a> Dispatcher<'a> {
             }
             (outcome, _) => outcome.map(|()| Place::Groups),
         }
+    }
+
+    /// The next step towards a layout with the nodes that have joined since this one, if the waiting work wins its time back.
+    fn step_to_new_nodes(&self, layout: &Layout, job: JobId) -> Option<Verdict> {
+        let Self { view, snapshot, plan, forecasts, .. } = *self;
+        layouts::is_outgrown(view, layout).then_some(())?;
+        let Outlook { offers, queued, .. } = self.outlook();
+        let shape = offers[0].shape;
+        let saving = queued * (shape.nodes as f64 / layout.group.nodes().len() as f64 - 1.0);
+        let may_drain = || !forecasts.is_any_long_for(view, layout.group.nodes(), &Candidate::Job(job));
+        let step = (saving > plan.measured.seconds_to_form(shape)).then(|| layouts::regrow(view, snapshot));
+        step.filter(|step| match step {
+            Verdict::Do(decision) => {
+                matches!(decision, Decision::BuildLayout { .. } | Decision::DropLayout(_))
+            }
+            Verdict::Wait(obstacle) => obstacle.need().is_some() && may_drain(),
+        })
     }
 
     fn outlook(&self) -> &'a Outlook {

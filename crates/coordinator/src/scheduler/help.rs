@@ -55,7 +55,11 @@ pub fn decide(view: View, snapshot: RunId, plan: &Plan) -> Option<Decision> {
     };
     let idle = view.runs.layouts_of(snapshot).filter(is_idle).max_by_key(|layout| layout.group.nodes().len());
     stragglers.iter().find_map(|(_, straggler)| {
-        let to_the_ring = || (plan.is_free() && idle.is_some()).then(|| straggler.move_to_the_ring())?;
+        let has_missed_nodes =
+            !plan.has_groups() && layouts::is_outgrown(view, view.runs.layout(straggler.progress.layout));
+        let to_the_ring = || {
+            (has_missed_nodes || (plan.is_free() && idle.is_some())).then(|| straggler.move_to_the_ring())?
+        };
         straggler.take_back(idle).or_else(to_the_ring).or_else(|| straggler.move_to(idle?))
     })
 }
@@ -118,14 +122,16 @@ impl<'a> Straggler<'a> {
     fn move_to_the_ring(&self) -> Option<Decision> {
         let snapshot = self.pass.record.snapshot;
         let ring = self.view.members.ring().nodes();
-        if let Some(layout) = self.view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring()) {
+        if let Some(layout) =
+            layouts::over_ring(self.view, snapshot).filter(|it| !layouts::is_outgrown(self.view, it))
+        {
             return self.move_to(layout);
         }
         let shape = Shape::of(self.view, snapshot, ring);
         let delay = self.measured.seconds_to_form(shape);
-        let step = self.is_quicker_on(ring, shape, delay).then(|| layouts::whole(self.view, snapshot))?;
+        let step = self.is_quicker_on(ring, shape, delay).then(|| layouts::regrow(self.view, snapshot))?;
         match step {
-            Err(Verdict::Do(decision @ Decision::BuildLayout { .. })) => Some(decision),
+            Verdict::Do(decision @ Decision::BuildLayout { .. }) => Some(decision),
             _ => None,
         }
     }

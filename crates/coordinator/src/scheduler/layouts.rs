@@ -35,13 +35,24 @@ pub fn whole(view: View<'_>, snapshot: RunId) -> Result<&Layout, Verdict> {
     if view.runs.builds_of(snapshot).any(|attempt| attempt.group.spans_ring()) {
         return Err(Obstacle::Building.into());
     }
-    match view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring()) {
-        // Nodes that have joined are worth a new layout, but not worth interrupting a pass for.
-        Some(layout) if is_outgrown(view, layout) && !view.runs.is_in_use(layout.id) => {
-            Err(Decision::DropLayout(layout.id).into())
-        }
-        Some(layout) => Ok(layout),
-        None => Err(build(view, snapshot, view.members.ring().nodes())),
+    let is_spent =
+        |it: &&Layout| it.group.spans_ring() && is_outgrown(view, it) && !view.runs.is_in_use(it.id);
+    match view.runs.layouts_of(snapshot).find(is_spent) {
+        Some(spent) => Err(Decision::DropLayout(spent.id).into()),
+        None => over_ring(view, snapshot).ok_or_else(|| build(view, snapshot, view.members.ring().nodes())),
+    }
+}
+
+/// The snapshot's latest layout over the whole ring. An earlier one stands while passes run on it, if nodes have joined.
+pub fn over_ring(view: View<'_>, snapshot: RunId) -> Option<&Layout> {
+    view.runs.layouts_of(snapshot).filter(|layout| layout.group.spans_ring()).last()
+}
+
+/// The next step towards a layout that takes in the nodes which have joined, beside one that is still in use.
+pub fn regrow(view: View, snapshot: RunId) -> Verdict {
+    match whole(view, snapshot) {
+        Ok(_) => build(view, snapshot, view.members.ring().nodes()),
+        Err(verdict) => verdict,
     }
 }
 

@@ -182,6 +182,12 @@ impl Scheduler {
         self.is_holding
     }
 
+    /// Whether an attempt has been asked to keep its work, so that it can be suspended.
+    #[cfg(test)]
+    pub fn is_suspending(&self, view: View, run: RunId) -> bool {
+        view.runs.get(run).is_some_and(|attempt| self.suspensions.asked_for(view, attempt).is_some())
+    }
+
     fn start_express(&mut self, view: View) -> Option<Decision> {
         let decision = dispatch::express(view, &self.queue).filter(|it| !loads::is_premature(view, it))?;
         self.note_decision(view, &decision, None, false);

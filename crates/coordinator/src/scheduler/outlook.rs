@@ -60,7 +60,7 @@ impl Outlook {
                 true => group.nodes() == nodes,
                 false => group.spans_ring(),
             };
-            let layout = view.runs.layouts_of(snapshot).find(|layout| is_it(&layout.group));
+            let layout = view.runs.layouts_of(snapshot).filter(|layout| is_it(&layout.group)).last();
             let build = view.runs.builds_of(snapshot).find(|attempt| is_it(&attempt.group));
             let elapsed = build.map_or(0.0, |attempt| (view.cx.now() - attempt.started_at).as_secs_f64());
             let forming =

@@ -53,6 +53,13 @@ struct History {
     furthest: Option<f64>,
 }
 
+impl History {
+    /// After how long a checkpoint that has not been stored may have been given up.
+    fn slow_save(self) -> Duration {
+        LAPSE + Duration::from_secs_f64(2.0 * self.saving)
+    }
+}
+
 #[derive(Default)]
 pub struct Suspensions {
     requests: BTreeMap<RunId, Request>,
@@ -133,7 +140,13 @@ impl Suspensions {
             if now < request.first + time_to_keep {
                 let is_due = request.latest.is_none_or(|at| now >= at + ASK_AGAIN);
                 request.latest = if is_due { Some(now) } else { request.latest };
-                return attempt.pass().filter(|_| is_due).map(|(id, _)| Decision::AskToSave(id));
+                // A pass that is asked while it saves begins another checkpoint at once, which nobody has paid for.
+                let is_storing = request.storing_since.is_some()
+                    && attempt.pass().is_some_and(|(_, it)| now < it.saving_since + history.slow_save());
+                return attempt
+                    .pass()
+                    .filter(|_| is_due && !is_storing)
+                    .map(|(id, _)| Decision::AskToSave(id));
             }
             history.time_to_keep *= 2;
         } else if let Some((id, progress)) = attempt.pass() {
@@ -186,6 +199,8 @@ pub fn can_keep(view: View, attempt: &Attempt) -> bool {
         (Work::Load(key), Progress::Load(load)) => {
             load.fraction < EDGES_READ && view.loads.get(key).is_some_and(|it| !it.source.has_text_ids())
         }
+        // Nothing that is stored on a preview counts until its load has ended.
+        (Work::Pass(id), _) => view.loads.previewed_as(view.passes[*id].record.snapshot).is_none(),
         _ => true,
     }
 }

@@ -118,3 +118,59 @@ fn turns_take_a_twentieth_of_the_time_however_many_wait_and_whatever_saving_take
         assert!((1..=4).all(|job| working.rig.job(job).superstep > 0));
     }
 }
+
+#[test]
+fn the_pass_that_needs_most_memory_starts_first_so_that_others_can_fill_what_it_leaves() {
+    let ranks = json!({"name": "ranks", "algorithm": "pagerank", "iterations": 900});
+    let paths = json!({"name": "paths", "algorithm": "betweenness", "samples": 16});
+    let first = |times: u64| {
+        let mut rig = Rig::with_large_snapshot(2, None);
+        let census = rig.cluster.runs.layouts().last().unwrap().censuses.most;
+        let job = phantom_format::jobs::parse_job(&paths).unwrap();
+        let bytes = census.bytes + times * config().algorithms.memory(&[&job], &census, Default::default());
+        rig.memory = Some(phantom_protocol::memory::Shares::limit_for(bytes));
+        rig.hand_over();
+        rig.submit_to("large", vec![ranks.clone(), paths.clone()], 1);
+        rig.lanes()[0].clone()
+    };
+    assert_eq!([first(2), first(100)], [["paths"], ["ranks"]]);
+}
+
+#[test]
+fn short_searches_that_wait_for_a_slot_share_the_next() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", (0..3).map(|number| lone(number, "night")).collect(), 1);
+    for number in 0..6 {
+        let user = format!("user{number}");
+        rig.submit(vec![
+            json!({"name": user, "user": user, "algorithm": "bfs", "sources": [number], "max_depth": 2}),
+        ]);
+    }
+    let (run, orders) = rig.passes.pop_last().unwrap();
+    orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
+    assert_eq!(rig.lanes().last().unwrap(), &["user2", "user3", "user4", "user5"]);
+}
+
+#[test]
+fn nodes_that_join_in_mid_night_get_work_if_enough_of_it_is_left() {
+    let members_of_the_next_pass = |jobs: usize, iterations: u64| {
+        let mut rig = Rig::with_large_snapshot(4, None);
+        (2..4).for_each(|node| {
+            rig.kill(node);
+            rig.wait(30);
+        });
+        let job = |number: usize| {
+            let filter = format!("id > {number}");
+            json!({"name": format!("j{number}"), "algorithm": "communities", "iterations": iterations, "where": filter})
+        };
+        rig.submit_to("large", (0..jobs).map(job).collect(), 1);
+        rig.wait(1);
+        (2..4).for_each(|node| rig.start(node));
+        rig.wait(1);
+        let running = JobId(rig.running()[0]);
+        rig.act(|cluster| cluster.cancel(running)).unwrap();
+        rig.wait(1);
+        rig.passes.last_key_value().unwrap().1.len()
+    };
+    assert_eq!([members_of_the_next_pass(20, 100), members_of_the_next_pass(4, 1)], [4, 2]);
+}

@@ -23,6 +23,8 @@ struct Attempt {
     seconds: u64,
     barrier_at: u64,
     is_asked_to_save: bool,
+    /// Whether it has ever been asked to make room.
+    is_yielding: bool,
     /// The checkpoint that is being stored, the lanes that were answered before it, and the second in which it began.
     saving: Option<(u64, LaneSet, u64)>,
 }
@@ -38,7 +40,7 @@ pub struct Working {
     /// The seconds that a superstep takes, for the jobs that are submitted from now on.
     pub pace: u64,
     pub errands: Vec<Errand>,
-    /// The seconds that passes have spent on storing checkpoints and on reading them, each by its part of the nodes.
+    /// The seconds that passes have spent on storing checkpoints for turns and on reading any, each by its part of the nodes.
     pub overhead: f64,
     /// By name, how many supersteps each job takes, and at what pace.
     lengths: BTreeMap<String, (u64, u64)>,
@@ -136,6 +138,7 @@ impl Working {
             seconds: 0,
             barrier_at: pace + order.resume.map_or(0, |_| *restoring),
             is_asked_to_save: false,
+            is_yielding: false,
             saving: None,
         });
         attempt.seconds += 1;
@@ -143,7 +146,11 @@ impl Working {
             rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
         }
         attempt.is_asked_to_save |= is_asked_to_save;
-        if attempt.saving.is_some() || (order.resume.is_some() && attempt.seconds <= *restoring) {
+        // The leader also asks for checkpoints when it expects faults. Those are not for turns.
+        attempt.is_yielding |= rig.cluster.scheduler.is_suspending(rig.cluster.view(), run);
+        if (attempt.saving.is_some() && attempt.is_yielding)
+            || (order.resume.is_some() && attempt.seconds <= *restoring)
+        {
             *overhead += orders.len() as f64 / rig.sessions.len() as f64;
         }
         let is_at_barrier = attempt.seconds == attempt.barrier_at;
