@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `racks`, `sickness`, `slowness` and `starvation` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `racks`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -57,8 +57,9 @@ pub use loading::crash_during_load;
 pub use racks::{rack_lost_for_good, rack_storm};
 pub use resets::{Resets, changes_of_leader};
 pub use scenario::{
-    Crash, analysis_storm, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs,
-    dependent_storm, grouped_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
+    Crash, analysis_storm, crash_during_aggregate, crash_during_commits, crash_during_dependent_search,
+    crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm, sick_storm, sparse_storm, storm,
+    structure_storm,
 };
 pub use sickness::{
     Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
@@ -67,4 +68,4 @@ pub use sickness::{
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
-pub use voters::{half_is_lost, minority_boots_first};
+pub use voters::{half_is_lost, keepers_boot_last, minority_boots_first, most_are_lost_during_a_write};

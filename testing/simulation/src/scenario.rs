@@ -172,6 +172,14 @@ pub fn crash_during_dependent_search(crash: Crash) -> Result<Option<Tally>> {
     crash_during(&[serde_json::from_value(search)?, serde_json::from_value(cores)?], crash, None, false)
 }
 
+/// As [`crash_during_commits`], with an aggregate of enough expressions to have checkpoints between them.
+pub fn crash_during_aggregate(crash: Crash) -> Result<Option<Tally>> {
+    let value = |power: u32| (format!("v{power}"), json!(format!("sum(other.risk * {power} - self.risk)")));
+    let values = serde_json::Value::from_iter((1..=8).map(value));
+    let job = json!({"name": "around", "algorithm": "aggregate", "values": values});
+    crash_during(&[serde_json::from_value(job)?], crash, None, false)
+}
+
 /// As [`crash_during_commits`], with jobs that a restless leader may split, so that pieces and their sums are committed.
 pub fn crash_during_split_jobs(crash: Crash) -> Result<Option<Tally>> {
     let job =
@@ -304,6 +312,7 @@ fn analysis_pools(_: &Spec) -> Result<Pools> {
         json!({"name": "", "uses": uses, "algorithm": "summary", "by": "c.id", "values": within, "one_row": true}),
         json!({"name": "", "uses": uses, "algorithm": "bfs", "sources_where": flagged, "stop_where": "c.core > 3"}),
         json!({"name": "", "algorithm": "betweenness", "sources": [-1, 1, 2], "missing_sources": "skip"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "edge_where": "src < dst"}),
         json!({"name": "", "algorithm": "pagerank", "direction": "in", "iterations": 6}),
         json!({"name": "", "algorithm": "pagerank", "direction": "both", "iterations": 6}),
         json!({"name": "", "algorithm": "cycles", "max_length": 4, "members": true, "sources_where": flagged}),

@@ -8,8 +8,9 @@ use phantom_simulation::{
     cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, every_keeper_hangs,
     failover_beside_a_hung_keeper, grouped_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give,
-    keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks, loss_when_cramped,
-    minority_boots_first, node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
+    keepers_boot_last, keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks,
+    loss_when_cramped, minority_boots_first, most_are_lost_during_a_write,
+    node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
     only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
     sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
@@ -205,6 +206,22 @@ fn a_forgotten_batch_survives_though_the_machines_that_missed_it_boot_long_befor
 }
 
 #[test]
+fn no_coordinator_gives_up_on_a_forgotten_batch_while_its_keepers_have_yet_to_boot() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let names = keepers_boot_last(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert_eq!(names, ["job", "forgotten", "later"], "seed {seed}");
+    });
+}
+
+#[test]
+fn a_write_that_waits_for_lost_machines_is_not_shown_and_hides_nothing_else() {
+    (0..4).into_par_iter().for_each(|seed| {
+        assert_eq!(most_are_lost_during_a_write(seed, false).unwrap(), [true, true, false, false]);
+        assert_eq!(most_are_lost_during_a_write(seed, true).unwrap(), [true, false, false, false]);
+    });
+}
+
+#[test]
 fn the_loss_of_half_of_the_machines_stops_no_leader_and_delays_only_the_reads_of_a_new_one() {
     (0..24).into_par_iter().for_each(|seed| {
         let with_leader = seed % 2 == 1;
@@ -379,9 +396,16 @@ fn every_promise_holds_for_aggregates_and_the_other_questions_of_an_investigatio
     let storm = phantom_simulation::analysis_storm;
     let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --analysis: {error:#}"));
     let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["aggregate", "summary", "pagerank", "cycles"] {
+    for algorithm in ["summary", "pagerank", "cycles"] {
         assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
     }
+}
+
+/// An aggregate is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
+#[test]
+fn an_aggregate_resumes_from_its_checkpoints() {
+    let tally = at_every_step(Some(0), phantom_simulation::crash_during_aggregate);
+    assert!(tally.get("resumed from a checkpoint: aggregate") > 0, "{tally}");
 }
 
 /// A search is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
