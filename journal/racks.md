@@ -27,6 +27,8 @@ racks are fatal beside it. And a node that takes over shards after a failure now
 ## Without labels
 
 The two halves of the names stand in for two racks, but only in the circle's order. As a hard rule they would give the third of three machines a copy of everything.
+That put partners exactly half the cluster apart, which is in one zone if names are dealt to two or four zones in turn. So an even number of machines, from eight up, now
+stand on the circle by the longest odd stride under a half. The price is that two to four pairs fall within one half of the names. Six machines have no such stride, and an odd number has no circle of odd distances.
 Existing copies on neighbours stay, because moving half of a cluster's data on a guess is worse than asking for labels.
 
 ## Wrong guesses

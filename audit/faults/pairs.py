@@ -15,6 +15,8 @@ def kill_and_cut(target: Target):
     half = (len(machines) + 1) // 2
     place = machines.index(target.machine)
     partner = machines[place - half if place >= half else min(place + half, len(machines) - 1)]
+    if len(machines) >= 8 and len(machines) % 2 == 0:
+        partner = machines[(place + half - (2 if half % 2 else 1)) % len(machines)]
     caller = target.random.choice([machine for machine in target.rest if machine is not partner])
     ports = ", ".join(str(node.ports[0]) for node in partner.nodes)
     with network.filtered(partner.name, [caller.address], f"tcp dport {{ {ports} }} drop"):

@@ -124,6 +124,16 @@ fn without_labels_no_run_of_a_third_of_the_names_has_both_copies_of_a_shard() {
 }
 
 #[test]
+fn without_labels_copies_span_two_or_four_zones_that_were_dealt_in_turn() {
+    for machines in (8..40).step_by(2).chain([64, 300]) {
+        for nodes in fresh(machines, machines) {
+            let distance = nodes[0].0.abs_diff(nodes[1].0);
+            assert!(distance % 2 == 1 && 2 * distance != machines, "{nodes:?} of {machines}");
+        }
+    }
+}
+
+#[test]
 fn spot_nodes_compute_on_runs_of_shards_and_take_no_copy() {
     let held = load(&racked(&[2, 2], 0, |_| true));
     let ring = racked(&[2, 2], 4, |_| true);
