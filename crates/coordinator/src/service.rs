@@ -12,12 +12,14 @@ use phantom_api::{
     Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows, RowsRequest, Service, Source, Status,
     Submission, Target, Token, async_trait,
 };
+use phantom_delegate::Task;
+use phantom_delegate::tasks::Survey;
 use phantom_protocol::PickRows;
-use phantom_runtime::mounts::Turn;
-use phantom_store::Outage;
 use serde::Serialize;
+use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
+use crate::history::Scope;
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
@@ -79,39 +81,27 @@ impl Coordinator {
         user: Option<&str>,
         input: Source,
     ) -> Result<Result<source::Planned, String>, String> {
-        let (turn, mounts) = match (self.plans.place_of(key), &input) {
-            (None, Source::Files(files)) => {
-                let (turn, mounts) = self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?;
-                (Some(turn), mounts)
-            }
-            (mounts, _) => (None, mounts.unwrap_or_else(|| "the generator".into())),
+        let mounts = match (self.plans.place_of(key), &input) {
+            (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
+            (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let work = self.clone().survey(input, turn, mounts.clone());
+        let survey = self.clone().survey(input, mounts.clone());
+        // It goes on between the requests that wait for it.
+        let work = async move { JoinSet::from_iter([survey]).join_all().await.remove(0) };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
     }
 
-    /// Surveys an `input`, in a `turn` at its `mounts` if it is files. If that fails on an S3 endpoint which turns out to be no
-    /// wrong one, it is done again with the patience that an outage gets.
-    async fn survey(
-        self,
-        input: Source,
-        turn: Option<Turn>,
-        mounts: String,
-    ) -> Result<source::Planned, String> {
-        let paths = if let Source::Files(files) = &input { files.paths() } else { Vec::new() };
-        let survey = move || source::plan(input);
-        let Some(turn) = turn else { return self.workers.blocking(survey).await };
-        let unanswered = Outage::unanswered_by_a_stranger();
-        let planned = turn.call(survey.clone()).await;
-        if planned.is_err()
-            && Outage::unanswered_by_a_stranger() > unanswered
-            && let Ok(leadership) = self.leadership()
-            && self.stores.confirm_endpoint(&leadership, &paths).await
-        {
-            return self.survey_turns.turn_at(&mounts).await.call(survey).await;
+    /// Plans an `input`. If it is files, whoever can reach their `mounts` surveys them.
+    async fn survey(self, input: Source, mounts: String) -> Result<source::Planned, String> {
+        let mut surveyed = None;
+        if let Source::Files(files) = &input {
+            let here =
+                |task: Survey| async { self.survey_turns.turn_at(&mounts).await.call(|| task.run()).await };
+            surveyed = Some(self.delegates.run(&Survey(source::input(files.clone())?), here).await);
         }
-        planned
+        let survey = |_: &_| surveyed.expect("files have been surveyed").map(|(plan, _)| plan);
+        self.workers.blocking(move || source::plan_by(input, survey)).await
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
@@ -265,7 +255,9 @@ impl Service for Coordinator {
     }
 
     async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>> {
-        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view, user))).await
+        self.leadership()?
+            .query_within(|view, _| Ok(snapshots::graphs(view, user)), |_| Scope::Snapshots)
+            .await
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
@@ -315,7 +307,9 @@ impl Service for Coordinator {
     }
 
     async fn job(&self, id: JobId) -> Result<JobStatus> {
-        self.leadership()?.query(|view, scheduler| jobs::status(view, scheduler, id)).await
+        let scope_of =
+            |job: &JobStatus| if job.ended_at.is_some() { Scope::Ending(id) } else { Scope::Everything };
+        self.leadership()?.query_within(|view, scheduler| jobs::status(view, scheduler, id), scope_of).await
     }
 
     async fn cancel(&self, id: JobId) -> Result<JobStatus> {
@@ -348,7 +342,9 @@ impl Service for Coordinator {
 
     async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
-        self.leadership()?.query(|view, _| results::manifest(view, id, &columns, with, user)).await
+        self.leadership()?
+            .query_within(|view, _| results::manifest(view, id, &columns, with, user), |_| Scope::Ending(id))
+            .await
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
@@ -359,15 +355,17 @@ impl Service for Coordinator {
             let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))
         };
-        let (result, routes) = self.leadership()?.query(locate).await?;
+        let (result, routes) = self.leadership()?.query_within(locate, |_| Scope::Ending(id)).await?;
         let request = PickRows { pick: rows::pick_of(&request, &result)?, result, routes };
         let encoded = rows::ask(&self.nodes, &request).await?;
         self.workers.blocking(move || rows::describe(&request, &encoded)).await
     }
 
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
-        let (snapshot, routes, rights) =
-            self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
+        let (snapshot, routes, rights) = self
+            .leadership()?
+            .query_within(|view, _| edges::locate(view, name, user), |_| Scope::Snapshots)
+            .await?;
         let request =
             self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
         let turn = request.query.snapshot.id.0;
@@ -385,7 +383,7 @@ impl Service for Coordinator {
             leadership,
             &self.workers,
             &self.export_turns,
-            &self.stores,
+            &self.delegates,
             request,
             ticket.clone(),
             patience,
@@ -423,10 +421,6 @@ impl Service for Coordinator {
             Ok(users::quota(cluster.view(), change.user.as_deref()))
         };
         self.leadership()?.change(set).await
-    }
-
-    async fn check_reach(&self, paths: Vec<String>) -> Result<Option<String>> {
-        Ok(self.stores.hold(&self.leadership()?, paths).await)
     }
 
     async fn check_lead(&self) -> Result<Moment> {
