@@ -10,6 +10,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -61,6 +62,7 @@ def lose_rack(cluster: Cluster, folder: Path, args: argparse.Namespace) -> dict[
     figures["other_failures"] = sum(
         node["failures"] for node in cluster.ask("status")["nodes"] if node["pid"] not in pids
     )
+    print("before the answers are checked:", json.dumps(figures), file=sys.stderr)
     cluster.ask("verify-lifted", "g", batch, *graph)
     return figures
 

@@ -37,6 +37,8 @@ Existing copies on neighbours stay, because moving half of a cluster's data on a
   the way round: at 16 machines, half of them used four partners and not two. Only clusters of up to four machines need that rule.
 - Runs of shards took turns by `shard % run`, which drifts when runs differ in length. It had been harmless by luck. On the circle it made a node fetch a shard after a
   single loss at 255 and 300 machines. Turns now go by a shard's place in its own run.
+- That was still luck: with the odd stride, 12 of 126 sizes from 8 to 1,000 fetched a shard or two after one loss. Nodes with a short run looked idle, and drew copies from the wrong side.
+  Penalising far partners made it 38 sizes. Counting a short run as full made it none, but only with one node a machine: with 16, the regular links left too little choice.
 - A sum runs at each shard's first replica, which had been whichever was less loaded. With four machines in two pairs, two nodes then did all of it. The first replica is now the one whose run has the shard.
 
 ## Waiting for what may come back
@@ -53,3 +55,9 @@ Giving machines up only takes them out of the roster. It needs no state of its o
 
 Loading the snapshot again used to fail its open jobs, which had failed already in any case. Now they would be failed by the very step that mends them, so they move to the new
 snapshot if its input is the same. A script that then calls `rerun` finds nothing to do.
+
+## Checkpoints under frequent faults
+
+A pass's first checkpoint was due after a second for each 2 MiB of state, counted afresh in each attempt, so a restart every 12 s kept a batch at superstep 0 for ever. We could have sent the rate of
+faults to the engine with each order. The leader asks for the checkpoints instead, because it can then react in the middle of an attempt, uses the same order for a node that gets `SIGTERM`, and asks for nothing in
+a night without faults. Its cost is the time from the request to the commit, which overstates the stall, so it errs towards fewer checkpoints. The rate comes from the last gap alone: a mean would let one quiet week hide a storm.

@@ -58,7 +58,7 @@ fn odd_stride(count: usize) -> Option<usize> {
 fn is_safe_distance(distance: usize, count: usize) -> bool {
     let shorter_way = distance.min(count - distance);
     match odd_stride(count) {
-        Some(_) => distance % 2 == 1 && shorter_way >= count / 4 && 2 * distance != count,
+        Some(_) => distance % 2 == 1 && shorter_way >= count / 3 && 2 * distance != count,
         // Among so few, the first and the last could be partners only by having more copies than the others.
         None if count <= 4 => shorter_way > 1,
         None => distance > 1,

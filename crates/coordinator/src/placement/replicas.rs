@@ -86,6 +86,13 @@ impl Replicas<'_> {
         let (count, nodes) = (shards.len(), self.load.len());
         let place_in_run = |shard: usize| shard * nodes % count / nodes;
         shards.sort_by_key(|&shard| place_in_run(shard));
+        // A short run is room for a loss. Filling it would unbalance the links along which work is then handed on.
+        // Where machines have several nodes, filling it is what links each of those to more than one node of a partner.
+        let mut room = vec![0; nodes];
+        if self.ring.machines() == nodes {
+            room.fill(run);
+            (0..count).for_each(|shard| room[self.home(shard)] -= 1);
+        }
         for shard in shards {
             if self.positions[shard].len() < copies {
                 let machines = self.partners.of(self.ring.machine_of[self.positions[shard][0]]).iter();
@@ -94,7 +101,8 @@ impl Replicas<'_> {
                 if place_in_run(shard) < run / 2 {
                     partners.reverse();
                 }
-                let idlest = partners.into_iter().min_by_key(|&position| self.load[position]);
+                let idlest =
+                    partners.into_iter().min_by_key(|&position| self.load[position] + room[position]);
                 self.add(shard, idlest.expect("there are two machines"));
             }
         }

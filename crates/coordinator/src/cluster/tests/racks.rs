@@ -34,7 +34,7 @@ fn a_cluster_that_gains_labels_moves_its_copies_and_never_has_fewer() {
     rig.finish();
     rig.checkpoint(3, 0..8);
     let stored = rig.copies_on(0..8).len();
-    rig.label(&[0, 1, 2, 2, 0, 1, 2, 2]);
+    rig.label(&[0, 1, 2, 0, 1, 2, 2, 2]);
     let status = rig.cluster.status();
     assert!(status.under_replicated > 0);
     assert_eq!(status.racks_with_both_copies, ["r0", "r1", "r2"]);
