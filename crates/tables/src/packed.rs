@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{IdKind, Plan, Split};
+use crate::{Checks, IdKind, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,7 @@ struct PackedPlan {
     edge_rows: u64,
     vertex_rows: u64,
     property_bytes: u64,
+    checks: Checks,
     warnings: Vec<String>,
 }
 
@@ -105,6 +106,7 @@ impl Serialize for Plan {
             edge_rows: self.edge_rows,
             vertex_rows: self.vertex_rows,
             property_bytes: self.property_bytes,
+            checks: self.checks,
             warnings: self.warnings.clone(),
         };
         packed.serialize(serializer)
@@ -122,6 +124,7 @@ impl<'de> Deserialize<'de> for Plan {
             edge_rows,
             vertex_rows,
             property_bytes,
+            checks,
             warnings,
         } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
@@ -135,6 +138,7 @@ impl<'de> Deserialize<'de> for Plan {
             edge_rows,
             vertex_rows,
             property_bytes,
+            checks,
             warnings,
         })
     }

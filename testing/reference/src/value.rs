@@ -17,6 +17,8 @@ pub enum Value {
     Int(i64),
     /// A floating-point number.
     Float(f64),
+    /// A value of a column of 32-bit floats.
+    Float32(f32),
     /// Text or bytes, which are ordered alike.
     Text(Box<[u8]>),
     /// A date or a timestamp, in microseconds since 1970.
@@ -27,6 +29,8 @@ pub enum Value {
     Exact(f64, Option<Box<String>>),
     /// A literal time, in microseconds since 1970, and whether it is a little later than that.
     Instant(i64, bool),
+    /// The result of arithmetic that has overflowed.
+    Overflow,
 }
 
 impl Value {
@@ -43,6 +47,13 @@ impl Value {
     pub(crate) fn compare(&self, other: &Self) -> Result<Option<Ordering>> {
         Ok(Some(match (self, other) {
             (Self::Null, _) | (_, Self::Null) => return Ok(None),
+            (Self::Float32(a), Self::Decimal(_, text)) if !text.contains(['e', 'E']) => {
+                compare_floats((*a).into(), text.parse::<f32>()?.into())
+            }
+            (Self::Float32(a), Self::Int(b)) => compare_floats((*a).into(), (*b as f32).into()),
+            (Self::Float32(a), Self::Exact(b, _)) => compare_floats((*a).into(), (*b as f32).into()),
+            (Self::Float32(a), _) => return Self::Float((*a).into()).compare(other),
+            (_, Self::Float32(_)) => return Ok(other.compare(self)?.map(Ordering::reverse)),
             (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
             (Self::Int(a), Self::Int(b)) | (Self::Time(a), Self::Time(b)) => a.cmp(b),
             (Self::Text(a), Self::Text(b)) => a.cmp(b),
@@ -85,7 +96,7 @@ impl Value {
     }
 
     /// The text of a decimal.
-    fn digits(&self) -> String {
+    pub(crate) fn digits(&self) -> String {
         match self {
             Self::Decimal(_, text) | Self::Exact(_, Some(text)) => text.to_string(),
             Self::Exact(float, None) => float.to_string(),
@@ -110,7 +121,7 @@ impl From<&Id> for Value {
 }
 
 /// As in PostgreSQL, DuckDB and Spark, NaN equals itself and exceeds every other number.
-fn compare_floats(a: f64, b: f64) -> Ordering {
+pub(crate) fn compare_floats(a: f64, b: f64) -> Ordering {
     a.partial_cmp(&b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan()))
 }
 

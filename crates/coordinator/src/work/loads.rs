@@ -235,7 +235,7 @@ impl Load {
             self_loops: summary.self_loops,
             columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),
             edge_columns: shape.edge_fields.iter().filter(|field| field.is_visible()).map(property).collect(),
-            warnings: [self.source.warnings(), &summary.warnings].concat(),
+            warnings: self.source.warnings().to_vec(),
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,
