@@ -55,6 +55,7 @@ class Cluster:
         allow_empty: bool = False,
         allow_unmatched: bool = False,
         mirroring: Mirroring | None = None,
+        like: Graph | str | None = None,
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
 
@@ -98,6 +99,7 @@ class Cluster:
                 allow_empty=allow_empty,
                 allow_unmatched=allow_unmatched,
                 mirroring=mirroring,
+                like=like.name if isinstance(like, Graph) else like,
             )
         for warning in described["warnings"]:
             warnings.warn(warning, stacklevel=2)

@@ -73,8 +73,14 @@ impl Args {
             ["edges", "vertices"].map(|table| vec![input.join(table).display().to_string()]);
         let tables = Input { edges: edges.clone(), vertices: vertices.clone(), ..Input::default() };
         let source = Source::Files(Files { edges, vertices, ..Files::default() });
-        let request =
-            LoadRequest { key: fresh_key(), name: "payments".into(), source, mirroring: None, user: None };
+        let request = LoadRequest {
+            key: fresh_key(),
+            name: "payments".into(),
+            source,
+            mirroring: None,
+            like: None,
+            user: None,
+        };
         console.note(load::describe(&load::load(&client, &request, console).await?));
 
         let file = BatchFile::read(&input.join("jobs.jsonl"))?;

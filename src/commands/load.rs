@@ -20,6 +20,9 @@ pub struct Args {
     /// Which remote copies to keep; the answers are the same [default: partial]
     #[arg(long, value_name = "MODE", value_parser = MIRRORING)]
     mirroring: Option<String>,
+    /// An earlier snapshot of much the same graph, whose placement may be kept; it only saves time
+    #[arg(long, value_name = "OLD")]
+    like: Option<String>,
     #[command(flatten)]
     source: SourceFlags,
 }
@@ -27,8 +30,14 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let source = self.source.for_cluster()?;
-        let request =
-            LoadRequest { key: fresh_key(), name: self.graph, source, mirroring: self.mirroring, user: None };
+        let request = LoadRequest {
+            key: fresh_key(),
+            name: self.graph,
+            source,
+            mirroring: self.mirroring,
+            like: self.like,
+            user: None,
+        };
         let graph = load(client, &request, console).await?;
         graph.warnings.iter().for_each(|warning| console.note(format!("warning: {warning}")));
         let properties = if graph.columns.is_empty() { "none".into() } else { list_columns(&graph.columns) };
@@ -59,7 +68,11 @@ pub fn describe(graph: &Graph) -> String {
         count(graph.vertices),
         count(graph.edges),
         count(graph.self_loops),
-        if graph.by_community { " Placed vertices by community." } else { "" },
+        match (graph.reused.placement, graph.by_community) {
+            (true, _) => " Kept the earlier placement.",
+            (_, true) => " Placed vertices by community.",
+            _ => "",
+        },
     )
 }
 

@@ -17,6 +17,9 @@ pub struct LoadRequest {
     pub source: Source,
     /// `partial` (the default), `none`, `full` or `full-records`.
     pub mirroring: Option<String>,
+    /// An earlier snapshot of much the same graph, whose placement may be kept. It changes the load's cost, and no answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub like: Option<String>,
     /// Who asks, unless it is the operator. The server takes it from the token, and no client can send it.
     #[serde(skip)]
     pub user: Option<String>,
@@ -210,10 +213,22 @@ pub struct Graph {
     /// The part of that which is edge columns.
     #[serde(default)]
     pub edge_column_bytes: u64,
+    /// What its load took from the snapshot that `like` named.
+    #[serde(default)]
+    pub reused: Reused,
     /// How long it took to load.
     pub load_seconds: f64,
     /// Whether both copies of some shard are gone, so that it must be loaded again.
     pub lost: bool,
+}
+
+/// What a load has taken from an earlier snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Reused {
+    /// Whether its vertices kept their places, so that no search for a placement was needed.
+    pub placement: bool,
+    /// The input that was not read again. Every file is read, so this is 0.
+    pub input_bytes: u64,
 }
 
 /// A column of the vertex table or of the edge table.

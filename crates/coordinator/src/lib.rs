@@ -33,6 +33,7 @@ mod ids;
 mod job_line;
 mod keepers;
 mod leader;
+mod like;
 mod membership;
 mod placement;
 mod queries;

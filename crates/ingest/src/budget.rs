@@ -106,14 +106,15 @@ impl Budget {
     }
 
     /// Records that a table of vertices went from `before` bytes to `after`, and fails if they no longer all fit.
-    pub fn resize_vertex_table(&self, before: usize, after: usize) -> Result<()> {
+    /// Tables that have strings also get the portion of the blocks' edges, which come only when the tables are gone.
+    pub fn resize_vertex_table(&self, before: usize, after: usize, has_strings: bool) -> Result<()> {
         if before == after {
             return Ok(());
         }
         // A table that shrinks adds a number that wraps around.
         let change = after.wrapping_sub(before);
         let in_use = self.vertex_bytes.fetch_add(change, Relaxed).wrapping_add(change);
-        if in_use > self.of(Portion::Vertices) {
+        if in_use > self.of(Portion::Vertices) + if has_strings { self.of(Portion::Edges) } else { 0 } {
             return Err(self.exceeded(Portion::Vertices, "a node's vertices"));
         }
         Ok(())
@@ -122,11 +123,6 @@ impl Budget {
     /// Records that new tables of vertices take `bytes`. Whether they fit is checked when one grows.
     pub fn charge_vertex_bytes(&self, bytes: usize) {
         self.vertex_bytes.fetch_add(bytes, Relaxed);
-    }
-
-    /// Records that tables of vertices have given `bytes` back.
-    pub fn free_vertex_bytes(&self, bytes: usize) {
-        self.vertex_bytes.fetch_sub(bytes, Relaxed);
     }
 
     /// The error for some `things` that do not fit in their portion.

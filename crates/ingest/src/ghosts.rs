@@ -12,6 +12,7 @@ use phantom_runtime::Pages;
 
 use crate::budget::Portion;
 use crate::edges::Edges;
+use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
 use crate::vertices::VertexTables;
 
@@ -58,11 +59,11 @@ pub async fn register_sections(
     let receive = |from: usize, message: &mut FrameReader| {
         let local = shards.recipient(message)?;
         let (section, first): (usize, usize) = message.value()?;
-        let keys = message.numbers()?;
-        let mut numbers = vec![0; keys.len()];
+        let ids = IdList::read(loader, message)?;
+        let mut numbers = vec![0; ids.len()];
         message.numbers_into(&mut numbers)?;
         // Each ghost's count of edges gives way to its ordinal.
-        vertices.add(local, &keys, |ghost, vertex| {
+        vertices.add(local, &ids, |ghost, vertex| {
             vertex.add(std::mem::replace(&mut numbers[ghost], vertex.ordinal()))
         })?;
         registered

@@ -3,12 +3,13 @@
 //! Every node calls [`load_topology`] and stores the [`NumberedRows`] that it hands out, reads its share of the input, and goes
 //! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
-//! 1. The nodes' `copies` of the files are compared, and `string_ids`, if there are any, are sorted to give each an integer key.
+//! 1. The nodes' `copies` of the files are compared.
 //! 2. `edges`: each node reads its edges, and keeps them.
 //! 3. `ghosts`: it tells the hash shards of their distinct ends how many of its edges name them.
-//! 4. `vertex_ids`: the ids of the vertex table go to their hash shards too, which then rank their `vertices`.
+//! 4. `vertex_ids`: the ids of the vertex table go to their hash shards too, which then rank their `vertices`. If there are
+//!    `string_ids`, they are sorted to give each an integer key.
 //! 5. `partition` gives every vertex a shard and a position, if that would bring neighbours together, and `placement`
-//!    moves it there. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
+//!    moves it there, unless it keeps the placement of an earlier snapshot. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
 //!    Edge columns, if any are kept, are sorted with them and stored with one of the two.
 //! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk. Given room,
@@ -23,7 +24,7 @@
 //! | word | meaning |
 //! |---|---|
 //! | key | A vertex's integer id, or the rank of its string id among all ids |
-//! | hash shard | The shard that a key hashes to. Any node can work it out, so that is where a vertex is looked up |
+//! | hash shard | The shard that an id hashes to. Any node can work it out, so that is where a vertex is looked up |
 //! | ghost | A vertex that a node's edges name. It is numbered among that node's ghosts from the same hash shard |
 //! | ordinal | A vertex's number within its hash shard, in order of arrival |
 //! | rank | Its number there in order of falling degree |
@@ -41,7 +42,7 @@ mod copies;
 mod edges;
 mod ends;
 mod ghosts;
-mod key_table;
+mod ids;
 mod load;
 mod loader;
 mod numbering;
@@ -62,6 +63,7 @@ pub use load::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use pipeline::load_topology;
+pub use placement::kept::{Earlier, NotKept, Record as PlacementRecord};
 pub use properties::{NumberedRows, PropertyLoad, StoredProperties, largest_chunk};
 pub use saved::{EDGES_READ, Saved};
 pub use source::Source;

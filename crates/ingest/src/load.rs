@@ -12,6 +12,7 @@ use phantom_transport::{Address, Exchange};
 use crate::budget::{Budget, Portion};
 use crate::loader::Loader;
 use crate::output::{Output, Sink};
+use crate::placement::kept::Earlier;
 use crate::saved::Saved;
 use crate::source::Source;
 
@@ -29,6 +30,8 @@ pub struct Load {
     pub ranks: Vec<u32>,
     /// For each shard that this node builds, a rank on another machine, if there is one.
     pub backups: Vec<Option<usize>>,
+    /// The snapshot whose placement may be kept. The sink supplies its ids.
+    pub earlier: Option<Earlier>,
     /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
     pub saved: Saved,
     /// For the topology.
@@ -67,6 +70,7 @@ impl Loader {
             address,
             ranks,
             backups,
+            earlier: _,
             saved,
             exchange,
             workers,

@@ -39,6 +39,11 @@ pub trait Sink: Send + Sync + 'static {
     /// Is told how many rows of edges this node has read so far, with repeats and self-loops. Calls may overtake each other.
     fn note_edges(&self, _rows: u64) {}
 
+    /// The stored keys of one shard of the [earlier](crate::Load::earlier) snapshot, or its string ids if it has those.
+    fn earlier_ids(&self, _shard: ShardId) -> impl Future<Output = Option<Bytes>> + Send {
+        std::future::ready(None)
+    }
+
     /// Whether the jobs that wait for the snapshot are too few to win back the time that placing its vertices takes.
     fn has_little_work(&self) -> bool {
         false
@@ -48,6 +53,7 @@ pub trait Sink: Send + Sync + 'static {
 /// A [`Sink`] that can be boxed, so that no phase has to be generic over it.
 trait AnySink: Send + Sync {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
+    fn earlier_ids(&self, shard: ShardId) -> BoxFuture<'_, Option<Bytes>>;
     fn progress(&self, fraction: f64);
     fn note_edges(&self, rows: u64);
     fn has_little_work(&self) -> bool;
@@ -56,6 +62,10 @@ trait AnySink: Send + Sync {
 impl<S: Sink> AnySink for S {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(Sink::store(self, shard, piece, bytes))
+    }
+
+    fn earlier_ids(&self, shard: ShardId) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(Sink::earlier_ids(self, shard))
     }
 
     fn progress(&self, fraction: f64) {
@@ -124,6 +134,11 @@ impl Output {
     /// Reports that `fraction` of a phase is done. `phase` is the part of the whole load that it is expected to take.
     pub fn report_progress(&self, phase: Range<f64>, fraction: f64) {
         self.sink.progress(phase.start + fraction * (phase.end - phase.start));
+    }
+
+    /// See [`Sink::earlier_ids`].
+    pub async fn earlier_ids(&self, shard: usize) -> Option<Bytes> {
+        self.sink.earlier_ids(ShardId(shard as u32)).await
     }
 
     /// See [`Sink::note_edges`].

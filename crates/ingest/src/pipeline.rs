@@ -11,8 +11,10 @@ use crate::loader::{Loader, Rounds};
 use crate::numbering::{self, Numbering};
 use crate::output::Sink;
 use crate::partition::{self, End};
-use crate::placement::HashedGraph;
+use crate::placement::backup::Backup;
+use crate::placement::kept::{self, Earlier, NotKept, Weights};
 use crate::placement::migrate::{self, Migrated};
+use crate::placement::{HashedGraph, Placement};
 use crate::properties::NumberedRows;
 use crate::saved::{Saved, SavedWork};
 use crate::source::Table;
@@ -35,20 +37,24 @@ pub async fn load_topology(
     let workers = load.workers.clone();
     let exchange = load.exchange.clone();
     let saved = load.saved.clone();
-    workers.drive(async move { run(Loader::new(load, sink), exchange, saved, numbered).await }).await
+    let earlier = load.earlier.clone();
+    workers
+        .drive(async move { run(Loader::new(load, sink), exchange, saved, earlier.as_ref(), numbered).await })
+        .await
 }
 
 async fn run(
     loader: Loader,
     exchange: Exchange,
     saved: Saved,
+    earlier: Option<&Earlier>,
     numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
     // The last attempt may hang in a read.
     let mut saved = loader.reading(Table::Both, saved.resume(&loader)).await;
     let saved = saved.as_mut().expect("it has been resumed");
-    let outcome = store_topology(&loader, &mut rounds, saved, numbered).await;
+    let outcome = store_topology(&loader, &mut rounds, saved, earlier, numbered).await;
     agree(&mut rounds, outcome).await
 }
 
@@ -64,6 +70,7 @@ async fn store_topology(
     loader: &Loader,
     rounds: &mut Rounds,
     saved: &mut SavedWork,
+    earlier: Option<&Earlier>,
     numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let SavedWork { edges, placement: backup, .. } = saved;
@@ -71,11 +78,7 @@ async fn store_topology(
         loader.input.note_rows();
     }
     copies::compare(loader, rounds).await?;
-    let mut string_ids = match loader.source.has_text_ids() {
-        true => Some(loader.reading(Table::Both, StringIds::assign_keys(loader, rounds)).await?),
-        false => None,
-    };
-    loader.reading(Table::Edges, edges.read(loader, rounds, string_ids.as_ref())).await?;
+    loader.reading(Table::Edges, edges.read(loader, rounds)).await?;
     debug!("the edges are read");
     // A node that has read none is now sent those of the others.
     loader.input.note_rows();
@@ -87,27 +90,43 @@ async fn store_topology(
     if !edges.are_worth_keeping(loader) {
         edges.forget_ghosts();
     }
-    let read_ids = vertex_ids::read(loader, rounds, &tables, string_ids.as_ref());
+    let read_ids = vertex_ids::read(loader, rounds, &tables);
     let requests = loader.reading(Table::Vertices, read_ids).await?;
-    let graph = HashedGraph { vertices: tables.rank(rounds).await?, edges, ghosts };
+    let recalled = match earlier {
+        Some(earlier) => Some((&earlier.record, kept::recall(loader, rounds, earlier, &tables).await?)),
+        None => None,
+    };
+    let (vertices, mut string_ids) = tables.rank(rounds).await?;
+    let graph = HashedGraph { vertices, edges, ghosts };
     debug!("the vertices are ranked");
 
     let mut described_ends = None;
-    let mut placement = backup.restore(loader, rounds, &graph.vertices).await?;
-    if placement.is_none() {
-        placement = partition::place(loader, rounds, &graph, &mut described_ends).await?;
+    let mut placement = None;
+    let mut kept_from = None;
+    let mut not_kept = None;
+    if let Some((record, places)) = recalled {
+        let kept = match places {
+            Ok(places) => kept::place(loader, rounds, &graph, record, places).await?,
+            Err(reason) => Err(reason),
+        };
+        kept_from = kept.is_ok().then_some(record);
+        not_kept = kept.as_ref().err().copied();
+        placement = kept.ok();
     }
-    debug!(is_found = placement.is_some(), "the search for a placement has ended");
+    if placement.is_none() {
+        placement = search(loader, rounds, &graph, backup, &mut described_ends).await?;
+    }
+    let mut weights = None;
     let mut migrated = None;
     if let Some(placement) = placement {
-        backup.save(loader, rounds, &placement).await?;
+        weights = Some(Weights::of(loader, rounds, &graph.vertices, &placement).await?);
         migrated = migrate::migrate(loader, rounds, &graph.vertices, placement, string_ids.as_mut()).await?;
         debug!("the vertices have migrated");
     }
 
     let by_community = migrated.is_some();
     let ranks = |local: usize, ordinal: usize| graph.vertices.local[local].ranks[ordinal];
-    let (numbering, rows, block_edges) = match migrated {
+    let (numbering, rows, (block_edges, inside)) = match migrated {
         Some(Migrated { numbering, locations }) => {
             let location = |local, ordinal| locations[local][ranks(local, ordinal) as usize].into();
             let rows = requests.reply(loader, rounds, location).await?;
@@ -131,7 +150,7 @@ async fn store_topology(
         }
     };
     // A node that has failed to take some edges says so here, so either all go on to the properties or none.
-    rounds.reduce(()).await?;
+    let [inside, all] = rounds.sum([inside, counts[0] - counts[1]]).await?;
     debug!("the edges have reached their blocks");
     drop(described_ends);
     drop((graph, string_ids));
@@ -145,7 +164,32 @@ async fn store_topology(
     let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
     let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;
     debug!("the blocks are packed");
-    Ok(Summary { by_community, ..summary })
+    let placement = weights.filter(|_| by_community).map(|weights| match kept_from {
+        Some(record) => weights.kept(record),
+        None => weights.searched(inside as f64 / all.max(1) as f64),
+    });
+    // Only a lack of room keeps vertices from migrating.
+    let not_kept = not_kept.or(kept_from.filter(|_| !by_community).map(|_| NotKept::NoRoom));
+    Ok(Summary { by_community, placement, not_kept, ..summary })
+}
+
+/// Searches for a placement, unless an earlier attempt has found one, and keeps it for the next attempt.
+async fn search<'a>(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    graph: &'a HashedGraph<'_>,
+    backup: &mut Backup,
+    described_ends: &mut Option<EndValues<'a>>,
+) -> Result<Option<Placement>> {
+    let mut placement = backup.restore(loader, rounds, &graph.vertices).await?;
+    if placement.is_none() {
+        placement = partition::place(loader, rounds, graph, described_ends).await?;
+    }
+    debug!(is_found = placement.is_some(), "the search for a placement has ended");
+    if let Some(placement) = &placement {
+        backup.save(loader, rounds, placement).await?;
+    }
+    Ok(placement)
 }
 
 /// Stores the ids of vertices that stay in their hash shards.
@@ -171,7 +215,7 @@ async fn shuffle_by_rank(
     rounds: &mut Rounds,
     graph: &HashedGraph<'_>,
     described_ends: Option<EndValues<'_>>,
-) -> Result<blocks::Held> {
+) -> Result<(blocks::Held, u64)> {
     if let Some(ends) = described_ends {
         return blocks::shuffle(loader, rounds, ends, |shard, end| (shard, End(end).rank())).await;
     }
@@ -214,6 +258,8 @@ async fn summarise(
         repeated_edges: rows - self_loops - edges,
         self_loops,
         by_community: false,
+        placement: None,
+        not_kept: None,
         shards: shards.into_iter().map(|(_, summary)| summary).collect(),
     })
 }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::placement::kept::{NotKept, Record};
+
 /// What a load made. It is the same on all nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -15,6 +17,10 @@ pub struct Summary {
     pub self_loops: u64,
     /// Whether vertices were placed by their communities, and not by the hash of their keys.
     pub by_community: bool,
+    /// What a later load needs to keep the placement, if vertices were placed.
+    pub placement: Option<Record>,
+    /// Why that of an earlier snapshot was not kept, if there was one to keep.
+    pub not_kept: Option<NotKept>,
     /// One for each shard, in order.
     pub shards: Vec<ShardSummary>,
 }

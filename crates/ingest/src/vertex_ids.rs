@@ -6,18 +6,18 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Sums};
-use phantom_tables::{Chunk, Ids};
+use phantom_tables::Chunk;
 
 use crate::budget::Portion;
+use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
 use crate::reader::{self, ChunkId, SplitReader};
 use crate::source::{Columns, Table};
-use crate::string_ids::StringIds;
 use crate::vertices::VertexTables;
 
 /// Requests that have yet to be answered.
 pub struct Requests {
-    /// By chunk that this node read, its keys.
+    /// By chunk that this node read, its hash keys.
     keys: SpillBuffer,
     /// By local shard, frames of a reader, its chunk, and the ordinals of that chunk's keys in the shard.
     received: SpillBuffer,
@@ -32,17 +32,11 @@ pub struct RowLocations {
 
 /// Reads the ids, adds their vertices to `vertices`, which has the ends of all edges, and refuses an id that is repeated.
 /// Then it makes the plan's checks.
-pub async fn read(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    vertices: &VertexTables<'_>,
-    string_ids: Option<&StringIds>,
-) -> Result<Requests> {
+pub async fn read(loader: &Loader, rounds: &mut Rounds, vertices: &VertexTables<'_>) -> Result<Requests> {
     let ends = vertices.sizes();
     let round = ReadIds {
         loader,
         reader: SplitReader::new(loader.splits(Table::Vertices)),
-        string_ids,
         vertices,
         has_row: loader.for_each_local(),
         requests: Requests {
@@ -93,7 +87,7 @@ impl Requests {
 }
 
 impl RowLocations {
-    /// The key and the location of each row of a chunk of ids, unless its split had no such chunk.
+    /// The hash key and the location of each row of a chunk of ids, unless its split had no such chunk.
     pub fn of(&self, loader: &Loader, chunk: ChunkId) -> Result<Option<Vec<(i64, i64)>>> {
         let mut keys = None;
         self.keys.read(chunk.list(), |frame| frame.numbers().map(|read| keys = Some(read)))?;
@@ -126,8 +120,6 @@ fn by_hash_shard<T: Copy + Default>(
 struct ReadIds<'a> {
     loader: &'a Loader,
     reader: SplitReader,
-    /// If present, the ids have been read already, and this has their keys.
-    string_ids: Option<&'a StringIds>,
     vertices: &'a VertexTables<'a>,
     /// By local shard and ordinal.
     has_row: Vec<Mutex<Vec<bool>>>,
@@ -135,24 +127,14 @@ struct ReadIds<'a> {
 }
 
 impl ReadIds<'_> {
-    fn next_chunk(&self) -> Result<Option<(ChunkId, Vec<i64>)>> {
-        if let Some(string_ids) = self.string_ids {
-            return string_ids.next_vertices();
-        }
+    fn next_chunk(&self) -> Result<Option<(ChunkId, IdList)>> {
         match self.reader.next(|split| reader::open(self.loader, split, Columns::Ids))? {
             None => Ok(None),
-            Some((chunk, Chunk::Vertices { ids: Ids::Int(keys), .. })) => Ok(Some((chunk, keys))),
+            Some((chunk, Chunk::Vertices { ids, .. })) => {
+                Ok(Some((chunk, IdList::of_split(self.loader, chunk.split, ids)?)))
+            }
             Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
         }
-    }
-
-    fn repeated_id(&self, local: usize, split: usize, key: i64) -> Result<Error> {
-        let id = match self.string_ids {
-            Some(string_ids) => string_ids.quote(self.loader.shards.local()[local], key)?,
-            None => key.to_string(),
-        };
-        let file = self.loader.source.describe(split);
-        Ok(Error::Input(format!("{file}: the vertex id {id} is repeated; ids must be unique")))
     }
 }
 
@@ -160,11 +142,12 @@ impl Round for ReadIds<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some((chunk, keys)) = self.next_chunk()? else { return Ok(false) };
+        let Some((chunk, ids)) = self.next_chunk()? else { return Ok(false) };
+        let keys = &ids.hash_keys;
         self.requests.keys.put(chunk.list(), &Frame::default().numbers(keys.iter().copied()))?;
-        let by_shard = by_hash_shard(self.loader, &keys, keys.iter().copied());
-        self.loader.shards.scatter(outbox, &by_shard, |frame, keys| {
-            frame.value((chunk.split, chunk.list())).numbers(keys.iter().copied())
+        let by_shard = by_hash_shard(self.loader, keys, 0usize..);
+        self.loader.shards.scatter(outbox, &by_shard, |frame, rows| {
+            ids.write(frame.value((chunk.split, chunk.list())), rows.iter().copied())
         })?;
         Ok(true)
     }
@@ -172,18 +155,22 @@ impl Round for ReadIds<'_> {
     fn consume(&self, from: usize, message: &mut FrameReader) -> Result<()> {
         let local = self.loader.shards.recipient(message)?;
         let (split, chunk): (usize, u64) = message.value()?;
-        let keys = message.numbers()?;
-        let mut ordinals = Vec::with_capacity(keys.len());
-        self.vertices.add(local, &keys, |_, vertex| ordinals.push(vertex.ordinal()))?;
+        let ids = IdList::read(self.loader, message)?;
+        let mut ordinals = Vec::with_capacity(ids.len());
+        self.vertices.add(local, &ids, |_, vertex| ordinals.push(vertex.ordinal()))?;
 
         let mut has_row = self.has_row[local].lock();
-        for (&ordinal, &key) in ordinals.iter().zip(&keys) {
+        for (row, &ordinal) in ordinals.iter().enumerate() {
             let ordinal = ordinal as usize;
             if has_row.len() <= ordinal {
                 has_row.resize(ordinal + 1, false);
             }
             if std::mem::replace(&mut has_row[ordinal], true) {
-                return Err(self.repeated_id(local, split, key)?);
+                let id = ids.quote(row);
+                let file = self.loader.source.describe(split);
+                return Err(Error::Input(format!(
+                    "{file}: the vertex id {id} is repeated; ids must be unique"
+                )));
             }
         }
         drop(has_row);

@@ -4,16 +4,18 @@ use std::cmp::Reverse;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Gathered, Result};
+use phantom_tables::Ids;
 
 use crate::budget::Portion;
-use crate::key_table::{KeyEntry, KeyTable};
+use crate::ids::{IdList, IdTable, KeyEntry, KeyTable};
 use crate::loader::{Loader, Rounds};
 use crate::source::Table;
+use crate::string_ids::StringIds;
 
 /// One key table for each local shard, charged to the load's budget as it grows. A key's count is its degree.
 pub struct VertexTables<'a> {
     loader: &'a Loader,
-    tables: Vec<Mutex<KeyTable>>,
+    tables: Vec<Mutex<IdTable>>,
 }
 
 /// One hash shard's vertices. Their *ranks* go by falling degree and then by key, and so do not depend on the order
@@ -45,19 +47,24 @@ impl<'a> VertexTables<'a> {
         let expected = loader.source.rows_of(Table::Vertices) as usize / loader.shards.count();
         let capacity = (expected + 4 * expected.isqrt()).min(loader.max_shard_vertices);
         let capacity = if capacity <= affordable { capacity } else { 0 };
-        let tables = KeyTable::several(loader.local_shards(), capacity, &loader.workers);
-        loader.budget.charge_vertex_bytes(tables.iter().map(KeyTable::memory).sum());
+        let tables = IdTable::several(loader, loader.local_shards(), capacity, &loader.workers);
+        loader.budget.charge_vertex_bytes(tables.iter().map(IdTable::memory).sum());
         Self { loader, tables: tables.into_iter().map(Mutex::new).collect() }
     }
 
-    /// [`KeyTable::add`] on one shard's table. Fails if the shard or the node now has too many vertices.
+    /// [`IdTable::add`] on one shard's table. Fails if the shard or the node now has too many vertices.
     #[inline]
-    pub fn add(&self, local: usize, keys: &[i64], visit: impl FnMut(usize, &mut KeyEntry)) -> Result<()> {
+    pub fn add(&self, local: usize, ids: &IdList, visit: impl FnMut(usize, &mut KeyEntry)) -> Result<()> {
         let mut table = self.tables[local].lock();
         let before = table.memory();
-        table.add(keys, visit);
-        self.loader.budget.resize_vertex_table(before, table.memory())?;
+        table.add(&ids.hash_keys, |row| ids.string(row), visit);
+        self.loader.budget.resize_vertex_table(before, table.memory(), ids.strings.is_some())?;
         self.loader.check_shard_size(table.len())
+    }
+
+    /// [`IdTable::find`] on one shard's table.
+    pub fn find(&self, local: usize, ids: &IdList, visit: impl FnMut(usize, u32)) {
+        self.tables[local].lock().find(ids, visit);
     }
 
     /// How many vertices each local shard has so far.
@@ -65,36 +72,50 @@ impl<'a> VertexTables<'a> {
         self.tables.iter().map(|table| table.lock().len()).collect()
     }
 
-    /// Ranks the vertices, once all have arrived.
-    pub async fn rank(self, rounds: &mut Rounds) -> Result<Vertices> {
+    /// Ranks the vertices, once all have arrived. If their ids are strings, it first gives those their keys.
+    pub async fn rank(self, rounds: &mut Rounds) -> Result<(Vertices, Option<StringIds>)> {
         let Self { loader, tables } = self;
-        let local = loader.workers.map(tables, |table| {
-            let table = table.into_inner();
-            loader.budget.free_vertex_bytes(table.memory());
-            HashShard::new(table)
-        });
+        let mut keys = Vec::new();
+        let mut strings = Vec::new();
+        let mut degrees = Vec::new();
+        for (ids, counts) in loader.workers.map(tables, |table| table.into_inner().into_lists()) {
+            degrees.push(counts);
+            match ids {
+                Ids::Int(ids) => keys.push(ids),
+                Ids::Text(ids) => strings.push(ids),
+            }
+        }
+        let mut string_ids = None;
+        if loader.source.has_text_ids() {
+            let (ids, ranks) = StringIds::assign_keys(loader, rounds, strings).await?;
+            string_ids = Some(ids);
+            keys = ranks;
+        }
+        let local = loader
+            .workers
+            .map(keys.into_iter().zip(degrees), |(keys, degrees)| HashShard::new(keys, degrees));
         let own_sizes = loader.shards.local().iter().zip(&local).map(|(&shard, vertices)| {
             (shard, vertices.keys.len(), vertices.degrees.partition_point(|&degree| degree > 0))
         });
         let Gathered(mut sizes) = rounds.reduce(Gathered(own_sizes.collect())).await?;
         sizes.sort_unstable();
         let (sizes, linked) = sizes.into_iter().map(|(_, size, linked)| (size, linked)).unzip();
-        Ok(Vertices { local, sizes, linked })
+        Ok((Vertices { local, sizes, linked }, string_ids))
     }
 }
 
 impl HashShard {
-    fn new(table: KeyTable) -> Self {
-        let mut sorted = Vec::with_capacity(table.len());
-        sorted.extend(table.entries());
-        drop(table);
-        sorted.sort_unstable_by_key(|vertex| (Reverse(vertex.count), vertex.key));
+    /// Both lists are by ordinal.
+    fn new(keys: Vec<i64>, degrees: Vec<u32>) -> Self {
+        let vertices = keys.into_iter().zip(degrees).zip(0u32..);
+        let mut sorted = Vec::from_iter(vertices.map(|((key, degree), ordinal)| (degree, key, ordinal)));
+        sorted.sort_unstable_by_key(|&(degree, key, _)| (Reverse(degree), key));
         let mut ranks = vec![0; sorted.len()];
-        for (vertex, rank) in sorted.iter().zip(0..) {
-            ranks[vertex.ordinal() as usize] = rank;
+        for (&(.., ordinal), rank) in sorted.iter().zip(0..) {
+            ranks[ordinal as usize] = rank;
         }
-        let keys = sorted.iter().map(|vertex| vertex.key).collect();
-        Self { keys, degrees: sorted.iter().map(|vertex| vertex.count).collect(), ranks }
+        let keys = sorted.iter().map(|&(_, key, _)| key).collect();
+        Self { keys, degrees: sorted.iter().map(|&(degree, ..)| degree).collect(), ranks }
     }
 
     /// A value for each vertex by ordinal, which is how ghosts name them, from its value by rank.

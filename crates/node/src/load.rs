@@ -18,7 +18,7 @@ use phantom_format::graph::{Piece, ShardId};
 use phantom_ingest::{Error, NumberedRows, PropertyLoad, Saved, Sink, Source, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, Snapshot, Usage};
+use phantom_protocol::{Allowance, Build, Event, Fault, Like, Load, Peers, Route, Snapshot, Usage};
 use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
@@ -140,6 +140,7 @@ impl Attempt<'_> {
             address: run.node.config.address.clone(),
             ranks: peers.ranks.to_vec(),
             backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
+            earlier: order.like.as_ref().map(|like| like.earlier.clone()),
             saved,
             exchange: run.exchange(peers, Channel::Work),
             workers: run.node.workers.clone(),
@@ -347,6 +348,8 @@ struct ShardWriter {
     open: Arc<OpenLoad>,
     has_ample_memory: bool,
     routes: Vec<Route>,
+    /// The earlier snapshot, and the piece that has its ids.
+    like: Option<(Like, Piece)>,
     /// The pieces that a layout is built from, the ids, and the edge columns.
     topology: Upload,
     properties: Upload,
@@ -381,6 +384,11 @@ impl ShardWriter {
             open,
             has_ample_memory: order.has_ample_memory,
             routes: order.routes.clone(),
+            like: order.like.clone().zip(Some(if order.source.has_text_ids() {
+                Piece::IDS
+            } else {
+                Piece::KEYS
+            })),
             topology: upload(),
             properties: upload(),
             kept: Mutex::default(),
@@ -432,6 +440,19 @@ impl Sink for SharedWriter {
             std::future::pending::<()>().await;
         }
         Ok(())
+    }
+
+    async fn earlier_ids(&self, ShardId(shard): ShardId) -> Option<Bytes> {
+        let (like, piece) = self.0.like.as_ref()?;
+        let route = like.routes.iter().find(|route| route.shard == shard)?;
+        // It may have been removed since, and the load needs nothing of it.
+        self.0
+            .run
+            .node
+            .replicas
+            .fetch(Snapshot::blob(like.snapshot, shard, *piece), &route.sources)
+            .await
+            .ok()
     }
 
     fn note_edges(&self, rows: u64) {

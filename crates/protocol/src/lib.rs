@@ -30,7 +30,7 @@ pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};
-pub use order::{Awaited, Build, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum};
+pub use order::{Awaited, Build, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum};
 pub use phantom_format::pass::{PassReport, Step};
 pub use reach::Reaches;
 pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, SilentMount, check_sampled_ids};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
-use phantom_ingest::Source;
+use phantom_ingest::{Earlier, Source};
 use phantom_layout::{Census, Mirroring};
 use phantom_storage::{Note, Object, Want};
 use phantom_transport::{Address, Epoch};
@@ -121,6 +121,19 @@ pub struct Load {
     pub memory: Option<u64>,
     /// What its user's quotas leave it, unless it is the operator's.
     pub allowance: Option<Allowance>,
+    /// The snapshot whose placement it may keep.
+    pub like: Option<Like>,
+}
+
+/// An earlier snapshot, as one node of a load needs to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Like {
+    /// The run that loaded it.
+    pub snapshot: RunId,
+    /// Its placement.
+    pub earlier: Earlier,
+    /// Where its ids are, for each shard that the node builds.
+    pub routes: Vec<Route>,
 }
 
 /// One node's part in building a layout.

@@ -71,7 +71,8 @@ impl Workload {
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
         let size = (graph.ids().len() as u64, graph.edge_count() as u64);
         let mirroring = Some(mirroring.into());
-        let request = LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, user: None };
+        let request =
+            LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, like: None, user: None };
         let oracle = Oracle::new(graph, jobs);
         Ok(Self {
             checkpoints: None,

@@ -11,8 +11,9 @@ use super::slow::Need;
 use super::uses::used_outputs;
 use crate::effort::Demand;
 use crate::ids::{LoadKey, NodeId, PassId};
+use crate::like;
 use crate::placement::ByShard;
-use crate::queries::users;
+use crate::queries::{results, users};
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
 use crate::scheduler::{Decision, Grant, NewPass};
 use crate::sizing;
@@ -101,14 +102,29 @@ impl Cluster {
         let group = Arc::new(Group::new(&assignment, &self.members));
         let nodes_by_rank = group.nodes().to_vec();
         let nodes = nodes_by_rank.len();
+        let like = like::earlier(self.view(), &self.loads[&key]).map(|earlier| {
+            let (snapshot, earlier) = earlier?;
+            let routes = results::routes(self.view(), &[snapshot.ids()]);
+            if routes.len() == replicas.len() {
+                Ok((snapshot, earlier, routes))
+            } else {
+                Err("the load began without it")
+            }
+        });
         let load = self.loads.get_mut(&key);
+        load.why_unlike = like.as_ref().and_then(|like| like.as_ref().err().copied());
         let splits = load.divide(replicas.len(), &load.cut_off.usable(group.nodes(), &self.members));
         let has_ample_memory =
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
         let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, &load.source));
-        let order = |run, peers: protocol::Peers, routes| {
+        let order = |run, peers: protocol::Peers, routes: Vec<protocol::Route>| {
+            let like = like.iter().flatten().next().map(|(snapshot, earlier, all)| protocol::Like {
+                snapshot: *snapshot,
+                earlier: earlier.clone(),
+                routes: routes.iter().map(|route| all[route.shard as usize].clone()).collect(),
+            });
             let splits = splits.get(&nodes_by_rank[peers.rank]);
             let may_read = splits.is_some();
             let splits = splits.cloned().unwrap_or_default();
@@ -127,6 +143,7 @@ impl Cluster {
                     routes,
                     memory,
                     allowance,
+                    like,
                 },
             )
         };

@@ -16,7 +16,7 @@ use super::layouts;
 use crate::runs::{Attempt, memory};
 use crate::view::View;
 use crate::work::Load;
-use crate::{placement, sizing};
+use crate::{like, placement, sizing};
 
 /// Once a load has been suspended because its mount hangs, none of those that have hung there starts for so long.
 const RETRY: Duration = Duration::from_secs(30);
@@ -91,7 +91,7 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
     let fitting = placement::shard_count(members.ring());
     let earlier =
         load.division.as_ref().map(|division| division.shards).filter(|&shards| 2 * shards > fitting);
-    let unplaced = vec![Vec::new(); earlier.unwrap_or(fitting)];
+    let unplaced = vec![Vec::new(); earlier.or_else(|| like::shards(view, load)).unwrap_or(fitting)];
     Ok(Decision::StartLoad {
         load: load.key.clone(),
         replicas: placement::replicas(&unplaced, members.ring(), members.copies()),

@@ -59,13 +59,12 @@ impl Turns {
     pub fn note_stop(&mut self, view: View, attempt: &Attempt, is_for_newcomer: bool) {
         self.0.retain(|work, _| is_open(view, work));
         let history = self.0.entry(attempt.work.clone()).or_default();
-        let load = if let Work::Load(key) = &attempt.work { view.loads.get(key) } else { None };
-        let is_fruitful = match (&attempt.progress, load) {
-            // Only the edges that a load has read are kept, and only with integer ids. It must get through the rest in one turn.
-            (Progress::Load(progress), Some(load)) => {
+        let is_fruitful = match &attempt.progress {
+            // Only the edges that a load has read are kept. It must get through the rest in one turn.
+            Progress::Load(progress) => {
                 let furthest = history.furthest;
                 history.furthest = furthest.max(progress.fraction);
-                progress.fraction > furthest && progress.fraction < EDGES_READ && !load.source.has_text_ids()
+                progress.fraction > furthest && progress.fraction < EDGES_READ
             }
             _ => has_staged(view, attempt),
         };

@@ -185,6 +185,9 @@ pub struct SnapshotRecord {
     /// The layout that its load built, if it built one: on how many nodes, and the most that any had of each thing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_layout: Option<(usize, Census)>,
+    /// What a later load needs to keep its placement, if it has one.
+    #[serde(default)]
+    pub placement: Option<phantom_ingest::PlacementRecord>,
 }
 
 impl SnapshotRecord {

@@ -8,7 +8,7 @@ use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{Error, Graph, JobId, Property};
+use phantom_api::{Error, Graph, JobId, Property, Reused};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
@@ -41,6 +41,9 @@ pub struct Load {
     pub ticket: Option<Ticket>,
     pub source: Arc<Source>,
     pub mirroring: Mirroring,
+    /// The name of the snapshot whose placement it may keep, and why its last attempt was not offered that.
+    pub like: Option<String>,
+    pub why_unlike: Option<&'static str>,
     pub asked_at: Duration,
     /// Of its input, and of its user if it has one. Jobs go over to another load or snapshot only if this is the same, so
     /// nobody can take over another's jobs by loading the same files.
@@ -126,6 +129,8 @@ impl Load {
             ticket: request.ticket.clone(),
             source: planned.source,
             mirroring,
+            like: request.load.like.clone(),
+            why_unlike: None,
             asked_at: now,
             input,
             id,
@@ -225,6 +230,11 @@ impl Load {
     pub fn snapshot(&self, run: RunId, summary: &Summary, now: Duration) -> SnapshotRecord {
         let shape = Snapshot::loaded(run, &self.source, self.mirroring, summary);
         let property = |field: &Field| Property { name: field.name.clone(), kind: field.kind.to_string() };
+        let reason = self.why_unlike.map(str::to_owned).or(summary.not_kept.map(|reason| reason.to_string()));
+        let not_reused = self.like.as_ref().zip(reason).map(|(name, reason)| {
+            format!("nothing was taken from snapshot {name}, because {reason}; that only cost time")
+        });
+        let has_kept_placement = summary.placement.as_ref().is_some_and(|record| record.age > 0);
         let graph = Graph {
             name: self.name.clone(),
             user: self.user.clone(),
@@ -235,7 +245,8 @@ impl Load {
             self_loops: summary.self_loops,
             columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),
             edge_columns: shape.edge_fields.iter().filter(|field| field.is_visible()).map(property).collect(),
-            warnings: self.source.warnings().to_vec(),
+            warnings: self.source.warnings().iter().cloned().chain(not_reused).collect(),
+            reused: Reused { placement: has_kept_placement, input_bytes: 0 },
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,
@@ -255,6 +266,7 @@ impl Load {
             links: summary.shards.iter().map(|shard| shard.links).collect(),
             id_bytes: summary.shards.iter().map(|shard| shard.id_bytes).max().unwrap_or(0),
             first_layout: None,
+            placement: summary.placement.clone(),
         }
     }
 }

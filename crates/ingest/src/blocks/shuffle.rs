@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::hint::select_unpredictable;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
@@ -15,7 +16,7 @@ use phantom_format::graph::{Link, ShardId, Way, holder};
 use super::rows::BlockRows;
 use crate::budget::Portion;
 use crate::columns::{Batch, WriteColumns};
-use crate::edges::{BATCH_BYTES, Ends, batch_size};
+use crate::edges::{Ends, batch_bytes, batch_size};
 use crate::ends::{EndValues, SectionValues};
 use crate::loader::{Loader, Rounds};
 
@@ -65,19 +66,22 @@ pub(super) fn link(shard_order: Ordering, near_end: u32, far: u32) -> Link {
     select_unpredictable(near_is_row, Link::new(near, far, way), Link::new(far, near, way))
 }
 
-/// Returns the edges that this node's shards hold. `locate` gives an end's shard and index from its hash shard and its value.
+/// Returns the edges that this node's shards hold, and how many of those that it read lie within one shard.
+/// `locate` gives an end's shard and index from its hash shard and its value.
 pub async fn shuffle(
     loader: &Loader,
     rounds: &mut Rounds,
     mut ends: EndValues<'_>,
     locate: impl Fn(u32, u32) -> (u32, u32) + Sync,
-) -> Result<Held> {
+) -> Result<(Held, u64)> {
+    let inside = AtomicU64::new(0);
     let edges = ends.edges;
     let send = |batch: usize, mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
         values.look_up(&mut ends);
         for (shard, number) in ends.shards.iter_mut().zip(&mut ends.numbers) {
             (*shard, *number) = locate(*shard, *number);
         }
+        inside.fetch_add(ends.edges().filter(|[(from, _), (to, _)]| from == to).count() as u64, Relaxed);
         send_to_holders(loader, &ends, &edges.columns(batch)?, outbox)
     };
     let held = match loader.source.edge_fields() {
@@ -94,7 +98,8 @@ pub async fn shuffle(
     let inboxes =
         Vec::from_iter((0..loader.local_shards()).map(|_| Mutex::new(Unsorted::with_capacity(loader, 0))));
     // A growing column may take twice its size.
-    let most_value_bytes = loader.budget.of(Portion::Small) / loader.local_shards().max(1) / 2;
+    let most_value_bytes =
+        (loader.budget.of(Portion::Small) / loader.local_shards().max(1) / 2).min(batch_bytes(loader));
     let receive = |_, message: &mut FrameReader| {
         let local = loader.shards.recipient(message)?;
         let mut inbox = inboxes[local].lock();
@@ -105,9 +110,7 @@ pub async fn shuffle(
         }
         inbox.values.read(message, count)?;
         // A shard holds blocks with only half of all shards, so half a batch gives each as many edges.
-        if inbox.near.len() < batch_size(loader) / 2
-            && inbox.values.memory() <= most_value_bytes.min(BATCH_BYTES)
-        {
+        if inbox.near.len() < batch_size(loader) / 2 && inbox.values.memory() <= most_value_bytes {
             return Ok(());
         }
         let full =
@@ -118,7 +121,7 @@ pub async fn shuffle(
     ends.exchange(loader, rounds, PROGRESS, send, receive).await?;
     let add_rest = |(local, inbox): (usize, Mutex<Unsorted>)| add(local, inbox.into_inner());
     loader.workers.map(inboxes.into_iter().enumerate(), add_rest).into_iter().collect::<Result<()>>()?;
-    Ok(held)
+    Ok((held, inside.into_inner()))
 }
 
 /// The numbers of `ends` are indices.

@@ -7,16 +7,20 @@ use phantom_bsp::{Buckets, Result};
 
 use super::Ends;
 use crate::budget::Portion;
-use crate::key_table::KeyTable;
+use crate::ids::{IdTable, KeyTable};
 use crate::loader::Loader;
 use crate::source::Table;
 
 /// A section's ghosts are counted in 32 bits, with those of the batches that are in hand when it is full.
 const MOST_KEYS: usize = 1 << 31;
 
+/// A string of this many bytes takes as much memory as a key does, with the room that each has to grow.
+const STRING_BYTES_A_KEY: usize = 24;
+
 pub struct Dictionary {
     /// By hash shard. A key's count is how many of the section's edges it has.
-    tables: Vec<Mutex<KeyTable>>,
+    tables: Vec<Mutex<IdTable>>,
+    /// With so many more as would take the memory that their strings do.
     keys: AtomicUsize,
     most_keys: usize,
     /// The table at which the next call of `encode` begins. Threads that began at the same one would queue behind each other.
@@ -33,7 +37,7 @@ impl Dictionary {
         // The hash gives some shards a little more than others.
         let capacity = expected + 4 * expected.isqrt();
         let tables =
-            KeyTable::several(shards, capacity, &loader.workers).into_iter().map(Mutex::new).collect();
+            IdTable::several(loader, shards, capacity, &loader.workers).into_iter().map(Mutex::new).collect();
         Self { tables, keys: AtomicUsize::new(0), most_keys, first_table: AtomicUsize::new(0) }
     }
 
@@ -43,20 +47,35 @@ impl Dictionary {
     }
 
     /// Returns the ghost of each of `keys`, and counts so many `edges` for each time that it occurs.
-    pub fn encode(&self, loader: &Loader, keys: &[i64], edges: u32) -> Result<Ends> {
+    /// `string` gives the id that has each of those hash keys, if ids are strings.
+    pub fn encode<'a>(
+        &self,
+        loader: &Loader,
+        keys: &[i64],
+        string: impl Fn(usize) -> &'a [u8],
+        edges: u32,
+    ) -> Result<Ends> {
         let shards = self.tables.len();
         let hash_shards = Vec::from_iter(keys.iter().map(|&key| loader.hash_shard(key) as u32));
         let by_shard = Buckets::new(shards, &hash_shards, keys.iter().copied());
+        let rows = if loader.source.has_text_ids() { &hash_shards[..] } else { &[] };
+        let rows = Buckets::new(shards, rows, 0u32..);
+        let size = |table: &IdTable| table.len() + table.string_bytes() / STRING_BYTES_A_KEY;
         let mut numbers = vec![0; keys.len()];
         let mut new_keys = 0;
-        let mut add = |shard: usize, table: &mut KeyTable| {
+        let mut add = |shard: usize, table: &mut IdTable| {
             let numbers = &mut numbers[by_shard.start(shard)..];
-            let before = table.len();
-            table.add(by_shard.get(shard), |i, ghost| {
-                ghost.add(edges);
-                numbers[i] = ghost.ordinal();
-            });
-            new_keys += table.len() - before;
+            let before = size(table);
+            let rows = rows.get(shard);
+            table.add(
+                by_shard.get(shard),
+                |i| string(rows[i] as usize),
+                |i, ghost| {
+                    ghost.add(edges);
+                    numbers[i] = ghost.ordinal();
+                },
+            );
+            new_keys += size(table) - before;
             loader.check_shard_size(table.len())
         };
 
@@ -81,7 +100,7 @@ impl Dictionary {
     }
 
     /// By hash shard.
-    pub fn into_tables(self) -> impl Iterator<Item = KeyTable> {
+    pub fn into_tables(self) -> impl Iterator<Item = IdTable> {
         self.tables.into_iter().map(Mutex::into_inner)
     }
 }

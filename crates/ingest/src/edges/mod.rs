@@ -26,8 +26,6 @@ use crate::source::Table;
 /// A batch has about this many edges for each shard, or more if there are few shards.
 const EDGES_A_SHARD: usize = 32;
 const SMALLEST_BATCH: usize = 32 << 10;
-/// A batch ends sooner if its edge columns take this much.
-pub const BATCH_BYTES: usize = 1 << 20;
 
 /// Edges are kept on a disk that has this many times their size free. Two copies of a shard take about as much as they do.
 const FREE_DISK_FACTOR: u64 = 2;
@@ -35,6 +33,11 @@ const FREE_DISK_FACTOR: u64 = 2;
 /// How many edges are worth sorting by shard at once.
 pub fn batch_size(loader: &Loader) -> usize {
     (EDGES_A_SHARD * loader.shards.count()).max(SMALLEST_BATCH)
+}
+
+/// A batch ends sooner if its strings and edge columns take this much. A thread holds it a few times over.
+pub fn batch_bytes(loader: &Loader) -> usize {
+    (loader.budget.of(Portion::Threads) / loader.workers.threads() / 16).clamp(1 << 20, 16 << 20)
 }
 
 pub struct Edges {
@@ -109,13 +112,11 @@ impl Edges {
         self.shards == loader.shards.count()
     }
 
-    /// Whether a later attempt can go on from these edges. With string ids it cannot, because it gives the ids their
-    /// keys afresh.
+    /// Whether a later attempt can go on from these edges.
     pub fn can_be_resumed_by(&self, loader: &Loader) -> bool {
         self.unfinished_steps.load(Relaxed) == 0
             && self.ghosts.is_some()
             && self.has_shards_of(loader)
-            && !loader.source.has_text_ids()
             && self.splits.is_subset(&loader.splits(Table::Edges).collect())
     }
 
@@ -151,7 +152,7 @@ impl Edges {
     }
 
     /// Visits a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
-    /// two lists of numbers as a frame: their keys, and how many edges each has here.
+    /// two lists as a frame: their ids, and how many edges each has here.
     pub fn for_ghosts(
         &self,
         section: usize,

@@ -10,29 +10,24 @@ use phantom_format::columns::Column;
 use phantom_tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
-use super::{BATCH_BYTES, Edges, Ends, Section, batch_size};
+use super::{Edges, Ends, Section, batch_bytes, batch_size};
 use crate::columns::{Batch, WriteColumns};
-use crate::key_table::KeyTable;
+use crate::ids::{IdList, IdTable};
 use crate::loader::{Loader, Rounds};
 use crate::reader;
 use crate::saved::EDGES_READ;
 use crate::source::{Columns, Table};
-use crate::string_ids::{KeyedEdges, StringIds};
 
 const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
 /// So many keys and their counts fit in one of the exchange's batches.
 const GHOSTS_A_FRAME: usize = 2560;
+/// And so many bytes of strings do.
+const BYTES_A_FRAME: usize = 20 << 10;
 
 impl Edges {
-    /// Reads those of this node's splits that it has not read yet. `string_ids` has read them all already, if it is
-    /// present, and has their keys.
-    pub async fn read(
-        &mut self,
-        loader: &Loader,
-        rounds: &mut Rounds,
-        string_ids: Option<&StringIds>,
-    ) -> Result<()> {
+    /// Reads those of this node's splits that it has not read yet.
+    pub async fn read(&mut self, loader: &Loader, rounds: &mut Rounds) -> Result<()> {
         let unread = Vec::from_iter(loader.splits(Table::Edges).filter(|&split| self.splits.insert(split)));
         let rows_a_split =
             loader.source.rows_of(Table::Edges) as usize / loader.source.splits(Table::Edges).len().max(1);
@@ -42,8 +37,7 @@ impl Edges {
             let rows_left = rows_in_the_end.saturating_sub(self.rows() as usize);
             self.open.get_or_insert_with(|| Dictionary::new(loader, rows_left));
             let dictionary = self.open.as_ref().expect("it has just been opened");
-            let Sums(unfinished) =
-                rounds.run(&ReadSection { loader, edges: self, dictionary, string_ids }).await?;
+            let Sums(unfinished) = rounds.run(&ReadSection { loader, edges: self, dictionary }).await?;
             self.close_section(loader)?;
             if unfinished == [0] {
                 return Ok(());
@@ -62,16 +56,20 @@ impl Edges {
     }
 
     /// Lists the open section's ghosts in one shard, and returns how many there are.
-    fn put_ghosts(&self, shard: usize, table: KeyTable) -> Result<usize> {
-        let (keys, counts) = table.by_ordinal();
-        drop(table);
+    fn put_ghosts(&self, shard: usize, table: IdTable) -> Result<usize> {
+        let id_bytes = table.string_bytes() / table.len().max(1);
+        let at_once = (BYTES_A_FRAME / id_bytes.max(1)).clamp(1, GHOSTS_A_FRAME);
+        let (ids, counts) = table.into_lists();
         let list = self.ghost_list(self.sections.len(), shard);
-        let frames = keys.chunks(GHOSTS_A_FRAME).zip(counts.chunks(GHOSTS_A_FRAME));
-        for (first, (keys, counts)) in (0usize..).step_by(GHOSTS_A_FRAME).zip(frames) {
-            let lists = Frame::default().numbers(keys.iter().copied()).numbers(counts.iter().copied());
-            self.ghosts().put(list, &Frame::new(first).bytes(&lists))?;
+        for (first, counts) in (0usize..).step_by(at_once).zip(counts.chunks(at_once)) {
+            let ordinals = first..first + counts.len();
+            let lists = match &ids {
+                Ids::Int(keys) => Frame::default().numbers(keys[ordinals].iter().copied()),
+                Ids::Text(strings) => Frame::default().strings(ordinals.map(|ordinal| strings.get(ordinal))),
+            };
+            self.ghosts().put(list, &Frame::new(first).bytes(&lists.numbers(counts.iter().copied())))?;
         }
-        Ok(keys.len())
+        Ok(ids.len())
     }
 }
 
@@ -79,18 +77,16 @@ struct ReadSection<'a> {
     loader: &'a Loader,
     edges: &'a Edges,
     dictionary: &'a Dictionary,
-    string_ids: Option<&'a StringIds>,
 }
 
 impl ReadSection<'_> {
-    fn next_chunk(&self) -> Result<Option<KeyedEdges>> {
-        if let Some(string_ids) = self.string_ids {
-            return string_ids.next_edges();
-        }
+    /// The sources of some edges, their targets, and their columns.
+    fn next_chunk(&self) -> Result<Option<(IdList, IdList, Vec<Column>)>> {
         match self.edges.reader.next(|split| reader::open(self.loader, split, Columns::Ids))? {
             None => Ok(None),
-            Some((_, Chunk::Edges { src: Ids::Int(sources), dst: Ids::Int(targets), columns })) => {
-                Ok(Some((sources, targets, columns)))
+            Some((chunk, Chunk::Edges { src, dst, columns })) => {
+                let list = |ids| IdList::of_split(self.loader, chunk.split, ids);
+                Ok(Some((list(src)?, list(dst)?, columns)))
             }
             Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
         }
@@ -98,32 +94,41 @@ impl ReadSection<'_> {
 
     /// Returns false if there was nothing to read.
     fn read_batch(&self) -> Result<bool> {
+        let loader = self.loader;
         let Some((mut sources, mut targets, columns)) = self.next_chunk()? else { return Ok(false) };
-        let mut values = Batch::new(self.loader.source.edge_fields());
+        let mut values = Batch::new(loader.source.edge_fields());
         values.append(&columns);
-        while 2 * sources.len() <= batch_size(self.loader)
-            && 2 * values.memory() <= BATCH_BYTES
-            && !self.loader.input.should_give_way()
+        while 2 * sources.len() <= batch_size(loader)
+            && 2 * (values.memory() + sources.string_bytes() + targets.string_bytes()) <= batch_bytes(loader)
+            && !loader.input.should_give_way()
             && let Some((more_sources, more_targets, columns)) = self.next_chunk()?
         {
-            sources.extend(more_sources);
-            targets.extend(more_targets);
+            sources.append(&more_sources);
+            targets.append(&more_targets);
             values.append(&columns);
         }
         self.edges.rows.fetch_add(sources.len() as u64, Relaxed);
-        self.loader.output.note_edges(self.edges.rows());
+        loader.output.note_edges(self.edges.rows());
 
         // A self-loop is dropped, but its vertex exists all the same.
         let mut columns = values.finish();
-        let looped = remove_self_loops(&mut sources, &mut targets, &mut columns);
+        let (kept, looped) = remove_self_loops(&mut sources, &mut targets);
         if !looped.is_empty() {
             self.edges.self_loops.fetch_add(looped.len() as u64, Relaxed);
-            self.dictionary.encode(self.loader, &looped, 0)?;
+            let keys = Vec::from_iter(looped.iter().map(|&(key, _)| key));
+            self.dictionary.encode(loader, &keys, |i| sources.string(looped[i].1 as usize), 0)?;
+            for column in &mut columns {
+                *column = column.take_rows(&kept.clone().into());
+            }
         }
-        let mut keys = sources;
-        keys.extend(targets);
+        let mut keys = std::mem::take(&mut sources.hash_keys);
+        keys.extend_from_slice(&targets.hash_keys);
         if !keys.is_empty() {
-            let Ends { shards, numbers } = self.dictionary.encode(self.loader, &keys, 1)?;
+            let string = |end: usize| match end.checked_sub(kept.len()) {
+                None => sources.string(kept[end] as usize),
+                Some(edge) => targets.string(kept[edge] as usize),
+            };
+            let Ends { shards, numbers } = self.dictionary.encode(loader, &keys, string, 1)?;
             let frame = Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied());
             let batch = self.edges.batches.fetch_add(1, Relaxed);
             self.edges.lists.put(batch as u64, &frame)?;
@@ -135,25 +140,24 @@ impl ReadSection<'_> {
     }
 }
 
-/// Returns the keys of the self-loops.
-fn remove_self_loops(sources: &mut Vec<i64>, targets: &mut Vec<i64>, columns: &mut [Column]) -> Vec<i64> {
-    // Which row of the columns each edge has.
-    let mut rows = Vec::from_iter(0..columns.first().map_or(0, Column::len) as u32);
+/// Removes the hash keys of the self-loops, and leaves the strings in their rows. Returns the row of each edge that is left,
+/// and the hash key and the row of each self-loop.
+fn remove_self_loops(sources: &mut IdList, targets: &mut IdList) -> (Vec<u32>, Vec<(i64, u32)>) {
+    let mut rows = Vec::from_iter(0..sources.len() as u32);
     let mut looped = Vec::new();
     let mut from = 0;
-    while let Some(offset) = sources[from..].iter().zip(&targets[from..]).position(|(a, b)| a == b) {
+    while let Some(offset) =
+        sources.hash_keys[from..].iter().zip(&targets.hash_keys[from..]).position(|(a, b)| a == b)
+    {
         from += offset;
-        targets.swap_remove(from);
-        looped.push(sources.swap_remove(from));
-        if !columns.is_empty() {
-            rows.swap_remove(from);
+        if sources.string(rows[from] as usize) == targets.string(rows[from] as usize) {
+            targets.hash_keys.swap_remove(from);
+            looped.push((sources.hash_keys.swap_remove(from), rows.swap_remove(from)));
+        } else {
+            from += 1;
         }
     }
-    if !looped.is_empty() {
-        let rows = rows.into();
-        columns.iter_mut().for_each(|column| *column = column.take_rows(&rows));
-    }
-    looped
+    (rows, looped)
 }
 
 impl Round for ReadSection<'_> {
@@ -164,7 +168,7 @@ impl Round for ReadSection<'_> {
         if self.dictionary.is_full() {
             return Ok(false);
         }
-        let done = self.string_ids.map_or_else(|| self.edges.reader.progress(), StringIds::edge_progress);
+        let done = self.edges.reader.progress();
         self.loader.output.report_progress(PROGRESS, done);
         self.edges.step(|| self.read_batch())
     }

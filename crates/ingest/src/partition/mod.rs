@@ -107,7 +107,7 @@ pub async fn place<'a>(
     let shards = loader.map_local(|local| positions[local].iter().map(|&at| cuts.shard_at(at)).collect());
     // Where few neighbours are close, the caches gain more from having the busiest vertices together.
     let hub_degree = if locality.within_cells < WORTH_MOVING { 0 } else { survey.hub_degree() };
-    Ok(Some(Placement { shards, positions, hub_degree }))
+    Ok(Some(Placement { shards, positions, hub_degree: Some(hub_degree) }))
 }
 
 /// A position for each vertex of a level, by local shard and rank, and how good they are.

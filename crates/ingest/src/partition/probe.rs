@@ -15,7 +15,7 @@ use super::sample::{End, Survey};
 use super::votes::scramble;
 use crate::edges::Ends;
 use crate::ends::{EndValues, SectionValues};
-use crate::key_table::KeyTable;
+use crate::ids::KeyTable;
 use crate::loader::{Loader, Rounds};
 use crate::placement::HashedGraph;
 

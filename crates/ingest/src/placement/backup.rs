@@ -56,7 +56,7 @@ impl Backup {
         let restored: Vec<Mutex<Option<_>>> = loader.for_each_local();
         let receive = |_, message: &mut FrameReader| {
             let local = loader.shards.recipient(message)?;
-            let hub_degree: u32 = message.value()?;
+            let hub_degree: Option<u32> = message.value()?;
             let mut list =
                 || Ok::<_, Error>(Vec::from_iter(message.numbers()?.into_iter().map(|n| n as u32)));
             let shards = list()?;
@@ -72,7 +72,8 @@ impl Backup {
         if sent == [0] || rounds.sum([restored.is_none().into()]).await? != [0] {
             return Ok(None);
         }
-        let (hub_degrees, (shards, positions)): (Vec<u32>, _) = restored.into_iter().flatten().unzip();
-        Ok(Some(Placement { shards, positions, hub_degree: hub_degrees.first().copied().unwrap_or(0) }))
+        let (hub_degrees, (shards, positions)): (Vec<Option<u32>>, _) =
+            restored.into_iter().flatten().unzip();
+        Ok(Some(Placement { shards, positions, hub_degree: hub_degrees.first().copied().flatten() }))
     }
 }

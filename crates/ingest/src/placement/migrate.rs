@@ -57,7 +57,8 @@ pub async fn migrate(
         return Ok(None);
     };
     if let Some(string_ids) = &mut string_ids {
-        string_ids.migrate(loader, rounds, vertices, &placement.shards).await?;
+        let keys = Vec::from_iter(vertices.local.iter().map(|hashed| &hashed.keys[..]));
+        string_ids.migrate(loader, rounds, &keys, &placement.shards).await?;
     }
     let migrants = send_vertices(loader, rounds, vertices, &placement, &numbering).await?;
     let hub_degree = placement.hub_degree;
@@ -162,7 +163,11 @@ async fn send_vertices(
 }
 
 /// Hubs come first, by falling degree. The rest follow by position, and then by degree within short runs.
-fn sort_into_index_order(migrants: &mut [Migrant], hub_degree: u32) {
+fn sort_into_index_order(migrants: &mut [Migrant], hub_degree: Option<u32>) {
+    let Some(hub_degree) = hub_degree else {
+        // Sorting runs by degree night after night would carry busy vertices ever further from their neighbours.
+        return migrants.sort_unstable_by_key(|migrant| (migrant.position, migrant.key));
+    };
     migrants.sort_unstable_by_key(|migrant| {
         let degree_if_hub = if migrant.degree > hub_degree { migrant.degree } else { 0 };
         (Reverse(degree_if_hub), migrant.position, migrant.key)

@@ -2,13 +2,15 @@
 //!
 //! A placement algorithm is a bulk-synchronous program. It reads a [`HashedGraph`], runs any rounds that it likes, and
 //! returns a [`Placement`], or nothing if vertices are as well off in their hash shards. It must return the same
-//! choice on every node. `partition::place` is the one in use.
+//! choice on every node. `partition::place` searches, and `kept::place` goes on from an earlier snapshot.
 //!
 //! `backup` keeps a placement on two machines, so that a later attempt at the load need not search again, and `migrate`
 //! moves the vertices to their shards.
 
 pub mod backup;
+pub mod kept;
 pub mod migrate;
+mod vote;
 
 use phantom_runtime::Workers;
 
@@ -42,6 +44,6 @@ pub struct Placement {
     /// Vertices of one shard lie near each other if their positions are near.
     pub positions: Vec<Vec<u32>>,
     /// Vertices of a greater degree come first in their shard whatever their position, since edges from everywhere
-    /// read them.
-    pub hub_degree: u32,
+    /// read them. Without one, the positions alone give the order.
+    pub hub_degree: Option<u32>,
 }

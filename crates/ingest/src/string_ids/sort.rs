@@ -1,49 +1,32 @@
 //! A distributed sample sort of the distinct ids.
 //!
-//! All nodes choose the same splitters from a sample. One round sends each id to its range partition, and counts the
+//! All nodes choose the same splitters from a sample. One round sends each id from its hash shard to its *range partition*, of
+//! which there is one for every shard, and counts the
 //! partitions' sizes. In a second, each partition sorts its ids, whose ranks begin after those of the partitions before.
-
-use std::ops::Range;
 
 use parking_lot::Mutex;
 use phantom_bsp::{
     Buckets, Error, Frame, FrameReader, Gathered, Outbox, Result, Round, SpillBuffer, Sums, Tasks,
 };
 use phantom_format::columns::Strings;
-use serde::{Deserialize, Serialize};
 
-use super::table::StringTable;
 use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns};
 use crate::loader::{Loader, Rounds};
-
-const PARTITION_PROGRESS: Range<f64> = 0.15..0.16;
-const RANK_PROGRESS: Range<f64> = 0.16..0.18;
 
 /// The number of ids in the whole sample, and the bytes kept of each. They bound what a barrier carries.
 const SAMPLE_IDS: usize = 8 << 10;
 const SAMPLE_PREFIX: usize = 96;
 
-/// Returns the key of every id in `partitions`, by local shard and ordinal. Leaves the ids of the keys that hash to
-/// this node's shards in `ids`.
-pub async fn rank(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    partitions: Vec<StringTable>,
-    ids: &SpillBuffer,
-) -> Result<Vec<Vec<i64>>> {
-    let keys = Vec::from_iter(partitions.iter().map(|table| Mutex::new(vec![0; table.strings.len()])));
-    let table_bytes = partitions.iter().map(StringTable::memory).sum();
-    let key_bytes = partitions.iter().map(|table| size_of::<i64>() * table.strings.len()).sum();
-    loader.budget.resize_vertex_table(table_bytes, key_bytes)?;
-    let partitions = Vec::from_iter(partitions.into_iter().map(|table| table.strings));
-
-    let splitters = choose_splitters(loader, rounds, &partitions).await?;
+/// Returns the key of every id in `partitions`, by local shard and ordinal.
+pub async fn rank(loader: &Loader, rounds: &mut Rounds, partitions: &[Strings]) -> Result<Vec<Vec<i64>>> {
+    let keys = Vec::from_iter(partitions.iter().map(|ids| Mutex::new(vec![0; ids.len()])));
+    let splitters = choose_splitters(loader, rounds, partitions).await?;
     let ranges = loader.budget.spill_buffer(Portion::Blocks);
     let partition = PartitionByRange {
         loader,
         tasks: Tasks::new(partitions.len()),
-        hash_partitions: partitions.into_iter().map(Mutex::new).collect(),
+        hash_partitions: partitions,
         splitters,
         sizes: Mutex::new(vec![0; loader.shards.count()]),
         ranges: &ranges,
@@ -51,8 +34,7 @@ pub async fn rank(
     let Sums(sizes) = rounds.run(&partition).await?;
     check_range_sizes(&sizes)?;
 
-    let rank =
-        RankRanges { loader, tasks: Tasks::new(loader.local_shards()), sizes, ranges: &ranges, keys, ids };
+    let rank = RankRanges { loader, tasks: Tasks::new(loader.local_shards()), sizes, ranges: &ranges, keys };
     rounds.run(&rank).await?;
     Ok(rank.keys.into_iter().map(Mutex::into_inner).collect())
 }
@@ -89,7 +71,7 @@ fn check_range_sizes(sizes: &[u64]) -> Result<()> {
 struct PartitionByRange<'a> {
     loader: &'a Loader,
     tasks: Tasks,
-    hash_partitions: Vec<Mutex<Strings>>,
+    hash_partitions: &'a [Strings],
     splitters: Vec<Vec<u8>>,
     /// How many ids this node has sent to each range.
     sizes: Mutex<Vec<u64>>,
@@ -103,7 +85,7 @@ impl Round for PartitionByRange<'_> {
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
         let Some(local) = self.tasks.next() else { return Ok(false) };
         let shards = &self.loader.shards;
-        let ids = std::mem::take(&mut *self.hash_partitions[local].lock());
+        let ids = &self.hash_partitions[local];
         let range_of = |id: &[u8]| self.splitters.partition_point(|splitter| &splitter[..] <= id) as u32;
         let by_range = Buckets::new(shards.count(), &Vec::from_iter(ids.iter().map(range_of)), 0u32..);
         for (range, size) in self.sizes.lock().iter_mut().enumerate() {
@@ -115,7 +97,6 @@ impl Round for PartitionByRange<'_> {
                 .numbers(ordinals.iter().copied())
                 .strings(ordinals.iter().map(|&ordinal| ids.get(ordinal as usize)))
         })?;
-        self.loader.output.report_progress(PARTITION_PROGRESS, self.tasks.progress());
         Ok(true)
     }
 
@@ -128,7 +109,7 @@ impl Round for PartitionByRange<'_> {
     }
 }
 
-/// Sorts each range partition, and sends the keys to the hash partitions and the ids to the hash shards.
+/// Sorts each range partition, and sends the keys to the hash partitions.
 struct RankRanges<'a> {
     loader: &'a Loader,
     tasks: Tasks,
@@ -137,16 +118,6 @@ struct RankRanges<'a> {
     ranges: &'a SpillBuffer,
     /// By local shard and ordinal.
     keys: Vec<Mutex<Vec<i64>>>,
-    ids: &'a SpillBuffer,
-}
-
-/// What a message of [`RankRanges`] carries. The shard that it is for comes first.
-#[derive(Serialize, Deserialize)]
-enum Ranked {
-    /// Ordinals in a hash partition, then their keys.
-    Keys,
-    /// Keys of a hash shard, then their ids.
-    Ids,
 }
 
 /// Consecutive ids of a range that came from one hash partition.
@@ -176,11 +147,21 @@ impl RankRanges<'_> {
 
     /// The key of each of a range's ids.
     fn keys_of(&self, range: usize, ids: &Strings) -> Vec<i64> {
-        let mut sorted_rows = Vec::from_iter(0..ids.len() as u32);
-        sorted_rows.sort_unstable_by_key(|&row| ids.get(row as usize));
+        // Most comparisons are settled by the first eight bytes in which any of the ids differ.
+        let shared_with = |shared: usize, id: &[u8]| {
+            ids.get(0)[..shared].iter().zip(id).take_while(|(a, b)| a == b).count()
+        };
+        let shared = ids.iter().fold(ids.iter().next().map_or(0, <[u8]>::len), shared_with);
+        let lead = |id: &[u8]| {
+            u64::from_be_bytes(std::array::from_fn(|at| id.get(shared + at).copied().unwrap_or(0)))
+        };
+        let mut sorted_rows: Vec<(u64, u32)> = ids.iter().map(lead).zip(0..).collect();
+        sorted_rows.sort_unstable_by(|a, b| {
+            a.0.cmp(&b.0).then_with(|| ids.get(a.1 as usize).cmp(ids.get(b.1 as usize)))
+        });
         let first_key = self.sizes.iter().take(range).sum::<u64>() as i64;
         let mut keys = vec![0; ids.len()];
-        for (row, key) in sorted_rows.into_iter().zip(first_key..) {
+        for ((_, row), key) in sorted_rows.into_iter().zip(first_key..) {
             keys[row as usize] = key;
         }
         keys
@@ -199,31 +180,17 @@ impl Round for RankRanges<'_> {
 
         for Origin { hash_partition, ordinals, first_row } in origins {
             let keys = keys[first_row..][..ordinals.len()].iter().copied();
-            let write = |frame: Frame| frame.value(Ranked::Keys).numbers(ordinals.into_iter()).numbers(keys);
+            let write = |frame: Frame| frame.numbers(ordinals.into_iter()).numbers(keys);
             shards.send(outbox, hash_partition, write)?;
         }
-        let hash_shards = Vec::from_iter(keys.iter().map(|&key| self.loader.hash_shard(key) as u32));
-        shards.scatter(outbox, &Buckets::new(shards.count(), &hash_shards, 0u32..), |frame, rows| {
-            frame
-                .value(Ranked::Ids)
-                .numbers(rows.iter().map(|&row| keys[row as usize]))
-                .strings(rows.iter().map(|&row| ids.get(row as usize)))
-        })?;
-        self.loader.output.report_progress(RANK_PROGRESS, self.tasks.progress());
         Ok(true)
     }
 
     fn consume(&self, _: usize, message: &mut FrameReader) -> Result<()> {
-        let local = self.loader.shards.recipient(message)?;
-        match message.value()? {
-            Ranked::Ids => self.ids.put(self.loader.shards.local()[local] as u64, message.rest()),
-            Ranked::Keys => {
-                let mut keys = self.keys[local].lock();
-                for (ordinal, key) in message.numbers()?.into_iter().zip(message.numbers()?) {
-                    *keys.get_mut(ordinal as usize).ok_or_else(Error::malformed)? = key;
-                }
-                Ok(())
-            }
+        let mut keys = self.keys[self.loader.shards.recipient(message)?].lock();
+        for (ordinal, key) in message.numbers()?.into_iter().zip(message.numbers()?) {
+            *keys.get_mut(ordinal as usize).ok_or_else(Error::malformed)? = key;
         }
+        Ok(())
     }
 }

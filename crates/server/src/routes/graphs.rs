@@ -39,6 +39,7 @@ pub async fn load(
 ) -> Reply<Load> {
     let mut request = body.value;
     check_name("snapshot", &request.name)?;
+    request.like.iter().try_for_each(|like| check_name("snapshot", like))?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
     if let Source::Files(files) = &request.source {

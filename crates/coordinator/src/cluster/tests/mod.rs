@@ -111,7 +111,14 @@ fn config() -> Config {
 fn load_request(key: &str, name: &str, edges: u64, user: Option<&str>) -> Request {
     let source = serde_json::from_value(json!({"generated": {"model": "rmat", "edges": edges}})).unwrap();
     let user = user.map(String::from);
-    Request::new(LoadRequest { key: key.into(), name: name.into(), source, mirroring: None, user })
+    Request::new(LoadRequest {
+        key: key.into(),
+        name: name.into(),
+        source,
+        mirroring: None,
+        like: None,
+        user,
+    })
 }
 
 /// A job that shares a pass with no other.

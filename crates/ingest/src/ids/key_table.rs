@@ -5,10 +5,10 @@
 //! because a prefetch still waits for the TLB.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_runtime::{Pages, Workers, prefetch_to_write};
+use phantom_runtime::{Pages, Workers, prefetch, prefetch_to_write};
 
 /// How many keys ahead of the one in hand have their cells fetched from memory.
-const LOOKAHEAD: usize = 16;
+pub(super) const LOOKAHEAD: usize = 16;
 
 const FEWEST_CELLS: usize = 256;
 
@@ -17,7 +17,7 @@ const FEWEST_CELLS: usize = 256;
 /// Threads work on neighbouring tables of a list at once, so each table has cache lines of its own.
 #[repr(align(128))]
 pub struct KeyTable {
-    cells: Pages<KeyEntry>,
+    pub(super) cells: Pages<KeyEntry>,
     len: usize,
 }
 
@@ -45,7 +45,7 @@ impl KeyEntry {
     }
 
     #[inline]
-    fn is_vacant(&self) -> bool {
+    pub(super) fn is_vacant(&self) -> bool {
         self.arrival == 0
     }
 }
@@ -93,16 +93,28 @@ impl KeyTable {
             if let Some(&later) = keys.get(i + LOOKAHEAD) {
                 prefetch_to_write(&self.cells, self.first_cell(later));
             }
-            let mut cell = self.probe(key);
+            let mut cell = self.probe(key, |known| known == key);
             if self.cells[cell].is_vacant() {
-                if 4 * self.len >= 3 * self.cells.len() {
-                    self.grow();
-                    cell = self.probe(key);
+                if self.is_crowded() {
+                    self.grow(|key| key);
+                    cell = self.probe(key, |known| known == key);
                 }
-                self.len += 1;
-                self.cells[cell] = KeyEntry { key, arrival: self.len as u32, count: 0 };
+                self.occupy(cell, key);
             }
             visit(i, &mut self.cells[cell]);
+        }
+    }
+
+    /// Calls `visit(i, ordinal)` for each `keys[i]` that it has.
+    pub fn find(&self, keys: &[i64], mut visit: impl FnMut(usize, u32)) {
+        for (i, &key) in keys.iter().enumerate() {
+            if let Some(&later) = keys.get(i + LOOKAHEAD) {
+                prefetch(&self.cells, self.first_cell(later));
+            }
+            let entry = &self.cells[self.probe(key, |known| known == key)];
+            if !entry.is_vacant() {
+                visit(i, entry.ordinal());
+            }
         }
     }
 
@@ -124,26 +136,40 @@ impl KeyTable {
 
     /// Where the probe for a key starts.
     #[inline]
-    fn first_cell(&self, key: i64) -> usize {
+    pub(super) fn first_cell(&self, key: i64) -> usize {
         let hash = (key as u64 ^ key as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         ((u128::from(hash) * self.cells.len() as u128) >> 64) as usize
     }
 
-    /// The cell that holds `key`, or else the one that would.
+    /// The first cell from that of `hash_key` on that is vacant, or whose key `is_sought`.
     #[inline]
-    fn probe(&self, key: i64) -> usize {
-        let mut cell = self.first_cell(key);
-        while self.cells[cell].key != key && !self.cells[cell].is_vacant() {
+    pub(super) fn probe(&self, hash_key: i64, is_sought: impl Fn(i64) -> bool) -> usize {
+        let mut cell = self.first_cell(hash_key);
+        while !self.cells[cell].is_vacant() && !is_sought(self.cells[cell].key) {
             cell = if cell + 1 == self.cells.len() { 0 } else { cell + 1 };
         }
         cell
     }
 
+    /// Whether it must grow before it takes another key.
+    #[inline]
+    pub(super) fn is_crowded(&self) -> bool {
+        4 * self.len >= 3 * self.cells.len()
+    }
+
+    /// Gives a vacant cell a new key, and the next ordinal.
+    #[inline]
+    pub(super) fn occupy(&mut self, cell: usize, key: i64) {
+        self.len += 1;
+        self.cells[cell] = KeyEntry { key, arrival: self.len as u32, count: 0 };
+    }
+
+    /// `hash_key` gives that of a cell from its key.
     #[cold]
-    fn grow(&mut self) {
+    pub(super) fn grow(&mut self, hash_key: impl Fn(i64) -> i64) {
         let larger = Self { cells: vacant_cells(self.cells.len() * 7 / 4), len: self.len };
         for entry in std::mem::replace(self, larger).entries() {
-            let cell = self.probe(entry.key);
+            let cell = self.probe(hash_key(entry.key), |_| false);
             self.cells[cell] = entry;
         }
     }

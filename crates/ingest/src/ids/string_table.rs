@@ -1,0 +1,168 @@
+//! A [`KeyTable`] of strings.
+//!
+//! The strings lie end to end, each after its length. In place of a key, a cell has some bits of its string's hash and where
+//! the string is. A search therefore misses the caches twice, and both misses are begun well before they are needed.
+
+use phantom_format::columns::Strings;
+use phantom_runtime::{Pages, prefetch, prefetch_to_write};
+use twox_hash::XxHash3_64;
+
+use super::key_table::{KeyEntry, KeyTable, LOOKAHEAD};
+
+/// The low bits of a cell's key are its string's offset. One shard's ids are far less than the terabyte that these reach.
+const OFFSET_BITS: u32 = 40;
+const LENGTH_BYTES: usize = size_of::<u32>();
+const FEWEST_BYTES: usize = 4 << 10;
+
+pub fn hash_key(string: &[u8]) -> i64 {
+    XxHash3_64::oneshot(string) as i64
+}
+
+pub struct StringTable {
+    table: KeyTable,
+    /// In order of ordinal.
+    bytes: Pages<u8>,
+    used: usize,
+}
+
+impl StringTable {
+    /// It takes its cells from a `table` that is empty.
+    pub fn new(table: KeyTable) -> Self {
+        Self { table, bytes: Pages::zeroed(FEWEST_BYTES), used: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn memory(&self) -> usize {
+        self.table.memory() + self.bytes.len()
+    }
+
+    pub fn string_bytes(&self) -> usize {
+        self.used
+    }
+
+    /// As [`KeyTable::add`], for the strings that have these `hashes`.
+    #[inline]
+    pub fn add<'a>(
+        &mut self,
+        hashes: &[i64],
+        string: impl Fn(usize) -> &'a [u8],
+        mut visit: impl FnMut(usize, &mut KeyEntry),
+    ) {
+        for (i, &hash) in hashes.iter().enumerate() {
+            self.look_ahead(hashes, &string, i);
+            let string = string(i);
+            let mut cell = self.probe(hash, string);
+            if self.table.cells[cell].is_vacant() {
+                if self.table.is_crowded() {
+                    let Self { table, bytes, .. } = self;
+                    table.grow(|key| hash_key(string_at(bytes, key)));
+                    cell = self.probe(hash, string);
+                }
+                let offset = self.push(string);
+                self.table.occupy(cell, hash >> OFFSET_BITS << OFFSET_BITS | offset as i64);
+            }
+            visit(i, &mut self.table.cells[cell]);
+        }
+    }
+
+    /// As [`KeyTable::find`].
+    pub fn find<'a>(
+        &self,
+        hashes: &[i64],
+        string: impl Fn(usize) -> &'a [u8],
+        mut visit: impl FnMut(usize, u32),
+    ) {
+        for (i, &hash) in hashes.iter().enumerate() {
+            self.look_ahead(hashes, &string, i);
+            let entry = &self.table.cells[self.probe(hash, string(i))];
+            if !entry.is_vacant() {
+                visit(i, entry.ordinal());
+            }
+        }
+    }
+
+    /// The strings and their counts, each in order of ordinal.
+    pub fn by_ordinal(self) -> (Strings, Vec<u32>) {
+        let mut counts = vec![0; self.len()];
+        self.table.entries().for_each(|entry| counts[entry.ordinal() as usize] = entry.count);
+        drop(self.table);
+        let mut strings = Strings::with_capacity(counts.len(), self.used - LENGTH_BYTES * counts.len());
+        let mut offset = 0;
+        while offset < self.used {
+            let string = string_at(&self.bytes, offset as i64);
+            strings.push(string);
+            offset += LENGTH_BYTES + string.len();
+        }
+        (strings, counts)
+    }
+
+    /// Fetches the cell of a string that is far ahead of number `i`, and the likely match of one that is half as far.
+    #[inline]
+    fn look_ahead<'a>(&self, hashes: &[i64], string: impl Fn(usize) -> &'a [u8], i: usize) {
+        let far = if i == 0 { 0 } else { i + 2 * LOOKAHEAD };
+        for &hash in hashes.iter().take(i + 2 * LOOKAHEAD + 1).skip(far) {
+            prefetch_to_write(&self.table.cells, self.table.first_cell(hash));
+        }
+        if let Some(&hash) = hashes.get(i + LOOKAHEAD) {
+            let string = string(i + LOOKAHEAD);
+            let cell = self.table.probe(hash, |key| (key ^ hash) >> OFFSET_BITS == 0);
+            let offset = offset_of(self.table.cells[cell].key);
+            prefetch(&self.bytes, offset);
+            prefetch(&self.bytes, offset + LENGTH_BYTES - 1 + string.len());
+            prefetch(string, 0);
+        }
+    }
+
+    #[inline]
+    fn probe(&self, hash: i64, string: &[u8]) -> usize {
+        self.table
+            .probe(hash, |key| (key ^ hash) >> OFFSET_BITS == 0 && string_at(&self.bytes, key) == string)
+    }
+
+    /// Returns the string's offset.
+    fn push(&mut self, string: &[u8]) -> usize {
+        let offset = self.used;
+        self.used += LENGTH_BYTES + string.len();
+        if self.used > self.bytes.len() {
+            let mut larger = Pages::zeroed(self.used + self.used / 2);
+            larger[..offset].copy_from_slice(&self.bytes[..offset]);
+            self.bytes = larger;
+        }
+        let length = u32::try_from(string.len()).expect("no reader gives an id of gigabytes");
+        let (length_bytes, rest) = self.bytes[offset..self.used].split_at_mut(LENGTH_BYTES);
+        length_bytes.copy_from_slice(&length.to_le_bytes());
+        rest.copy_from_slice(string);
+        offset
+    }
+}
+
+#[inline]
+fn offset_of(key: i64) -> usize {
+    (key & ((1 << OFFSET_BITS) - 1)) as usize
+}
+
+#[inline]
+fn string_at(bytes: &[u8], key: i64) -> &[u8] {
+    let (length, rest) = bytes[offset_of(key)..].split_first_chunk().expect("a string follows its length");
+    &rest[..u32::from_le_bytes(*length) as usize]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strings_with_one_hash_stay_apart() {
+        let strings = ["a", "b", "", "a", "ab", "b"].map(str::as_bytes);
+        let mut table = StringTable::new(KeyTable::default());
+        let mut ordinals = Vec::new();
+        table.add(&[7; 6], |i| strings[i], |_, entry| ordinals.push(entry.ordinal()));
+        assert_eq!(ordinals, [0, 1, 2, 0, 3, 1]);
+        let mut found = Vec::new();
+        table.find(&[7; 2], |i| [&b"c"[..], b"ab"][i], |row, ordinal| found.push((row, ordinal)));
+        assert_eq!(found, [(1, 3)]);
+    }
+}
