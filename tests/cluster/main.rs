@@ -21,6 +21,7 @@ mod hung_destination;
 mod input;
 mod large_values;
 mod lifted;
+mod like;
 mod memory;
 mod privacy;
 mod repeats;

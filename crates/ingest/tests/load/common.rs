@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Error, Load, NumberedRows, Saved, Sink, Source, Summary, load_topology};
+use phantom_ingest::{Earlier, Error, Load, NumberedRows, Saved, Sink, Source, Summary, load_topology};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
 use phantom_tables::Input;
@@ -48,6 +48,7 @@ type FirstColumns = (Vec<usize>, BTreeSet<(ShardId, Piece)>);
 
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
+    earlier_ids: BTreeMap<ShardId, Bytes>,
     refuses: Option<Piece>,
     has_little_work: bool,
 }
@@ -56,6 +57,10 @@ impl Sink for Collect {
     async fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
         assert!(self.pieces.lock().insert((shard, piece), bytes).is_none());
         if self.refuses == Some(piece) { Err("the disk is full".into()) } else { Ok(()) }
+    }
+
+    async fn earlier_ids(&self, shard: ShardId) -> Option<Bytes> {
+        self.earlier_ids.get(&shard).cloned()
     }
 
     fn progress(&self, fraction: f64) {
@@ -113,12 +118,33 @@ pub struct Snapshot {
 impl Cluster {
     /// Also checks that all nodes report the same.
     pub async fn load(self, source: &Source) -> Result<Snapshot, Error> {
+        self.load_like(source, None).await
+    }
+
+    /// A load that may keep the placement of an `earlier` snapshot.
+    pub async fn load_like(self, source: &Source, earlier: Option<&Snapshot>) -> Result<Snapshot, Error> {
         let dealt = |rank| ((rank..source.split_count()).step_by(self.nodes).collect(), Saved::default());
-        self.attempt(source, &Vec::from_iter((0..self.nodes).map(dealt))).await
+        self.run(source, &Vec::from_iter((0..self.nodes).map(dealt)), earlier).await
     }
 
     /// One attempt at a load, in which each node has some splits and its saved work.
     pub async fn attempt(self, source: &Source, parts: &[(Vec<usize>, Saved)]) -> Result<Snapshot, Error> {
+        self.run(source, parts, None).await
+    }
+
+    async fn run(
+        self,
+        source: &Source,
+        parts: &[(Vec<usize>, Saved)],
+        earlier: Option<&Snapshot>,
+    ) -> Result<Snapshot, Error> {
+        let id_piece = if source.has_text_ids() { Piece::IDS } else { Piece::KEYS };
+        let stored =
+            earlier.iter().flat_map(|earlier| &earlier.pieces).filter(|((_, piece), _)| *piece == id_piece);
+        let earlier_ids = BTreeMap::from_iter(stored.map(|(&(shard, _), bytes)| (shard, bytes.clone())));
+        let id_bytes = earlier_ids.values().map(|bytes| bytes.len() as u64).max().unwrap_or(0);
+        let record = earlier.and_then(|earlier| earlier.summary.placement.clone());
+        let earlier = record.map(|record| Earlier { record, id_bytes });
         let folder = tempfile::tempdir().unwrap();
         let pieces = Arc::<Mutex<Pieces>>::default();
         let all_have_looked = tokio::sync::Barrier::new(self.nodes);
@@ -136,6 +162,7 @@ impl Cluster {
                 let part = Load {
                     source: Arc::new(source.clone()).share(&splits),
                     splits,
+                    earlier: earlier.clone(),
                     saved,
                     may_read: true,
                     address: format!("node{}:1", exchange.rank()).into(),
@@ -147,7 +174,12 @@ impl Cluster {
                     memory: self.memory,
                     scratch: scratch.clone(),
                 };
-                let sink = Collect { pieces: Arc::clone(&pieces), refuses, has_little_work };
+                let sink = Collect {
+                    pieces: Arc::clone(&pieces),
+                    earlier_ids: earlier_ids.clone(),
+                    refuses,
+                    has_little_work,
+                };
                 let (numbered, properties) = futures::channel::oneshot::channel::<NumberedRows>();
                 let store_properties = async {
                     let properties = properties.await.map_err(|_| Error::malformed())?.over(other);

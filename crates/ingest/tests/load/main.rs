@@ -3,6 +3,7 @@
 mod checks;
 mod columns;
 mod common;
+mod like;
 mod placement;
 mod resuming;
 mod rows;

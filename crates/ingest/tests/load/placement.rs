@@ -17,7 +17,7 @@ fn random(number: u64) -> u64 {
 }
 
 /// Each vertex has 15 edges to others that `pick` draws. Ids say nothing of the vertices' numbers.
-fn graph(pick: impl Fn(u64, u64) -> u64) -> Vec<(i64, i64)> {
+pub fn graph(pick: impl Fn(u64, u64) -> u64) -> Vec<(i64, i64)> {
     let edge = |row| (row % VERTICES, pick(row % VERTICES, random(row)));
     (0..15 * VERTICES).map(edge).map(|(from, to)| (random(!from) as i64, random(!to) as i64)).collect()
 }
@@ -31,7 +31,7 @@ pub fn towns() -> Vec<(i64, i64)> {
 }
 
 /// The share of edges within a node, and the share whose ends are also near each other in one shard.
-fn locality(snapshot: &Snapshot, nodes: usize, edges: &[(i64, i64)]) -> (f64, f64) {
+pub fn locality(snapshot: &Snapshot, nodes: usize, edges: &[(i64, i64)]) -> (f64, f64) {
     let mut places = HashMap::new();
     for (shard, keys) in snapshot.placement().into_iter().enumerate() {
         places.extend(keys.into_iter().zip(0usize..).map(|(key, index)| (key, (shard, index))));

@@ -3,7 +3,7 @@
 use phantom_ingest::{Error, Saved, Source};
 use phantom_tables::Input;
 
-use crate::common::{Cluster, SMALL};
+use crate::common::{Cluster, SMALL, csv};
 use crate::placement::towns;
 use crate::{edge_files, skewed};
 
@@ -29,6 +29,20 @@ async fn the_survivors_read_only_the_lost_nodes_edges() {
         }
         Cluster { memory, ..SURVIVORS }.attempt(&source, &after).await.unwrap().assert_is(&[], &edges);
     }
+}
+
+#[tokio::test]
+async fn the_survivors_keep_edges_with_string_ids_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let lines =
+        Vec::from_iter(skewed(100_000, 3000).iter().map(|(source, target)| format!("n{source},n{target}")));
+    let source = csv(folder.path(), &lines, None);
+    let [before, after] = attempts();
+    let first = SMALL.attempt(&source, &before).await.unwrap();
+    for file in [0, 1, 3, 4] {
+        std::fs::remove_file(folder.path().join(format!("edges/{file}.csv"))).unwrap();
+    }
+    assert!(SURVIVORS.attempt(&source, &after).await.unwrap().pieces == first.pieces);
 }
 
 #[tokio::test]

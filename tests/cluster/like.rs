@@ -1,0 +1,46 @@
+//! `load --like` saves the search for a placement, and changes nothing else.
+
+use anyhow::Result;
+use serde_json::Value as Json;
+
+use crate::fixture::Fixture;
+
+#[test]
+fn a_night_that_keeps_a_placement_has_right_answers_and_needs_nothing_of_the_old_snapshot() -> Result<()> {
+    for ids in ["", "--string-ids"] {
+        let fixture = Fixture::start("--nodes 4 --threads 1")?;
+        let folder = fixture.path("night");
+        let tables = |words: &str| {
+            fixture
+                .command(words)
+                .path("--edges", folder.join("edges"))
+                .path("--vertices", folder.join("vertices"))
+        };
+        let load = |night: u32, like: &str| {
+            let generate = format!(
+                "generate --model payments --edges 400000 --vertex-count 66000 --night {night} {ids}"
+            );
+            fixture.command(&generate).path("--out", &folder).succeed()?;
+            tables(&format!("load night-{night} --like {like}")).json::<Json>()
+        };
+        let first = load(0, "never")?;
+        assert_eq!(first["reused"]["placement"], false);
+        assert!(first["warnings"][0].as_str().is_some_and(|warning| warning.contains("never")), "{first}");
+
+        // The old ids are fetched from their other holder, and the shards stay as they were.
+        let second = load(1, "night-0")?;
+        fixture.cluster.status()?.nodes[1].signal("KILL")?;
+        let third = load(2, "night-1")?;
+        for graph in [second, third] {
+            assert!(graph["reused"]["placement"] == true && graph["warnings"][0].is_null(), "{graph}");
+        }
+
+        fixture.command("rm --graph night-0").succeed()?;
+        fixture.command("rm --graph night-1").succeed()?;
+        let jobs = std::fs::read_to_string(folder.join("jobs.jsonl"))?;
+        let jobs = fixture.write("some.jsonl", Vec::from_iter(jobs.lines().step_by(10)).join("\n"))?;
+        fixture.command("submit night-2").arg(&jobs).path("--out", fixture.path("out")).succeed()?;
+        tables("verify").arg(&jobs).path("--results", fixture.path("out")).succeed()?;
+    }
+    Ok(())
+}
