@@ -59,6 +59,7 @@ impl Turns {
     pub fn note_stop(&mut self, view: View, attempt: &Attempt, is_for_newcomer: bool) {
         self.0.retain(|work, _| is_open(view, work));
         let history = self.0.entry(attempt.work.clone()).or_default();
+        let load = if let Work::Load(key) = &attempt.work { view.loads.get(key) } else { None };
         let is_fruitful = match &attempt.progress {
             // Only the edges that a load has read are kept. It must get through the rest in one turn.
             Progress::Load(progress) => {
