@@ -61,7 +61,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
         };
         let mut loader = Loader::new(load, Discard);
         loader.max_shard_vertices = MOST_VERTICES;
-        run(loader, exchange, Saved::default(), oneshot::channel().0)
+        run(loader, exchange, Saved::default(), None, oneshot::channel().0)
     });
     futures::future::join_all(nodes).await
 }
