@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::placement::kept::{NotKept, Record};
+use crate::placement::kept::NotKept;
+use crate::placement::record::Record;
 
 /// What a load made. It is the same on all nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

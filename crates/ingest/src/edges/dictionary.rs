@@ -47,29 +47,22 @@ impl Dictionary {
     }
 
     /// Returns the ghost of each of `keys`, and counts so many `edges` for each time that it occurs.
-    /// `string` gives the id that has each of those hash keys, if ids are strings.
-    pub fn encode<'a>(
-        &self,
-        loader: &Loader,
-        keys: &[i64],
-        string: impl Fn(usize) -> &'a [u8],
-        edges: u32,
-    ) -> Result<Ends> {
+    /// If ids are strings, those are hash keys, and `strings` has the id of each. Otherwise it is empty.
+    pub fn encode(&self, loader: &Loader, keys: &[i64], strings: &[&[u8]], edges: u32) -> Result<Ends> {
         let shards = self.tables.len();
         let hash_shards = Vec::from_iter(keys.iter().map(|&key| loader.hash_shard(key) as u32));
         let by_shard = Buckets::new(shards, &hash_shards, keys.iter().copied());
-        let rows = if loader.source.has_text_ids() { &hash_shards[..] } else { &[] };
-        let rows = Buckets::new(shards, rows, 0u32..);
+        let strings = Buckets::new(shards, &hash_shards[..strings.len()], strings.iter().copied());
         let size = |table: &IdTable| table.len() + table.string_bytes() / STRING_BYTES_A_KEY;
         let mut numbers = vec![0; keys.len()];
         let mut new_keys = 0;
         let mut add = |shard: usize, table: &mut IdTable| {
             let numbers = &mut numbers[by_shard.start(shard)..];
             let before = size(table);
-            let rows = rows.get(shard);
+            let strings = strings.get(shard);
             table.add(
                 by_shard.get(shard),
-                |i| string(rows[i] as usize),
+                |i| strings[i],
                 |i, ghost| {
                     ghost.add(edges);
                     numbers[i] = ghost.ordinal();

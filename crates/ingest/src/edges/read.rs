@@ -95,40 +95,42 @@ impl ReadSection<'_> {
     /// Returns false if there was nothing to read.
     fn read_batch(&self) -> Result<bool> {
         let loader = self.loader;
-        let Some((mut sources, mut targets, columns)) = self.next_chunk()? else { return Ok(false) };
+        let mut sources = Vec::new();
+        let mut targets = Vec::new();
         let mut values = Batch::new(loader.source.edge_fields());
-        values.append(&columns);
-        while 2 * sources.len() <= batch_size(loader)
-            && 2 * (values.memory() + sources.string_bytes() + targets.string_bytes()) <= batch_bytes(loader)
-            && !loader.input.should_give_way()
-            && let Some((more_sources, more_targets, columns)) = self.next_chunk()?
-        {
-            sources.append(&more_sources);
-            targets.append(&more_targets);
+        let mut rows = 0;
+        let mut string_bytes = 0;
+        while let Some((more_sources, more_targets, columns)) = self.next_chunk()? {
+            rows += more_sources.len();
+            string_bytes += more_sources.string_bytes() + more_targets.string_bytes();
+            sources.push(more_sources);
+            targets.push(more_targets);
             values.append(&columns);
+            let is_large =
+                2 * rows > batch_size(loader) || 2 * (values.memory() + string_bytes) > batch_bytes(loader);
+            if is_large || loader.input.should_give_way() {
+                break;
+            }
         }
-        self.edges.rows.fetch_add(sources.len() as u64, Relaxed);
+        if sources.is_empty() {
+            return Ok(false);
+        }
+        self.edges.rows.fetch_add(rows as u64, Relaxed);
         loader.output.note_edges(self.edges.rows());
 
         // A self-loop is dropped, but its vertex exists all the same.
+        let mut ends = Borrowed::of(&sources, 2 * rows);
+        let mut targets = Borrowed::of(&targets, rows);
         let mut columns = values.finish();
-        let (kept, looped) = remove_self_loops(&mut sources, &mut targets);
-        if !looped.is_empty() {
-            self.edges.self_loops.fetch_add(looped.len() as u64, Relaxed);
-            let keys = Vec::from_iter(looped.iter().map(|&(key, _)| key));
-            self.dictionary.encode(loader, &keys, |i| sources.string(looped[i].1 as usize), 0)?;
-            for column in &mut columns {
-                *column = column.take_rows(&kept.clone().into());
-            }
+        let looped = remove_self_loops(&mut ends, &mut targets, &mut columns);
+        if !looped.keys.is_empty() {
+            self.edges.self_loops.fetch_add(looped.keys.len() as u64, Relaxed);
+            self.dictionary.encode(loader, &looped.keys, &looped.strings, 0)?;
         }
-        let mut keys = std::mem::take(&mut sources.hash_keys);
-        keys.extend_from_slice(&targets.hash_keys);
-        if !keys.is_empty() {
-            let string = |end: usize| match end.checked_sub(kept.len()) {
-                None => sources.string(kept[end] as usize),
-                Some(edge) => targets.string(kept[edge] as usize),
-            };
-            let Ends { shards, numbers } = self.dictionary.encode(loader, &keys, string, 1)?;
+        ends.keys.extend(targets.keys);
+        ends.strings.extend(targets.strings);
+        if !ends.keys.is_empty() {
+            let Ends { shards, numbers } = self.dictionary.encode(loader, &ends.keys, &ends.strings, 1)?;
             let frame = Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied());
             let batch = self.edges.batches.fetch_add(1, Relaxed);
             self.edges.lists.put(batch as u64, &frame)?;
@@ -140,24 +142,58 @@ impl ReadSection<'_> {
     }
 }
 
-/// Removes the hash keys of the self-loops, and leaves the strings in their rows. Returns the row of each edge that is left,
-/// and the hash key and the row of each self-loop.
-fn remove_self_loops(sources: &mut IdList, targets: &mut IdList) -> (Vec<u32>, Vec<(i64, u32)>) {
-    let mut rows = Vec::from_iter(0..sources.len() as u32);
-    let mut looped = Vec::new();
+/// The hash keys of some ids, and their strings unless they are integers.
+#[derive(Default)]
+struct Borrowed<'a> {
+    keys: Vec<i64>,
+    strings: Vec<&'a [u8]>,
+}
+
+impl<'a> Borrowed<'a> {
+    fn of(lists: &'a [IdList], capacity: usize) -> Self {
+        let mut all = Self { keys: Vec::with_capacity(capacity), strings: Vec::new() };
+        for list in lists {
+            all.keys.extend_from_slice(&list.hash_keys);
+            list.strings.iter().for_each(|strings| all.strings.extend(strings.iter()));
+        }
+        all
+    }
+
+    fn swap_remove(&mut self, row: usize) -> (i64, Option<&'a [u8]>) {
+        (self.keys.swap_remove(row), (!self.strings.is_empty()).then(|| self.strings.swap_remove(row)))
+    }
+}
+
+/// Returns the ids of the self-loops.
+fn remove_self_loops<'a>(
+    sources: &mut Borrowed<'a>,
+    targets: &mut Borrowed,
+    columns: &mut [Column],
+) -> Borrowed<'a> {
+    // Which row of the columns each edge has.
+    let mut rows = Vec::from_iter(0..columns.first().map_or(0, Column::len) as u32);
+    let mut looped = Borrowed::default();
     let mut from = 0;
-    while let Some(offset) =
-        sources.hash_keys[from..].iter().zip(&targets.hash_keys[from..]).position(|(a, b)| a == b)
+    while let Some(offset) = sources.keys[from..].iter().zip(&targets.keys[from..]).position(|(a, b)| a == b)
     {
         from += offset;
-        if sources.string(rows[from] as usize) == targets.string(rows[from] as usize) {
-            targets.hash_keys.swap_remove(from);
-            looped.push((sources.hash_keys.swap_remove(from), rows.swap_remove(from)));
-        } else {
+        if sources.strings.get(from) != targets.strings.get(from) {
             from += 1;
+            continue;
+        }
+        targets.swap_remove(from);
+        let (key, string) = sources.swap_remove(from);
+        looped.keys.push(key);
+        looped.strings.extend(string);
+        if !columns.is_empty() {
+            rows.swap_remove(from);
         }
     }
-    (rows, looped)
+    if !looped.keys.is_empty() {
+        let rows = rows.into();
+        columns.iter_mut().for_each(|column| *column = column.take_rows(&rows));
+    }
+    looped
 }
 
 impl Round for ReadSection<'_> {

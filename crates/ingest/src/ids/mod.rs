@@ -71,13 +71,6 @@ impl IdList {
         self.strings.as_ref().map_or(0, |strings| strings.bytes().len())
     }
 
-    pub fn append(&mut self, other: &Self) {
-        self.hash_keys.extend_from_slice(&other.hash_keys);
-        if let Some((strings, more)) = self.strings.as_mut().zip(other.strings.as_ref()) {
-            strings.append(more);
-        }
-    }
-
     /// The id in a row, as a message names it.
     pub fn quote(&self, row: usize) -> String {
         match &self.strings {

@@ -6,20 +6,18 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Sums};
+use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
 use phantom_format::graph::{decode_column, decode_keys};
 use phantom_tables::Ids;
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
+use super::record::{OldPlace, Record, WHOLE, Weights};
 use super::{HashedGraph, Placement, vote};
 use crate::budget::Portion;
 use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
-use crate::vertices::{VertexTables, Vertices};
-
-/// Shares are stored as so many parts of a whole.
-const WHOLE: f64 = 1e9;
+use crate::vertices::VertexTables;
 
 /// If more than one vertex in so many is new, too few have neighbours to go by.
 const MOST_NEW_ONE_IN: u64 = 4;
@@ -34,19 +32,6 @@ const NEGLIGIBLE_CUT: f64 = 0.005;
 const MOST_GROWTH: f64 = 1.05;
 
 const IDS_AT_ONCE: usize = 1 << 16;
-
-/// What a later load must know of a snapshot's placement, besides its ids.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    /// By shard, how many of its vertices have an edge. They come first, and only they were placed.
-    pub linked: Vec<u32>,
-    /// How many loads in a row have kept the placement since it was searched for.
-    pub age: u32,
-    /// The share of the edges that lay within one shard then.
-    pub inside: u32,
-    /// Each shard's share of the weight then.
-    pub weights: Vec<u32>,
-}
 
 /// An earlier snapshot with as many shards as the load has, and ids of the same kind.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,61 +62,8 @@ pub enum NotKept {
     Uneven,
 }
 
-/// A vertex's shard and index in the earlier snapshot.
-pub type OldPlace = Option<(u32, u32)>;
-
 /// By local shard and ordinal.
 pub struct OldPlaces(Vec<Vec<OldPlace>>);
-
-/// By shard, how many linked vertices a placement gives it, and their degrees.
-pub struct Weights {
-    vertices: Vec<u64>,
-    degrees: Vec<u64>,
-}
-
-impl Weights {
-    pub async fn of(
-        loader: &Loader,
-        rounds: &mut Rounds,
-        own: &Vertices,
-        placement: &Placement,
-    ) -> Result<Self> {
-        let mut vertices = vec![0; loader.shards.count()];
-        let mut degrees = vertices.clone();
-        for (shards, hashed) in placement.shards.iter().zip(&own.local) {
-            for (&shard, &degree) in shards.iter().zip(&hashed.degrees) {
-                vertices[shard as usize] += 1;
-                degrees[shard as usize] += u64::from(degree);
-            }
-        }
-        let (Sums(vertices), Sums(degrees)) = rounds.reduce((Sums(vertices), Sums(degrees))).await?;
-        Ok(Self { vertices, degrees })
-    }
-
-    /// Half of the weight is for vertices and half for edges, as in a search.
-    fn shares(&self) -> Vec<u32> {
-        let [vertices, degrees] =
-            [&self.vertices, &self.degrees].map(|counts| counts.iter().sum::<u64>().max(1) as f64);
-        let share = |(&own_vertices, &own_degrees): (&u64, &u64)| {
-            (WHOLE / 2.0 * (own_vertices as f64 / vertices + own_degrees as f64 / degrees)) as u32
-        };
-        self.vertices.iter().zip(&self.degrees).map(share).collect()
-    }
-
-    /// The record of a placement that was searched for, and leaves this share of the edges `inside` one shard.
-    pub fn searched(&self, inside: f64) -> Record {
-        Record { linked: self.linked(), age: 0, inside: (WHOLE * inside) as u32, weights: self.shares() }
-    }
-
-    /// The record of a placement that was kept. It is still judged by the last search, so decay adds up.
-    pub fn kept(&self, earlier: &Record) -> Record {
-        Record { linked: self.linked(), age: earlier.age + 1, ..earlier.clone() }
-    }
-
-    fn linked(&self) -> Vec<u32> {
-        self.vertices.iter().map(|&count| count as u32).collect()
-    }
-}
 
 /// Finds where the vertices in `tables` were in the `earlier` snapshot. All nodes succeed, or none.
 pub async fn recall(

@@ -10,6 +10,7 @@
 pub mod backup;
 pub mod kept;
 pub mod migrate;
+pub mod record;
 mod vote;
 
 use phantom_runtime::Workers;

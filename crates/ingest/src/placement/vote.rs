@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
 
-use super::kept::{OldPlace, Record};
+use super::record::{OldPlace, Record};
 use super::{HashedGraph, Placement};
 use crate::edges::Ends;
 use crate::ends::SectionValues;
@@ -151,7 +151,10 @@ pub async fn place(
             let kept = if role % 2 == 1 { &boxes[candidate][..] } else { &[] };
             let cast = kept.iter().filter(|&&ballot| ballot != NO_BALLOT);
             let cast = Vec::from_iter(cast.map(|&ballot| format.shuffled(ballot, candidate)));
-            match winner(loader, format, &cast, old) {
+            let best = winner(loader, format, &cast, old);
+            let may_go_by =
+                |&ballot: &u32| old.is_none() || record.crowded.binary_search(&format.shard(ballot)).is_err();
+            match best.filter(may_go_by) {
                 Some(ballot) => {
                     let shard = format.shard(ballot);
                     let index = (u64::from(format.stretch(ballot))
