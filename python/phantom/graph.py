@@ -28,8 +28,8 @@ class Graph:
 
     Each algorithm queues a job and returns at once. `where` is a SQL boolean over vertex columns: the job
     runs on the subgraph of the vertices for which it is true. `sources_where` picks the sources in the same
-    way. With `uses={"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so
-    on. `missing_sources="skip"` leaves out sources that are unknown or filtered out, and the report lists them.
+    way. With `uses={"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so on.
+    `missing_sources="skip"` leaves out sources that are unknown or filtered out, and the report lists them.
     """
 
     name: str
@@ -40,9 +40,13 @@ class Graph:
     repeated_edges: int
     self_loops: int
     columns: Mapping[str, str]
-    """Each vertex property's kind, by name."""
+    """The kind of each vertex property that the token may read, by name."""
     edge_columns: Mapping[str, str]
     """The same for the edge columns that are kept."""
+    loaded_at: int | None
+    """When its load ended, in milliseconds since 1970."""
+    source: Mapping[str, Any] | None = field(repr=False, compare=False)
+    """The paths and flags that made it. Only its loader and the operator are told."""
     _command: Command = field(repr=False, compare=False)
     _load_seconds: float = field(repr=False, compare=False)
     """It tells this snapshot from a later one of the same name."""
@@ -50,14 +54,14 @@ class Graph:
 
     @classmethod
     def _from_json(cls, command: Command, graph: Mapping[str, Any]) -> Graph:
-        counts = ("vertices", "edges", "rows", "repeated_edges", "self_loops")
+        plain = ("vertices", "edges", "rows", "repeated_edges", "self_loops", "loaded_at", "source")
         return cls(
             graph["name"],
             columns={column["name"]: column["kind"] for column in graph["columns"]},
             edge_columns={column["name"]: column["kind"] for column in graph["edge_columns"]},
             _command=command,
             _load_seconds=graph["load_seconds"],
-            **{name: graph[name] for name in counts},
+            **{name: graph[name] for name in plain},
         )
 
     def edges_among(
@@ -229,7 +233,7 @@ class Graph:
         where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
-        """`id` and one column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
+        """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
         return self._run(
             "aggregate", values=dict(values), direction=direction, over=over, where=where, uses=uses
         )
@@ -269,8 +273,8 @@ class Graph:
 
     def _raise_if_replaced(self) -> None:
         for graph in self._command("graphs"):
-            now = Graph._from_json(self._command, graph)
-            if now.name == self.name and (now != self or now._load_seconds != self._load_seconds):
+            is_same = (graph["loaded_at"], graph["load_seconds"]) == (self.loaded_at, self._load_seconds)
+            if graph["name"] == self.name and not is_same:
                 raise NotFound(f"this snapshot was removed; `cluster.graph({self.name!r})` gives the new one")
 
     def _run(self, algorithm: str, **fields: Any) -> Job:

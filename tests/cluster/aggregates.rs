@@ -22,6 +22,12 @@ fn aggregates_use_results_and_are_used_with_ids_of_either_type() -> Result<()> {
             "named": "count(other.region)",
         }}),
         json!({"algorithm": "cc", "uses": {"a": "around"}, "where": "coalesce(a.inside, 0) * a.named >= 2"}),
+        json!({"algorithm": "aggregate", "direction": "both", "where": "abs(age) > 5", "values": {
+            "older": "max(other.age - self.age)",
+            "near": "sum(other.region = self.region AND other.id <> self.id)",
+        }}),
+        json!({"algorithm": "summary", "by": "region", "values": {"risk": "sum(risk * age)"}}),
+        json!({"algorithm": "summary", "by": "age", "one_row": true, "values": {"known": "count(risk)"}}),
         // The text of these two is the same.
         json!({"algorithm": "summary", "uses": parts, "by": "c.id", "values": {"n": "count(*)"}}),
         json!({"algorithm": "summary", "uses": {"c": "around"}, "by": "c.id", "values": {"n": "count(*)"}}),
@@ -107,4 +113,14 @@ fn the_report_lists_each_skipped_source_once() -> Result<()> {
     let report: Json = fixture.command(&format!("report {}", fixture.job("near")?.id)).json()?;
     ensure!(report["skipped_sources"] == json!([8, 77, "2"]), "{report}");
     Ok(())
+}
+
+#[test]
+fn rows_are_not_miscounted_on_a_snapshot_that_keeps_several_for_a_pair() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let edges = fixture.write("edges.csv", "src,dst,amount\n1,2,5\n1,2,7\n")?;
+    fixture.command("load g --edge-columns amount").path("--edges", edges).succeed()?;
+    let over = |over: &str| json!({"algorithm": "aggregate", "over": over, "values": {"n": "count(*)"}});
+    fixture.submit("g", &[over("rows")])?.fail(&["cannot count the rows"])?;
+    fixture.check("g", &Sample::new([], [(1, 2)]).reference(), &[over("neighbours")], "")
 }

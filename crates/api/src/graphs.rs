@@ -28,6 +28,7 @@ pub struct LoadRequest {
 /// Where a snapshot comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "a request has one, and none is kept in a list")]
 pub enum Source {
     /// Tables that every node can read.
     Files(Files),
@@ -143,6 +144,7 @@ pub struct Generated {
 /// How far a load has come.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "there is one for each request")]
 pub enum Load {
     /// Repeat the request to wait longer.
     Loading {
@@ -218,6 +220,14 @@ pub struct Graph {
     pub reused: Reused,
     /// How long it took to load.
     pub load_seconds: f64,
+    /// When its load ended, in milliseconds since 1970. Earlier releases did not record it.
+    #[serde(default)]
+    pub loaded_at: Option<u64>,
+    /// The paths and flags that made it, as the `source` of its load. Only its loader and the operator are shown it. In one
+    /// of over 64 KiB, long lists and texts are cut short with `…`.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub source: Option<serde_json::Value>,
     /// Whether both copies of some shard are gone, so that it must be loaded again.
     pub lost: bool,
 }
@@ -257,6 +267,9 @@ pub struct EstimateRequest {
     /// Jobs, as in a batch file; by default bfs, cc, kcore, pagerank and betweenness. The largest is estimated.
     #[schema(value_type = Vec<Object>)]
     pub jobs: Vec<serde_json::Value>,
+    /// Who asks, unless it is the operator. The server sets it.
+    #[serde(skip)]
+    pub user: Option<String>,
 }
 
 /// One node's predicted memory, in bytes.

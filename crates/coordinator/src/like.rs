@@ -4,9 +4,9 @@
 use phantom_ingest::Earlier;
 use phantom_protocol::{RunId, ShardSize};
 
-use crate::placement;
 use crate::view::View;
 use crate::work::Load;
+use crate::{placement, rights};
 
 /// The most that a stored key takes.
 const KEY_BYTES: u64 = 10;
@@ -17,9 +17,9 @@ const MOST_IMBALANCE: f64 = 1.1;
 /// The snapshot whose placement a load may keep, if it names one, or else why it cannot.
 pub fn earlier(view: View, load: &Load) -> Option<Result<(RunId, Earlier), &'static str>> {
     load.like.as_deref().map(|name| {
-        let snapshot = view.tables.snapshots.named(name).ok();
-        let snapshot = snapshot.filter(|snapshot| snapshot.may_be_removed_by(load.user.as_deref()));
-        let snapshot = snapshot.ok_or("there is no such snapshot, or you may not use all of it")?;
+        let named =
+            rights::named(view, load.user.as_deref(), name).ok().filter(|(_, rights)| rights.is_all());
+        let (snapshot, _) = named.ok_or("there is no such snapshot, or you may not use all of it")?;
         if view.replication.is_missing(snapshot.id().ids()) {
             return Err("some of it is lost, or on nodes that are down");
         }

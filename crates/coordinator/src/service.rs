@@ -8,21 +8,23 @@ use std::time::Duration;
 
 use phantom_api::{
     Batch, BatchId, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate, EstimateRequest,
-    Export, ExportRequest, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus,
-    Manifest, Moment, Quota, QuotaChange, Result, Rows, RowsRequest, Service, Source, Status, Submission,
-    Target, Token, async_trait,
+    Export, ExportRequest, Grant, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus,
+    Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows, RowsRequest, Service, Source, Status,
+    Submission, Target, Token, async_trait,
 };
 use phantom_protocol::PickRows;
 use phantom_runtime::mounts::Turn;
 use phantom_store::Outage;
 use serde::Serialize;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Access, Cluster};
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
 
+/// How long one try of a revocation waits for the nodes to write it down, if the store is embedded.
+const WITNESSING: Duration = Duration::from_secs(10);
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
@@ -123,13 +125,24 @@ impl Coordinator {
                 Ok(planned) => planned.map_err(invalid)?,
                 Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
             };
-            leadership.act(|cluster| cluster.begin_load(&request, planned, mirroring.unwrap_or_default()))?;
+            let take =
+                |cluster: &mut Cluster| cluster.take_load(&request, planned, mirroring.unwrap_or_default());
+            if let Some(graph) = leadership.ask(take).await? {
+                return Ok(Load::Done { graph });
+            }
         }
         let is_loading =
             |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
         leadership.wait(patience, |view| !is_loading(view)).await;
-        let removed = || snapshots::removed_again(&request.load.name);
-        leadership.query(|view, _| snapshots::load_status(view, &request)?.ok_or_else(removed)).await
+        let status = |view: View, _: &_| match snapshots::load_status(view, &request)? {
+            Some(status) => Ok(status),
+            // It has followed another's load and has no receipt. Its next try is a repeat of the snapshot.
+            None if view.tables.snapshots.named(&request.load.name).is_ok() => {
+                Ok(Load::Loading { progress: 1.0, waiting: None })
+            }
+            None => Err(snapshots::removed_again(&request.load.name)),
+        };
+        leadership.query(status).await
     }
 
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
@@ -143,12 +156,10 @@ impl Coordinator {
     async fn read_tokens<T>(&self, read: impl FnOnce(&Tokens) -> T) -> Result<T> {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
-        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
-            leadership.status().await?;
-        }
-        if leadership.peek(|view| view.tables.root.may_lack_revocation()) {
-            let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
-            return Err(ErrorKind::Unavailable.because(reason));
+        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss())
+            && leadership.check(Access::Read).is_err()
+        {
+            leadership.ask(|_| Ok(())).await?;
         }
         leadership.check_history()?;
         // Anyone can cause this call, so it must not cost a write.
@@ -160,7 +171,11 @@ impl Coordinator {
         let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());
         let answer = leadership.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await?;
-        leadership.await_witnesses(leadership.peek(|view| view.tables.root.latest_revocation())).await;
+        let revocation = leadership.peek(|view| view.tables.root.latest_revocation());
+        let reason =
+            "too few nodes have noted the last revocation of a token, which a restore could therefore undo";
+        let noted = tokio::time::timeout(WITNESSING, leadership.await_acknowledgement(revocation)).await;
+        noted.map_err(|_| ErrorKind::Unavailable.because(reason))??;
         Ok(answer)
     }
 }
@@ -177,6 +192,15 @@ impl Service for Coordinator {
 
     async fn drain(&self, node: &str) -> Result<()> {
         self.change_once(Subject::Administration, |cluster| cluster.drain(node)).await
+    }
+
+    async fn accept_loss(&self) -> Result<()> {
+        let leadership = self.leadership()?;
+        let ticket = self.ticket(Subject::Administration, &());
+        leadership
+            .answer(Access::Status, |cluster| cluster.once(ticket.as_ref(), Cluster::accept_loss))
+            .await?;
+        leadership.ask(|_| Ok(())).await
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {
@@ -232,8 +256,8 @@ impl Service for Coordinator {
         self.change_once(Subject::Removal, |cluster| cluster.cancel_load(name, user)).await
     }
 
-    async fn graphs(&self) -> Result<Vec<Graph>> {
-        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view))).await
+    async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>> {
+        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view, user))).await
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
@@ -241,8 +265,10 @@ impl Service for Coordinator {
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
-        let (nodes, graph) =
-            self.leadership()?.query(|view, _| snapshots::sizing_of(view, request.graph.as_deref())).await?;
+        let (nodes, graph) = self
+            .leadership()?
+            .query(|view, _| snapshots::sizing_of(view, request.graph.as_deref(), request.user.as_deref()))
+            .await?;
         let algorithms = self.algorithms;
         self.workers.blocking(move || sizing::estimate_on(request, graph, nodes, algorithms)).await
     }
@@ -254,7 +280,7 @@ impl Service for Coordinator {
         let used = admission::ids_used_by(&request);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
         let algorithms = self.algorithms;
-        let check = move || admission::check_batch(request, snapshot.as_deref(), &earlier, algorithms);
+        let check = move || admission::check_granted_batch(request, snapshot, &earlier, algorithms);
         let checked = match self.workers.blocking(check).await {
             Ok(checked) => checked,
             Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
@@ -293,18 +319,17 @@ impl Service for Coordinator {
         self.leadership()?.change(cancel).await
     }
 
-    async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus> {
+    async fn rerun(&self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<JobStatus> {
         let leadership = self.leadership()?;
-        if let Some((line, uses, snapshot)) =
-            leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at)).await?
+        if let Some(rerun) = leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at, user)).await?
         {
-            let checked_on = snapshot.id;
             let algorithms = self.algorithms;
-            let turn = if line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
+            let turn =
+                if rerun.line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
             // The thread keeps the turn, because it goes on even if the client hangs up.
-            let check = move || (admission::check_job(&line, &uses, &snapshot, algorithms), turn);
-            let (verdict, _turn) = self.workers.blocking(check).await;
-            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, checked_on, verdict)).await?;
+            let check = move || (rerun.verdict(algorithms), rerun, turn);
+            let (verdict, rerun, _turn) = self.workers.blocking(check).await;
+            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict)).await?;
         }
         self.job(id).await
     }
@@ -313,15 +338,15 @@ impl Service for Coordinator {
         self.change_once(Subject::Job(id), |cluster| cluster.remove_job(id)).await
     }
 
-    async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
+    async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
-        self.leadership()?.query(|view, _| results::manifest(view, id, &columns, with)).await
+        self.leadership()?.query(|view, _| results::manifest(view, id, &columns, with, user)).await
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
         let columns = self.columns_of(id).await?;
         let locate = |view: View, _: &_| {
-            let result = results::stored(view, id, &columns, &request.with)?;
+            let result = results::stored(view, id, &columns, &request.with, request.user.as_deref())?;
             let snapshot = result.snapshot.id;
             let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))
@@ -333,8 +358,10 @@ impl Service for Coordinator {
     }
 
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
-        let (snapshot, routes) = self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
-        let request = self.workers.blocking(move || edges::pick_of(request, snapshot, routes)).await?;
+        let (snapshot, routes, rights) =
+            self.leadership()?.query(|view, _| edges::locate(view, name, user)).await?;
+        let request =
+            self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
         let turn = request.query.snapshot.id.0;
         let (count, encoded) = rows::ask_at(&self.nodes, &request.query.routes, turn, &request).await?;
         self.workers.blocking(move || edges::describe(&request, count, &encoded)).await
@@ -401,6 +428,7 @@ impl Service for Coordinator {
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
+        self.leadership()?.ask(|_| Ok(())).await?;
         self.read_tokens(|tokens| tokens.iter().cloned().collect()).await
     }
 
@@ -423,5 +451,19 @@ impl Service for Coordinator {
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
         self.change_tokens(|cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
+    }
+
+    async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>> {
+        self.leadership()?.query(|view, _| Ok(users::grants(view, user))).await
+    }
+
+    async fn grant(&self, grant: Grant) -> Result<()> {
+        self.change_tokens(|cluster| cluster.grant(grant).map(|()| String::new())).await.map(drop)
+    }
+
+    async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {
+        self.change_tokens(|cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
+            .await
+            .map(drop)
     }
 }

@@ -9,6 +9,7 @@
 //! no algorithm. From `layout` and `ingest` it takes only the types that cross the wire.
 
 mod allowance;
+mod cut_blob;
 mod edges;
 mod export;
 mod health;
@@ -24,13 +25,16 @@ mod rows;
 mod snapshot;
 
 pub use allowance::{Allowance, Usage};
+pub use cut_blob::CutBlob;
 pub use edges::{EdgeQuery, PickEdges};
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};
-pub use order::{Awaited, Build, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum};
+pub use order::{
+    Awaited, Build, ForeignResult, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum,
+};
 pub use phantom_format::pass::{PassReport, Step};
 pub use reach::Reaches;
 pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, SilentMount, check_sampled_ids};

@@ -1,6 +1,7 @@
 //! What a coordinator tells a node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
@@ -55,6 +56,8 @@ pub enum Order {
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
     Stamp(RunId, Option<RunId>),
+    /// Remember that you have been sent every stamp that was drawn before your [clock](crate::Vitals::clock) read this.
+    Lease(Duration),
     /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk. The tail then
     /// has the write of this stamp, if there is one.
     Keep(Note, Option<RunId>),
@@ -147,7 +150,18 @@ pub struct Build {
     pub routes: Vec<Route>,
 }
 
-/// One node's part in a pass. Only its directory grows with the cluster.
+/// A result that a pass joins to its own snapshot, by the users' ids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForeignResult {
+    /// Its parts.
+    pub output: Object,
+    /// The snapshot that it is of. Only its ids need still be stored.
+    pub snapshot: Snapshot,
+    /// Where each of that snapshot's shards has its part and its ids.
+    pub routes: Directory,
+}
+
+/// One node's part in a pass. Only its directory and its foreign results grow with the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pass {
     /// The run that built the layout.
@@ -175,6 +189,8 @@ pub struct Pass {
     pub resume: Option<Object>,
     /// For filters that read other jobs' results on a snapshot with string ids.
     pub directory: Directory,
+    /// The results of other snapshots that its open lanes use, unless it resumes.
+    pub foreign: Arc<[ForeignResult]>,
     /// For each shard that the node owns, in order.
     pub routes: Vec<Route>,
 }

@@ -35,21 +35,22 @@ impl Input {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
         let marks = self.text.marks()?;
-        let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        let mut filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
         // A filter that asks whether a column is NULL says what becomes of the rows of a file that lacks it.
         let mut needed = filtered.clone();
         needed.retain(|name| !filter.as_ref().is_some_and(|filter| filter.asks_for_null(name)));
+        filtered.extend(self.edge_columns.iter().map(String::as_str));
         let mut warnings = Vec::new();
         let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
         let edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
         let survey_both = |has_no_headers| {
-            let Self { missing_header, ref text, .. } = *self;
-            let reading = |ids| Reading { ids, missing_header, text, marks, has_no_headers };
+            let Self { missing_header, ref text, undirected, .. } = *self;
+            let reading =
+                |ids| Reading { ids, missing_header, text, marks, has_no_headers, is_undirected: undirected };
             let mut room = MOST_COLUMN_BYTES;
-            let is_read =
-                |name: &str| filtered.contains(&name) || self.edge_columns.iter().any(|kept| kept == name);
-            let edges = survey_table(&edge_files, &reading(&ends), is_read, &needed, &mut room)?;
+            let is_filtered = |name: &str| filtered.contains(&name);
+            let edges = survey_table(&edge_files, &reading(&ends), is_filtered, &needed, &mut room)?;
             Ok::<_, Error>((edges, survey_table(&vertex_files, &reading(&id), |_| true, &[], &mut room)?))
         };
         let (mut edges, mut vertices) = survey_both(false)?;
@@ -122,23 +123,20 @@ impl Input {
                 edge_rows: EdgeRows::default(),
             }
         };
-        let edge_rows = total(&edges, |survey| survey.rows);
+        let rows = total(&edges, |survey| survey.rows);
         let checks = Checks {
-            keeps_an_edge: self.edge_filter.is_some() && edge_rows > 0 && !self.allow_empty,
+            keeps_an_edge: self.edge_filter.is_some() && rows > 0 && !self.allow_empty,
             shares_an_id: !vertices.is_empty() && !self.allow_unmatched,
         };
-        let rows = EdgeRows { columns: kept.len(), is_undirected: self.undirected };
+        let edge_rows = EdgeRows { columns: kept.len(), is_undirected: self.undirected };
         Ok(Plan {
             ids,
             fields: vertex_fields[1..].to_vec(),
-            edge_rows: edge_rows.saturating_mul(1 + u64::from(self.undirected)),
+            edge_rows: rows.saturating_mul(1 + u64::from(self.undirected)),
             checks,
             vertex_rows: total(&vertices, |survey| survey.rows),
             property_bytes: total(&vertices, |survey| survey.bytes),
-            edges: splits(
-                edges,
-                Table { edge_rows: rows, ..table(edge_fields, 2, self.edge_filter.clone()) },
-            ),
+            edges: splits(edges, Table { edge_rows, ..table(edge_fields, 2, self.edge_filter.clone()) }),
             edge_fields: kept,
             vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
