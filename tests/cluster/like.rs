@@ -17,14 +17,12 @@ fn a_night_that_keeps_a_placement_has_right_answers_and_needs_nothing_of_the_old
                 .path("--vertices", folder.join("vertices"))
         };
         let load = |night: u32, like: &str| {
-            let generate = format!(
-                "generate --model payments --edges 400000 --vertex-count 66000 --night {night} {ids}"
-            );
+            let generate = format!("generate --model payments --edges 1400000 --night {night} {ids}");
             fixture.command(&generate).path("--out", &folder).succeed()?;
             tables(&format!("load night-{night} --like {like}")).json::<Json>()
         };
         let first = load(0, "never")?;
-        assert_eq!(first["reused"]["placement"], false);
+        assert!(first["by_community"] == true && first["reused"]["placement"] == false);
         assert!(first["warnings"][0].as_str().is_some_and(|warning| warning.contains("never")), "{first}");
 
         // The old ids are fetched from their other holder, and the shards stay as they were.

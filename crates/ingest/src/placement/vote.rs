@@ -189,7 +189,7 @@ fn keep_least(kept: &mut [u32; BALLOTS], ballot: u32) {
     }
 }
 
-/// The ballot to go by: the quietest from the best shard of the best node. There is none if the `old` place is as good.
+/// The ballot to go by: the middle one from the best shard of the best node. There is none if the `old` place is as good.
 fn winner(loader: &Loader, format: Ballots, cast: &[u32], old: OldPlace) -> Option<u32> {
     let support = |shard: u32| {
         let node = loader.shards.rank_of(shard as usize);
@@ -204,5 +204,11 @@ fn winner(loader: &Loader, format: Ballots, cast: &[u32], old: OldPlace) -> Opti
     };
     // Of several that are equal, this takes the last.
     let best = cast.iter().rev().copied().max_by_key(|&ballot| support(format.shard(ballot)))?;
-    old.is_none_or(|(shard, _)| support(format.shard(best)) > support(shard)).then_some(best)
+    if old.is_some_and(|(shard, _)| support(shard) >= support(format.shard(best))) {
+        return None;
+    }
+    let mut agreeing =
+        Vec::from_iter(cast.iter().copied().filter(|&ballot| format.shard(ballot) == format.shard(best)));
+    agreeing.sort_unstable_by_key(|&ballot| format.stretch(ballot));
+    Some(agreeing[agreeing.len() / 2])
 }
