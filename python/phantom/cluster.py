@@ -159,6 +159,13 @@ class Cluster:
         """
         return dict(self._command("status"))
 
+    def give_up(self, *names: str, yes: bool = False) -> dict[str, Any]:
+        """Says what is lost without these nodes, machines or racks, by default all that are down.
+
+        With `yes` the cluster forgets them, and the jobs that wait for them fail. Only the operator may.
+        """
+        return dict(self._command("give-up", *names, yes=yes))
+
     def grant(self, pattern: str, user: str, *, except_: str | Iterable[str] = ()) -> dict[str, Any]:
         """Lets `user` run jobs on the snapshots whose names match a glob, now or later.
 
@@ -272,6 +279,7 @@ def local(
     *,
     dir: StrPath | None = None,
     machines: int | None = None,
+    racks: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
 ) -> LocalCluster:
@@ -281,7 +289,9 @@ def local(
     """
     folder = Path(dir or tempfile.mkdtemp(prefix="phantom-")).absolute()
     try:
-        Command()("up", dir=folder, nodes=nodes, machines=machines, threads=threads, memory=memory)
+        Command()(
+            "up", dir=folder, nodes=nodes, machines=machines, racks=racks, threads=threads, memory=memory
+        )
     except BaseException:
         if dir is None:
             _stop_local(folder, True, os.getpid())

@@ -15,6 +15,7 @@ mod memory_kills;
 mod mounts;
 pub mod node;
 pub mod pid_file;
+mod termination;
 
 use std::fs::File;
 use std::net::IpAddr;
@@ -101,6 +102,7 @@ struct Endpoints {
 impl CommonFlags {
     /// Takes the folder for as long as the returned file is open. The process keeps data in the subfolder `store`, if any.
     async fn claim(&self, store: Option<&str>) -> Result<File> {
+        termination::install();
         self.logging.start()?;
         if let Some(store) = store {
             late_mount::await_mounts(&self.dir.join(store)).await?;
@@ -163,6 +165,12 @@ impl CommonFlags {
     fn advertised_host(&self) -> String {
         let bound = (!self.bind.is_unspecified()).then(|| self.bind.to_string());
         self.advertise.clone().or(bound).unwrap_or_else(host::name)
+    }
+
+    /// Several hosts may be given one `--machine` and the same `--dir`, and then have the same name by default.
+    fn spare_name(&self, process: &Process) -> Option<String> {
+        let place = phantom_runtime::checksum(format!("{} {}", host::name(), process.dir).as_bytes());
+        (self.name.is_none() && self.machine.is_some()).then(|| format!("{}-{:08x}", process.id, place))
     }
 
     fn identify(&self, command: Vec<String>, url: String) -> Result<Process> {

@@ -25,6 +25,7 @@ mod lifted;
 mod like;
 mod memory;
 mod privacy;
+mod racks;
 mod repeated_loads;
 mod repeats;
 mod rows;

@@ -53,6 +53,12 @@ pub trait Service: Send + Sync {
     /// Starts moving every copy off a node, which then leaves the cluster.
     async fn drain(&self, node: &str) -> Result<()>;
 
+    /// What [`Self::give_up`] would lose now.
+    async fn losses(&self, names: &[String]) -> Result<Losses>;
+
+    /// Forgets the nodes that an [`Absentees`] with these names means, so that no job waits for them.
+    async fn give_up(&self, names: &[String]) -> Result<()>;
+
     /// Has a leader that [waits](Status::waiting) for machines go on with those that are up, although the others may know of writes
     /// that the catalogue lacks.
     async fn accept_loss(&self) -> Result<()>;

@@ -364,7 +364,10 @@ impl Cluster {
 
     /// Only a snapshot that is lost may still have jobs.
     pub(super) fn remove_snapshot(&mut self, id: RunId) {
-        self.fail_build(id, &self.view().describe_loss(id));
+        self.fail_build(
+            id,
+            "both copies of a shard of its snapshot were lost or down, and the snapshot has been removed",
+        );
         self.runs.forget_snapshot(id, self.members.roster(), &mut self.cx);
         for object in id.all_series().into_iter().filter(|&object| object != id.ids()) {
             self.replication.discard(object, self.members.roster(), &mut self.cx);

@@ -1,6 +1,7 @@
 //! Policy for passes on one layout: whether an interrupted one resumes as it is, and which jobs form a new one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
@@ -13,6 +14,7 @@ use super::narrowing::{self, Narrower};
 use super::portions::Share;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
+use crate::effort::MANY_SWEEPS;
 use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::work::Pass;
@@ -20,15 +22,13 @@ use crate::work::Pass;
 /// To start beside others, a pass runs with this many times fewer lanes at most.
 const NARROWING: usize = 2;
 
-/// A job of more sweeps than this is very long.
-const MANY_SWEEPS: f64 = 1000.0;
-
-/// Which free slots a new pass may take.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Priority {
-    Normal,
-    /// It has a claim, or later work has been let past it, so it starts as soon as it fits.
-    Overdue,
+/// How pressing a new pass is.
+#[derive(Clone, Copy)]
+pub struct Urgency {
+    /// Then it takes any free slot.
+    pub is_overdue: bool,
+    /// Whether running work may keep its memory for long. Then the pass makes do with what is free.
+    pub is_beside_long_work: bool,
 }
 
 /// Whether a pass could go on as it is on this layout, if nothing else ran there.
@@ -131,7 +131,7 @@ pub fn form(
     measured: &Measurements,
     first: &Queued,
     layout: &Layout,
-    priority: Priority,
+    urgency: Urgency,
     share: Share,
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
@@ -142,8 +142,8 @@ pub fn form(
         wait_for_memory(view, layout, admitted)?;
         return Ok(Decision::StartPass(Lanes::fill(first, &[], &room, 1).into_pass(), admitted));
     }
-    // A job that is alone in the queue, or overdue, may be just as urgent as an express.
-    let is_one_of_many = priority == Priority::Normal && queue.len_on(first.snapshot) > 1;
+    // A job that is alone in the queue, or would wait long, may be just as urgent as an express.
+    let is_one_of_many = !urgency.is_beside_long_work && queue.len_on(first.snapshot) > 1;
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
     let room = room.reduced_to(room.bytes - kept);
     let free = free_memory(view, layout).saturating_sub(kept);
@@ -188,21 +188,12 @@ pub fn form(
             && copies == alone.copies
             && NARROWING * narrow.breadth() >= lanes.breadth())
         {
-            wait_for(alone)?;
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
-            if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
-                return Err(Obstacle::Imminent.into());
-            }
-            // Within a batch a thin pass may only fill idle time, or the next pass would find no room either.
-            let is_filler = may_narrow && share.is_within_backlog(first, &narrow, measured);
-            if !is_filler && slots::serves(view, layout, first.batch) {
-                wait_for(lanes.grant())?;
-            }
+            wait_for(if urgency.is_beside_long_work { alone } else { lanes.grant() })?;
         }
         lanes = narrow;
     }
-    if priority != Priority::Overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
-    {
+    if !urgency.is_overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes) {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
     let pieces =
@@ -245,12 +236,25 @@ fn can_overlap(view: View, layout: &Layout, lanes: &Lanes) -> bool {
         && !view.members.roster().share_a_host(layout.group.nodes())
 }
 
-/// A pass for this job alone, if it can start at once beside whatever is running.
-pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decision> {
+/// A pass for an express and one of each other user who waits, if it can start at once beside whatever is running.
+pub fn form_express(view: View, queue: &Queue, job: &Queued, layout: &Layout) -> Option<Decision> {
     wait_for_running_passes(view, layout, [job.id].into_iter(), true).ok()?;
-    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 1);
-    let grant = Grant { is_express: true, ..lanes.grant() };
-    (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
+    let room = Room::beside(view, layout);
+    let free = free_memory(view, layout);
+    let alone = room.grant(&[&job.job]);
+    let mut users = BTreeSet::from([&job.job.user]);
+    let others = queue.expresses().filter(|other| {
+        may_join(view, job, other)
+            && slots::has_express_slot(view, &other.job.user)
+            && users.insert(&other.job.user)
+            && can_share(view, job, other)
+    });
+    (alone.bytes <= free).then(|| {
+        let others = Vec::from_iter(others.take(alone.width));
+        let lanes = Lanes::fill(job, &others, &room.reduced_to(free), alone.width);
+        let grant = Grant { is_express: true, ..lanes.grant() };
+        Decision::StartPass(lanes.into_pass(), grant)
+    })
 }
 
 /// Whether a pass that is too large for the ring comes near enough to fitting for the shunned nodes to be worth a try.
@@ -271,17 +275,7 @@ fn enlarge(layout: &Layout) -> Decision {
 /// very same edges. Then the longest go first, so that the lanes of a pass end together and the short ones are left to
 /// fill other passes. Among equals everyone's first job comes before anyone's second.
 fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: &Queued) -> Vec<&'a Queued> {
-    let crashes = view.members.crashes();
-    if !first.options.sharing || crashes.is_isolated(first.id) {
-        return Vec::new();
-    }
-    let may_join = |other: &&Queued| {
-        other.piece() != first.piece()
-            && other.snapshot == first.snapshot
-            && other.options == first.options
-            && other.job.algorithm == first.job.algorithm
-            && !crashes.is_isolated(other.id)
-    };
+    let may_join = |other: &&Queued| may_join(view, first, other);
     let users = queue.in_turn(&slots::busy_users(view)).into_iter();
     let mut ranked: Vec<_> = users.flat_map(|(_, jobs)| jobs.front().filter(may_join).enumerate()).collect();
     ranked.sort_by_cached_key(|&(position, other)| {
@@ -289,10 +283,23 @@ fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: 
         // The bits of numbers that are not negative sort as the numbers do.
         (has_other_filter, Reverse(measured.sweeps(other.demand).to_bits()), position)
     });
-    let can_join = |other: &&Queued| {
-        other.question == first.question || view.algorithms.can_share(&[&first.job], &other.job)
-    };
-    ranked.into_iter().map(|(_, queued)| queued).filter(can_join).collect()
+    ranked.into_iter().map(|(_, queued)| queued).filter(|other| can_share(view, first, other)).collect()
+}
+
+/// Whether nothing but their algorithm can keep two queued jobs from sharing a pass.
+fn may_join(view: View, first: &Queued, other: &Queued) -> bool {
+    let crashes = view.members.crashes();
+    first.options.sharing
+        && other.piece() != first.piece()
+        && other.snapshot == first.snapshot
+        && other.options == first.options
+        && other.job.algorithm == first.job.algorithm
+        && !crashes.is_isolated(first.id)
+        && !crashes.is_isolated(other.id)
+}
+
+fn can_share(view: View, first: &Queued, other: &Queued) -> bool {
+    other.question == first.question || view.algorithms.can_share(&[&first.job], &other.job)
 }
 
 /// Whether a pass's jobs must run apart, to show which is at fault. A pass that has a checkpoint first runs alone as it

@@ -30,12 +30,16 @@ mod holdups;
 mod identity;
 mod late_tries;
 mod leeway;
+mod losses;
 mod moves;
 mod narrowing;
+mod nights;
 mod outages;
 mod pieces;
+mod precautions;
 mod pretended;
 mod quotas;
+mod racks;
 mod repair;
 mod repeated_loads;
 mod runs;
@@ -81,6 +85,9 @@ use crate::source::Request;
 /// For each shard of each object, a bit for each piece.
 type Disk = BTreeMap<(Object, u32), u32>;
 
+/// Of four machines, the first two here share half of the shards, and the others the rest.
+const PARTNERS_FIRST: [usize; 4] = [0, 2, 1, 3];
+
 /// What every pretended node says that it fetched to build a layout.
 const FETCHED_BYTES: u64 = 1000;
 
@@ -104,6 +111,7 @@ fn config() -> Config {
             .with_shared::<tally::Tally<64, 8>>("turns"),
         copies: 2,
         failure_timeout,
+        longest_absence: crate::LONGEST_ABSENCE,
         abandoned_term: 0,
         is_restless: false,
         seed: 1,
@@ -162,10 +170,14 @@ struct Rig {
     loads: BTreeMap<RunId, BTreeMap<usize, Load>>,
     /// How many cores each node has.
     cores: Vec<usize>,
+    /// The rack that each node names when it next starts.
+    racks: Vec<usize>,
+    /// The nodes that say then that they are on spot machines.
+    spots: Range<usize>,
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
     /// The nodes whose disks hang.
-    hung: Range<usize>,
+    hung: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
     passes: BTreeMap<RunId, BTreeMap<usize, Pass>>,
     /// The sums that nodes are working on, with each member's order.
@@ -213,8 +225,10 @@ impl Rig {
             link_speed: None,
             loads: BTreeMap::new(),
             cores: vec![8; nodes],
+            racks: Vec::new(),
+            spots: 0..0,
             silent: 0..0,
-            hung: 0..0,
+            hung: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),

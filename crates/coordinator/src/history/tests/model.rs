@@ -312,6 +312,7 @@ impl World {
         }
         cx.advance(self.now);
         let hello = NodeHello {
+            spare_name: None,
             process: node.process.clone(),
             address: "node:1".into(),
             memory: None,
