@@ -40,7 +40,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A load never guesses](no-guesses.md)
 - [Reading text many rows at a time](reading-text.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
-- [Edge columns, and one change of the stored format](stored-rows.md)
+- [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), and [string ids](string-ids.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)

@@ -78,3 +78,15 @@ and sorting the ends twice.
 | this, without edge columns | 16.0, 13.8 | 638 MB | 158 MB |
 | with `amount` and `ts` | 25.1, 23.7 | 1,140 MB | 300 MB, which is 4.75 bytes more a row |
 | the same with `--memory 256MiB` | 23.9 | 1,140 MB | the same, at a peak of 120 MiB |
+
+Columns cost about 300 ns a row, and the profile is flat: allocation 6%, copies 4%, Pcodec 6%. They travel as plain columns, 16 bytes
+a row, and are cut into small Arrow arrays at each of three sorts.
+
+## What is left
+
+- **Shared blobs and lazily decoded properties are designed above, and not built.** Neither is skipping unchanged files, so
+  `reused.input_bytes` is always 0, and a lost node still makes every row travel again. `generate` has no wide table yet.
+  `Replication::add_snapshot`, `remove_snapshot` and `RunId::all_series` assume that a snapshot's objects are of its own run. They are the places to change.
+- A pass's routes list the holders of `Rows` too, so a job can use `EdgeRows` as it is.
+- Scaling amounts and times to integers at the reader would cut their 16 bytes on the wire and in scratch to about 6.
+- [The kept placement](kept-placement.md) and [string ids](string-ids.md) each end with their own gaps.
