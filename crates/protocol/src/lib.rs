@@ -18,7 +18,6 @@ mod lanes;
 mod liveness;
 pub mod memory;
 mod order;
-mod reach;
 mod report;
 mod route;
 mod rows;
@@ -36,7 +35,6 @@ pub use order::{
     Awaited, Build, ForeignResult, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum,
 };
 pub use phantom_format::pass::{PassReport, Step};
-pub use reach::Reaches;
 pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, SilentMount, check_sampled_ids};
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
