@@ -90,3 +90,5 @@ a row, and are cut into small Arrow arrays at each of three sorts.
 - A pass's routes list the holders of `Rows` too, so a job can use `EdgeRows` as it is.
 - Scaling amounts and times to integers at the reader would cut their 16 bytes on the wire and in scratch to about 6.
 - [The kept placement](kept-placement.md) and [string ids](string-ids.md) each end with their own gaps.
+- Each page of `edges` counts all rows again, so millions of rows take minutes. At first each shard also had only its own share of a page's
+  bytes. With UUIDs every page was then cut short within its first shard, and the last rows of a shard took twenty pages.

@@ -177,15 +177,13 @@ impl Suspensions {
 
 /// Whether an attempt has had its turn, and can keep its work.
 pub fn may_yield(view: View, attempt: &Attempt) -> bool {
-    view.cx.now() >= attempt.started_at + TURN && can_keep(view, attempt)
+    view.cx.now() >= attempt.started_at + TURN && can_keep(attempt)
 }
 
-/// A load keeps only the edges that it has read, and only with integer ids. Any other is left to end, which it does.
-pub fn can_keep(view: View, attempt: &Attempt) -> bool {
+/// A load keeps only the edges that it has read. One that has read them all is left to end, which it does.
+pub fn can_keep(attempt: &Attempt) -> bool {
     match (&attempt.work, &attempt.progress) {
-        (Work::Load(key), Progress::Load(load)) => {
-            load.fraction < EDGES_READ && view.loads.get(key).is_some_and(|it| !it.source.has_text_ids())
-        }
+        (Work::Load(_), Progress::Load(load)) => load.fraction < EDGES_READ,
         _ => true,
     }
 }

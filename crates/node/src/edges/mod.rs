@@ -28,6 +28,9 @@ use crate::rows::locate;
 /// A page has as many rows as fit if a value takes this much. It has fewer if they take more.
 const BYTES_A_VALUE: usize = 16;
 
+/// A page ends at the first shard that is cut short, so each may send so many times its share of the bytes.
+const MOST_SHARES: u64 = 4;
+
 /// Asks which of these vertices are in some shards, and at which indices.
 #[derive(Serialize, Deserialize)]
 struct LocateIds {
@@ -131,7 +134,7 @@ async fn gather(node: Arc<Context>, request: PickEdges, _: Vec<Bytes>) -> Result
     Ok((rows, columns.iter().map(|column| Bytes::from(column.encode())).collect()))
 }
 
-/// Each shard's part of the `wanted` rows, given how many rows each has. The parts share an answer's bytes.
+/// Each shard's part of the `wanted` rows, given how many rows each has. The first may fill an answer by itself.
 fn divide(wanted: Range<u64>, counts: impl Iterator<Item = (u32, u64)>) -> BTreeMap<u32, Page> {
     let mut first = 0;
     let mut pages = BTreeMap::new();
@@ -139,7 +142,8 @@ fn divide(wanted: Range<u64>, counts: impl Iterator<Item = (u32, u64)>) -> BTree
         let own = |row: u64| row.clamp(first, first + count) - first;
         let rows = own(wanted.start)..own(wanted.end);
         if !rows.is_empty() {
-            let bytes = MAX_ROWS_BYTES as u64 * (rows.end - rows.start) / (wanted.end - wanted.start);
+            let share = MAX_ROWS_BYTES as u64 * (rows.end - rows.start) / (wanted.end - wanted.start);
+            let bytes = if pages.is_empty() { MAX_ROWS_BYTES as u64 } else { MOST_SHARES * share };
             pages.insert(shard, Page { rows, bytes: bytes as usize });
         }
         first += count;
@@ -171,4 +175,17 @@ async fn scan(
     let routes = pages.keys().map(|&shard| query.routes[shard as usize].clone()).collect();
     let answers = BTreeMap::from_iter(ask_holders(routes, Some(HEAD_START), ask).await?);
     if answers.len() == pages.len() { Ok(answers) } else { Err(malformed()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_few_rows_of_a_shard_do_not_make_a_page_by_themselves() {
+        let pages = divide(990..51_000, [(2, 1000), (5, 0), (7, 100_000)].into_iter());
+        let parts = Vec::from_iter(pages.iter().map(|(&shard, page)| (shard, page.rows.clone())));
+        assert_eq!(parts, [(2, 990..1000), (7, 0..50_000)]);
+        assert!(pages.values().all(|page| page.bytes >= MAX_ROWS_BYTES));
+    }
 }
