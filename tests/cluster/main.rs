@@ -22,6 +22,7 @@ mod hung_destination;
 mod input;
 mod large_values;
 mod lifted;
+mod like;
 mod memory;
 mod privacy;
 mod racks;

@@ -33,6 +33,7 @@ mod history;
 mod ids;
 mod job_line;
 mod leader;
+mod like;
 mod membership;
 mod origin;
 mod placement;

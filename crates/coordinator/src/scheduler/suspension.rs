@@ -193,12 +193,10 @@ pub fn may_yield(view: View, attempt: &Attempt) -> bool {
     view.cx.now() >= attempt.started_at + TURN && can_keep(view, attempt)
 }
 
-/// A load keeps only the edges that it has read, and only with integer ids. Any other is left to end, which it does.
+/// A load keeps only the edges that it has read. One that has read them all is left to end, which it does.
 pub fn can_keep(view: View, attempt: &Attempt) -> bool {
     match (&attempt.work, &attempt.progress) {
-        (Work::Load(key), Progress::Load(load)) => {
-            load.fraction < EDGES_READ && view.loads.get(key).is_some_and(|it| !it.source.has_text_ids())
-        }
+        (Work::Load(_), Progress::Load(load)) => load.fraction < EDGES_READ,
         // Nothing that is stored on a preview counts until its load has ended.
         (Work::Pass(id), _) => view.loads.previewed_as(view.passes[*id].record.snapshot).is_none(),
         _ => true,
