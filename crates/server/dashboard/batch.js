@@ -11,18 +11,22 @@ const MOST_TRACKS = 8;
 /** The tail is the end of a batch in which the cluster stays under this share of its busiest. */
 const TAIL = 1 / 3;
 
-const percent = (share) => `${(100 * share).toFixed(2)}%`;
+const extent = (share) => `${(100 * share).toFixed(2)}%`;
 const toneOf = (span) => (TONES.includes(span.work) ? span.work : "other");
 
-/** The batch to show until a job is chosen: the one with the most jobs, and of those the latest. */
-export function largestBatch(jobs) {
-  const batches = [...Map.groupBy(jobs, (job) => job.batch)];
+/** The batch to show until a job is chosen: the one with the most jobs running, or else the most jobs, and of those the latest. */
+export function currentBatch(jobs) {
+  const running = jobs.filter((job) => job.state === "running");
+  const batches = [...Map.groupBy(running.length > 0 ? running : jobs, (job) => job.batch)];
   return batches.sort(([, a], [, b]) => a.length - b.length).at(-1)?.[0];
 }
 
-export function timeline(report) {
+export function timeline({ report, error }) {
   const title = h("h2", {}, report ? `Batch ${report.id}` : "Batch");
-  if (!report?.timeline.groups.length) return [h(".heading", {}, title), h("p.quiet", {}, "It has no timeline yet.")];
+  if (!report?.timeline.groups.length) {
+    const why = error?.kind === "forbidden" ? "It has other users' jobs too, so only the operator sees its timeline." : error?.message;
+    return [h(".heading", {}, title), h("p.quiet", {}, why ?? "There is no timeline yet.")];
+  }
   const { busy, groups } = report.timeline;
   const spans = groups.flatMap((group) => group.spans);
   const seconds = Math.max(report.seconds, 1e-3);
@@ -53,7 +57,7 @@ const nameOf = ({ first_node, nodes }) => (first_node ? first_node + (nodes > 1 
 
 function column(share, start) {
   const title = share === null ? "not known" : `${count(100 * share)}% busy at ${time(start)}`;
-  return h("div", { title, style: { height: percent(Math.min(share ?? 0, 1)) } });
+  return h("div", { title, style: { height: extent(Math.min(share ?? 0, 1)) } });
 }
 
 /** The share of the time that the tail takes. One of under a tenth is not worth pointing out. */
@@ -81,7 +85,7 @@ function tracks(row, seconds) {
       span.jobs > 0 && plural(span.jobs, "job"),
       span.supersteps > 0 && plural(span.supersteps, "superstep"),
     ];
-    const style = { left: percent(span.start / seconds), width: percent((span.end - span.start) / seconds) };
+    const style = { left: extent(span.start / seconds), width: extent((span.end - span.start) / seconds) };
     return h(`.span.${toneOf(span)}`, { title: title.filter(Boolean).join("\n"), "data-outcome": span.state, style });
   };
   return row.tracks.map((track) => h(".track", {}, track.map(bar)));
@@ -92,6 +96,6 @@ function ticks(seconds) {
   const [unit, name] = seconds < 240 ? [1, "s"] : seconds < 14400 ? [60, "min"] : [3600, "h"];
   const power = 10 ** Math.floor(Math.log10(seconds / unit / 10));
   const step = [1, 2, 5, 10].map((factor) => factor * power).find((step) => seconds / unit / step <= 10) ?? 10 * power;
-  const tick = (_, i) => h("small", { style: { left: percent((i * step * unit) / seconds) } }, `${Number((i * step).toPrecision(3))} ${name}`);
+  const tick = (_, i) => h("small", { style: { left: extent((i * step * unit) / seconds) } }, `${Number((i * step).toPrecision(3))} ${name}`);
   return Array.from({ length: Math.ceil((0.97 * seconds) / unit / step) }, tick);
 }

@@ -1,30 +1,73 @@
-// One job: where its time and memory went.
+// One job: what it asked, what it found, and where the time and memory of its pass went.
 
-import { bar, count, dot, h, legend, plural, shares, size, sum, time } from "./view.js";
+import { reasonOf, runTime, stateOf } from "./night.js";
+import { bar, count, dot, h, legend, moment, plural, shares, size, sum, time } from "./view.js";
 
 const PHASES = ["compute", "transfer", "barrier"];
 const MOST_COLUMNS = 96;
 const MOST_SOURCES = 8;
+const LONGEST_PARAMETER = 1000;
+/** The fields of a job's `spec` that its heading shows. */
+const IN_HEADING = ["name", "algorithm"];
 
 const block = (title, ...content) => h("div", {}, h("h3", {}, title), ...content);
 
-export function details(job, report) {
-  if (!job) return [h("p.quiet", {}, "Choose a job to see its supersteps.")];
-  const about = `${job.algorithm} on ${job.graph}`;
-  const heading = h(".heading", {}, h("h2", {}, job.name), h("span.quiet", {}, about), dot(job.state, job.state));
-  const error = job.error && h("p.error", {}, job.error);
-  if (!report?.timeline.length) return [heading, error, progress(job)];
-  const { mirrors, phantoms, graph_bytes, state_bytes, buffer_bytes } = report;
+/** `top` has the `columns` of its leading rows or an `error`, once they have been asked for and have come. */
+export function details({ at, job, missing, ofJob: { report, error } }, top) {
+  if (!job) return [h("p.quiet", {}, missing === null ? "Choose a job." : `Job ${missing} has been removed, or is not yours.`)];
+  const state = stateOf(job);
+  const link = h("a", { href: `#job=${job.id}`, title: "A link to this job" }, `#${job.id}`);
+  const waited = Math.max((job.started_at ?? job.ended_at ?? at) - job.submitted_at, 0) / 1000;
   return [
-    heading,
-    error,
+    h(".heading", {}, h("h2", {}, job.name), link, h("span.quiet", {}, `${job.algorithm} on ${job.graph}`), dot(state, state)),
+    reasonOf(job) && h(state === "queued" ? "p.waiting" : "p.error", {}, reasonOf(job)),
+    job.converged === false && h("p.waiting", {}, "It did not reach its tolerance within its iterations."),
     h(".facts", {},
-      block("Waited", time(report.wait_seconds)),
-      block("Ran", time(report.seconds)),
-      block("Rows", count(job.rows ?? 0)),
-      block("Sent", size(report.bytes_sent)),
-      block("Pass", plural(report.jobs_in_pass, "job"))),
-    report.sources.length > 0 && block("Sampled sources", sources(report.sources)),
+      block("Submitted", moment(job.submitted_at)),
+      job.ended_at && block("Ended", moment(job.ended_at))),
+    h(".facts", {},
+      block("Waited", time(waited)),
+      job.started_at && block("Ran", runTime(job, at)),
+      state === "running" && block("Its pass is at superstep", count(job.superstep)),
+      state === "running" && job.checkpointed_superstep !== null && block("Checkpoint", count(job.checkpointed_superstep)),
+      job.rows !== null && block("Rows", count(job.rows))),
+    parameters(job.spec ?? {}),
+    report?.sources.length > 0 && block("Sampled sources", sources(report.sources)),
+    state === "done" && job.rows !== 0 && topRows(job, top),
+    error && h("p.quiet", {}, error.message),
+    ...(report?.timeline.length > 0 ? pass(job, report) : []),
+  ];
+}
+
+function parameters(spec) {
+  const entry = ([name, value]) => {
+    const text = Array.isArray(value) ? value.map(textOf).join(", ") : textOf(value);
+    return [h("dt", {}, name), h("dd", {}, text.length > LONGEST_PARAMETER ? `${text.slice(0, LONGEST_PARAMETER)}…` : text)];
+  };
+  const entries = Object.entries(spec).filter(([name]) => !IN_HEADING.includes(name));
+  return entries.length > 0 && block("Parameters", h("dl", {}, entries.flatMap(entry)));
+}
+
+const textOf = (value) => (typeof value === "string" ? value : JSON.stringify(value));
+
+/** The nodes read the whole result to pick them, so they are fetched only on request. */
+function topRows(job, top) {
+  const button = h("button", { "data-rows": job.id }, "Show top rows");
+  if (!top || top.error) return h("div", {}, button, top && h("p.error", {}, top.error.message));
+  if (!top.columns) return h("p.quiet", {}, "The nodes are picking its top rows.");
+  const row = (_, i) => h("tr", {}, top.columns.map(({ values }) => h("td", {}, textOf(values[i]))));
+  const names = h("tr", {}, top.columns.map(({ name }) => h("th", {}, name)));
+  return block("Top rows", h(".rows", {}, h("table", {}, names, top.columns[0].values.map(row))));
+}
+
+/** A report is of a whole pass, which may go on long after this job has ended. */
+function pass(job, report) {
+  const { mirrors, phantoms, graph_bytes, state_bytes, buffer_bytes, jobs_in_pass } = report;
+  const shared = jobs_in_pass > 1 ? `, shared by ${plural(jobs_in_pass, "job")}` : "";
+  return [
+    h(".heading.pass", {},
+      h("h2", {}, job.pieces > 1 ? "Its passes" : `Its pass${shared}`),
+      h("span.quiet", {}, `${time(report.seconds)}, ${size(report.bytes_sent)} sent`)),
     block(plural(report.supersteps, "superstep"), ...timeline(report.timeline)),
     block("Remote neighbours", ...bar([
       ["mirrors", mirrors, plural(mirrors, "mirror")],
@@ -41,12 +84,6 @@ export function details(job, report) {
 function sources(ids) {
   const more = ids.length > MOST_SOURCES ? ` and ${count(ids.length - MOST_SOURCES)} more` : "";
   return h("p.sources", {}, ids.slice(0, MOST_SOURCES).join(", ") + more);
-}
-
-function progress(job) {
-  if (job.state !== "running") return h("p.quiet", {}, "It has no timeline to show.");
-  const saved = job.checkpointed_superstep === null ? "" : `, checkpointed at ${count(job.checkpointed_superstep)}`;
-  return h("p.quiet", {}, `At superstep ${count(job.superstep)}${saved}. Its timeline comes when it ends.`);
 }
 
 /** One column for each superstep, or for each run of them when there are too many to see. */

@@ -4,7 +4,7 @@
 export function h(selector, { style = {}, ...attributes }, ...children) {
   const [tag, ...classes] = selector.split(".");
   const element = document.createElement(tag || "div");
-  element.classList.add(...classes);
+  if (classes.length > 0) element.classList.add(...classes);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   for (const [name, value] of Object.entries(style)) element.style.setProperty(name, value);
   element.append(...children.flat().filter((child) => child != null && child !== false));
@@ -43,6 +43,8 @@ export const count = (number) => Math.round(number).toLocaleString("en");
 
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
+export const percent = (share) => `${count(100 * share)}%`;
+
 export function size(bytes) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   return `${Number((bytes / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
@@ -55,3 +57,7 @@ export function time(seconds) {
 }
 
 export const clock = (milliseconds) => new Date(milliseconds).toLocaleTimeString("en-GB");
+
+export const date = (milliseconds) => new Date(milliseconds).toLocaleDateString("en-GB", { dateStyle: "medium" });
+
+export const moment = (milliseconds) => `${date(milliseconds)}, ${clock(milliseconds)}`;

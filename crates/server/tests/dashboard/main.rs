@@ -1,6 +1,8 @@
 //! The dashboard, in headless Chromium.
 
 mod night;
+mod sessions;
+mod truth;
 
 use std::sync::Arc;
 
@@ -16,20 +18,49 @@ use tokio::process::Command;
 
 use crate::night::Night;
 
-/// Acts as a viewer would, once the queue has been drawn.
-const VIEWER: &str = r##"<script type="module">
+/// What a viewer's script may use. The clock stands at `NOW`, and `asked` lists the page's requests.
+const PRELUDE: &str = r#"
+  Date.now = () => NOW;
   window.confirm = () => true;
-  const find = async (selector) => {
-    while (!document.querySelector(selector)) await new Promise((wake) => setTimeout(wake, 50));
-    return document.querySelector(selector);
+  const asked = [];
+  const realFetch = window.fetch.bind(window);
+  window.fetch = (path, options) => (asked.push(path), realFetch(path, options));
+  const pause = (milliseconds) => new Promise((wake) => setTimeout(wake, milliseconds));
+  const until = async (holds) => {
+    while (!holds()) await pause(50);
+    return holds();
   };
-  (await find('[data-cancel="150"]')).click();
-  await find("#jobs .cancelled");
-  (await find('[data-state="cancelled"]')).click();
-</script>"##;
+  const find = (selector) => until(() => document.querySelector(selector));
+  const type = async (selector, text) => {
+    (await find(selector)).value = text;
+    (await find(selector)).dispatchEvent(new Event("input", { bubbles: true }));
+  };
+"#;
 
 /// The page at `path` once it has settled.
 async fn open(night: Arc<Night>, path: &str) -> String {
+    browse(night, path, "").await
+}
+
+/// The page after a viewer has opened it with this fragment and done what the script says, to its end.
+async fn drive(night: impl Into<Arc<Night>>, fragment: &str, script: &str) -> String {
+    let page = browse(night.into(), &format!("/driven#{fragment}"), script).await;
+    assert!(page.contains("data-driven"), "the script did not reach its end: {page}");
+    page
+}
+
+#[track_caller]
+fn assert_shows(page: &str, present: &[&str], absent: &[&str]) {
+    for text in present {
+        assert!(page.contains(text), "the page lacks {text:?}: {page}");
+    }
+    for text in absent {
+        assert!(!page.contains(text), "the page has {text:?}: {page}");
+    }
+}
+
+/// The browser's time is virtual, and stands still during a request, so a busy machine changes nothing.
+async fn browse(night: Arc<Night>, path: &str, script: &str) -> String {
     let server = Server {
         service: night,
         operator_token: "right".into(),
@@ -39,27 +70,31 @@ async fn open(night: Arc<Night>, path: &str) -> String {
         delegates: Delegates::new(Client::new(Network::in_process()), Workers::inline(), Vec::new).into(),
         limits: Default::default(),
     };
-    let page_with = |script: &str| {
-        get(([(CONTENT_TYPE, "text/html")], [include_str!("../../dashboard/index.html"), script].concat()))
-    };
-    let stopped_clock = format!("<script>Date.now = () => {};</script>", night::NOW);
-    let routes =
-        server.routes().route("/driven", page_with(VIEWER)).route("/frozen", page_with(&stopped_clock));
+    // The script removes itself, so that its text is not taken for the page's.
+    let viewer = format!(
+        "<script>document.currentScript.remove(); const NOW = {}; {PRELUDE}
+        (async () => {{ {script}; document.body.dataset.driven = true; }})();</script>",
+        night::NOW
+    );
+    let driven = [include_str!("../../dashboard/index.html"), &viewer].concat();
+    let routes = server.routes().route("/driven", get(([(CONTENT_TYPE, "text/html")], driven)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}{path}", listener.local_addr().unwrap());
     tokio::spawn(serve(listener, None, routes, 64));
 
     let profile = tempfile::tempdir().unwrap();
     let mut chromium = Command::new("chromium");
-    chromium.args([
+    chromium.env("TZ", "UTC").args([
         "--headless",
         "--no-sandbox",
         "--disable-gpu",
-        "--virtual-time-budget=5000",
+        "--disable-background-networking",
+        "--window-size=1280,1500",
+        "--virtual-time-budget=10000",
         "--dump-dom",
     ]);
     if let Ok(file) = std::env::var("DASHBOARD_SCREENSHOT") {
-        chromium.arg("--window-size=1500,1300").arg(format!("--screenshot={file}"));
+        chromium.arg(format!("--screenshot={file}"));
     }
     // The page must work with no network, and the browser has no business on one.
     chromium.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").arg("--no-proxy-server");
@@ -86,7 +121,7 @@ async fn a_night_of_1000_nodes_and_200_jobs_is_all_there() {
 
 #[tokio::test]
 async fn the_expected_finish_is_the_schedulers() {
-    let page = open(Arc::new(Night::new()), "/frozen#token=right").await;
+    let page = drive(Night::new(), "token=right", "").await;
     assert!(
         page.contains("in about 25 min"),
         "at the pace so far it would be 13, but the longest jobs are left"
@@ -125,7 +160,11 @@ async fn a_wrong_token_shows_only_the_sign_in_form() {
 #[tokio::test]
 async fn the_cancel_button_cancels_its_job() {
     let night = Arc::new(Night::new());
-    let page = open(night.clone(), "/driven#token=right").await;
+    let script = r##"
+        (await find('[data-cancel="150"]')).click();
+        await find("#jobs .cancelled");
+        (await find('[data-state="cancelled"]')).click()"##;
+    let page = drive(night.clone(), "token=right", script).await;
     assert_eq!(night.job(JobId(150)).await.unwrap().state, JobState::Cancelled);
     assert_eq!(page.matches("data-job=").count(), 1, "the filter shows the one cancelled job");
 }

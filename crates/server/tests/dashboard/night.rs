@@ -12,7 +12,12 @@ pub const HOSTILE_NAME: &str = "<img src=x id=injected>";
 /// A double holds none of them.
 pub const EXTREME_IDS: [i64; 3] = [(1 << 53) + 1, i64::MAX, i64::MIN + 1];
 
-pub struct Night(Mutex<Vec<JobStatus>>);
+pub struct Night {
+    jobs: Mutex<Vec<JobStatus>>,
+    pub status: Status,
+    pub loads: Vec<LoadStatus>,
+    pub graphs: Vec<Graph>,
+}
 
 impl Night {
     pub fn new() -> Self {
@@ -39,7 +44,37 @@ impl Night {
                 ..JobStatus::default()
             }
         };
-        Self(Mutex::new((0..200).map(job).collect()))
+        let process = Process { id: "coordinator-0".into(), ..Process::default() };
+        let status = Status {
+            nodes: (0..1000).map(node).collect(),
+            coordinators: vec![CoordinatorStatus { process, state: ProcessState::Up, leader: true }],
+            under_replicated: 12,
+            epoch: 3,
+            expected_finish: Some(NOW + 25 * 60_000),
+            ..Status::default()
+        };
+        let graphs = vec![Graph { name: "night".into(), vertices: 3000, edges: 60_000, ..Graph::default() }];
+        Self { jobs: Mutex::new((0..200).map(job).collect()), status, loads: Vec::new(), graphs }
+    }
+
+    /// The same night, with every job done and no node ever down.
+    pub fn finished() -> Self {
+        let mut night = Self::new();
+        for job in night.jobs_mut() {
+            job.state = JobState::Done;
+            job.started_at = Some(NOW - 60_000);
+            job.ended_at = Some(NOW - 1000);
+            job.resumed_from.clear();
+        }
+        night.status.nodes.truncate(3);
+        night.status.under_replicated = 0;
+        night.status.expected_finish = None;
+        night
+    }
+
+    /// A job's id is its place among them.
+    pub fn jobs_mut(&mut self) -> &mut Vec<JobStatus> {
+        self.jobs.get_mut().unwrap()
     }
 }
 
@@ -93,20 +128,16 @@ impl Service for Night {
     }
 
     async fn status(&self) -> Result<Status> {
-        let process = Process { id: "coordinator-0".into(), ..Process::default() };
-        let coordinators = vec![CoordinatorStatus { process, state: ProcessState::Up, leader: true }];
-        Ok(Status {
-            nodes: (0..1000).map(node).collect(),
-            coordinators,
-            under_replicated: 12,
-            epoch: 3,
-            expected_finish: Some(NOW + 25 * 60_000),
-            ..Status::default()
-        })
+        Ok(self.status.clone())
     }
 
-    async fn job_page(&self, _: Option<&str>, _: JobId) -> Result<JobPage> {
-        Ok(JobPage { jobs: self.0.lock().unwrap().clone(), next: None })
+    async fn job_page(&self, user: Option<&str>, _: JobId) -> Result<JobPage> {
+        if let Some(reason) = &self.status.waiting {
+            return Err(ErrorKind::Unavailable.because(reason.clone()));
+        }
+        let mut jobs = self.jobs.lock().unwrap().clone();
+        jobs.retain(|job| user.is_none() || job.user.as_deref() == user);
+        Ok(JobPage { jobs, next: None })
     }
 
     async fn quota(&self, _: &str) -> Result<Quota> {
@@ -122,11 +153,12 @@ impl Service for Night {
     }
 
     async fn job(&self, id: JobId) -> Result<JobStatus> {
-        Ok(self.0.lock().unwrap()[id.0 as usize].clone())
+        Ok(self.jobs.lock().unwrap()[id.0 as usize].clone())
     }
 
     async fn cancel(&self, id: JobId) -> Result<JobStatus> {
-        self.0.lock().unwrap()[id.0 as usize].state = JobState::Cancelled;
+        let cancelled = JobStatus { state: JobState::Cancelled, ended_at: Some(NOW), ..self.job(id).await? };
+        self.jobs.lock().unwrap()[id.0 as usize] = cancelled;
         self.job(id).await
     }
 
@@ -139,14 +171,31 @@ impl Service for Night {
             supersteps: 1,
             ..Superstep::default()
         };
-        let cost =
-            Cost { supersteps: 5000, mirrors: 1234, phantoms: 5678, graph_bytes: 1 << 30, ..Cost::default() };
+        let cost = Cost {
+            seconds: 777.0,
+            supersteps: 5000,
+            mirrors: 1234,
+            phantoms: 5678,
+            graph_bytes: 1 << 30,
+            ..Cost::default()
+        };
         let sources = EXTREME_IDS.map(serde_json::Value::from).into();
-        Ok(JobReport { id, cost, sources, timeline: vec![step; 5000], ..JobReport::default() })
+        Ok(JobReport {
+            id,
+            cost,
+            sources,
+            jobs_in_pass: 16,
+            timeline: vec![step; 5000],
+            ..JobReport::default()
+        })
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
-        Ok(Vec::new())
+        let token = |user: &str| Token {
+            user: user.into(),
+            hash: blake3::hash(user.as_bytes()).to_hex().to_string(),
+        };
+        Ok(["analyst-1", "analyst-2"].map(token).into())
     }
 
     async fn losses(&self, _: &[String]) -> Result<Losses> {
@@ -170,7 +219,7 @@ impl Service for Night {
     }
 
     async fn loads(&self) -> Result<Vec<LoadStatus>> {
-        unused()
+        Ok(self.loads.clone())
     }
 
     async fn cancel_load(&self, _: &str, _: Option<&str>) -> Result<()> {
@@ -178,7 +227,7 @@ impl Service for Night {
     }
 
     async fn graphs(&self, _: Option<&str>) -> Result<Vec<Graph>> {
-        unused()
+        Ok(self.graphs.clone())
     }
 
     async fn remove_graph(&self, _: &str, _: Option<&str>) -> Result<()> {
@@ -194,7 +243,7 @@ impl Service for Night {
     }
 
     async fn batch(&self, id: BatchId, _: usize, _: Duration) -> Result<Batch> {
-        Ok(Batch { id, graph: "night".into(), jobs: self.0.lock().unwrap().clone(), removed: 0 })
+        Ok(Batch { id, graph: "night".into(), jobs: self.jobs.lock().unwrap().clone(), removed: 0 })
     }
 
     async fn rerun(&self, _: JobId, _: Option<u64>, _: Option<&str>) -> Result<JobStatus> {
@@ -214,7 +263,11 @@ impl Service for Night {
     }
 
     async fn rows(&self, _: JobId, _: phantom_api::RowsRequest) -> Result<phantom_api::Rows> {
-        unused()
+        let column =
+            |name: &str, kind: &str, values| RowsColumn { name: name.into(), kind: kind.into(), values };
+        let ids = column("id", "int64", EXTREME_IDS.map(Into::into).into());
+        let labels = column("label", "string", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
+        Ok(Rows { columns: vec![ids, labels], rest_of_path: None })
     }
 
     async fn edges(
