@@ -23,6 +23,7 @@ mod input;
 mod large_values;
 mod leiden;
 mod lifted;
+mod like;
 mod memory;
 mod privacy;
 mod racks;
