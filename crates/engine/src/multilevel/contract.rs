@@ -1,7 +1,7 @@
 //! Making the next level, by merging blocks.
 //!
 //! Each node adds up the links of its own members of a block before it sends them to the block's leader. That is done in waves,
-//! and rows are freed as they go, so little more than one level's links is held at a time.
+//! so little is held beside the two levels.
 
 use std::cmp::Reverse;
 use std::hint::select_unpredictable;
@@ -12,11 +12,12 @@ use parking_lot::Mutex;
 use super::level::{Block, Head, LONG_ROW, Level, Link, Weights};
 use super::talk::{Coarsening, Wanted};
 use crate::error::Result;
+use crate::merge::Or;
 
 const WAVES: usize = 16;
 
 /// A row, or a part of a long one, and the block of the next level that it is for.
-type Piece = (Block, Box<[Link]>);
+type Piece<'a> = (Block, &'a [Link]);
 
 /// A row of the next level while it is being collected.
 #[derive(Default)]
@@ -50,12 +51,13 @@ impl Collected {
         }
     }
 
-    fn take(&self) -> Box<[Link]> {
+    fn take(&self) -> Vec<Link> {
+        self.tidy();
         let mut row = std::mem::take(&mut *self.links.lock());
         if row.len() > LONG_ROW {
             row.sort_unstable_by_key(|link| Reverse(link.weight));
         }
-        row.into()
+        row
     }
 }
 
@@ -66,7 +68,7 @@ impl Coarsening<'_> {
     /// Each part must lie within one of the `groups`. Those are returned too, each named by its block with the smallest key.
     pub async fn contract(
         &mut self,
-        mut level: Level,
+        level: Level,
         parts: Vec<Block>,
         groups: Vec<Block>,
     ) -> Result<(Level, Vec<Block>)> {
@@ -76,12 +78,13 @@ impl Coarsening<'_> {
         drop(parts);
         let mut groups = self.rename(&level, &groups, &leaders, &successors).await?;
         let heads = self.heads(&level, &leaders, &successors).await?;
-        let rows = self.rows(std::mem::take(&mut level.rows), leaders.len(), &successors).await?;
         let is_replicated = level.is_replicated;
-        let mut next = Level { heads, rows, is_replicated, ..Level::blank(level.rank, 0) };
+        let is_small = level.is_small();
+        let mut next = Level { heads, is_replicated, ..Level::blank(level.rank, leaders.len()) };
+        self.rows(level, &successors, &mut next).await?;
         self.measure(&mut next).await?;
         self.move_vertices(&successors, &next).await?;
-        if level.is_small() && !is_replicated {
+        if is_small && !is_replicated {
             (next, groups) = self.replicate(next, groups).await?;
         }
         Ok((next, groups))
@@ -143,46 +146,56 @@ impl Coarsening<'_> {
         Ok(self.map(leaders.len(), |next| Head { volume: volumes[next].load(Relaxed), ..head(next) }))
     }
 
-    async fn rows(
-        &mut self,
-        rows: Vec<Box<[Link]>>,
-        count: usize,
-        successors: &[Block],
-    ) -> Result<Vec<Box<[Link]>>> {
-        let collected = Vec::from_iter((0..count).map(|_| Collected::default()));
-        let mut waves = waves(rows, successors);
-        self.context.workers.map(&mut waves, |pieces| pieces.sort_unstable_by_key(|&(block, _)| block));
-        for pieces in waves {
-            let want = |piece: usize, wanted: &mut Wanted| {
-                pieces[piece].1.iter().for_each(|link| wanted.add(link.to));
-            };
-            let successors = self.read(pieces.len(), want, |index| successors[index]).await?;
-            let by_block = Vec::from_iter(pieces.chunk_by(|a, b| a.0 == b.0));
-            let leaving = self.in_tasks(by_block.len(), |task| {
-                let mut weights = Weights::default();
-                let mut leaving = Vec::new();
-                for pieces in &by_block[task] {
-                    let block = pieces[0].0;
-                    let sums = weights.add_up(pieces.iter().map(|(_, links)| &links[..]), |to| {
-                        let to = successors.get(to);
-                        select_unpredictable(to == block, Block::NONE, to)
-                    });
-                    match block.rank() == self.rank {
-                        true => collected[block.index()].add(sums),
-                        false => leaving.extend(sums.iter().map(|&link| (block, link))),
-                    }
-                }
-                leaving
-            });
-            drop((successors, by_block));
-            drop(pieces);
-            let leaving = leaving.concat();
-            let receive = |next: usize, link| collected[next].add(&[link]);
-            self.send(leaving.len(), |item, outbox| outbox.send(leaving[item].0, leaving[item].1), receive)
-                .await?;
-            self.in_tasks(count, |task| collected[task].iter().for_each(Collected::tidy));
+    async fn rows(&mut self, level: Level, successors: &[Block], next: &mut Level) -> Result<()> {
+        let collected = Vec::from_iter(next.indices().map(|_| Collected::default()));
+        let (long_waves, waves) = waves(&level, successors);
+        if self.merge(Or(u8::from(!long_waves[0].is_empty()))).await? != Or(0) {
+            for pieces in long_waves {
+                self.collect(pieces, successors, &collected).await?;
+                self.in_tasks(collected.len(), |task| collected[task].iter().for_each(Collected::tidy));
+            }
         }
-        Ok(self.map(count, |next| collected[next].take()))
+        for (wave, pieces) in waves.into_iter().enumerate() {
+            self.collect(pieces, successors, &collected).await?;
+            let finished = Vec::from_iter(next.indices().skip(wave).step_by(WAVES));
+            let rows = self.map(finished.len(), |item| collected[finished[item]].take());
+            next.add_rows(rows.concat(), finished.into_iter().zip(rows.iter().map(|row| row.len() as u32)));
+        }
+        Ok(())
+    }
+
+    /// Adds one wave's pieces to the rows of the next level, wherever those are.
+    async fn collect(
+        &mut self,
+        mut pieces: Vec<Piece<'_>>,
+        successors: &[Block],
+        collected: &[Collected],
+    ) -> Result<()> {
+        pieces.sort_unstable_by_key(|&(block, _)| block);
+        let want =
+            |piece: usize, wanted: &mut Wanted| pieces[piece].1.iter().for_each(|it| wanted.add(it.to));
+        let successors = self.read(pieces.len(), want, |index| successors[index]).await?;
+        let by_block = Vec::from_iter(pieces.chunk_by(|a, b| a.0 == b.0));
+        let leaving = self.in_tasks(by_block.len(), |task| {
+            let mut weights = Weights::default();
+            let mut leaving = Vec::new();
+            for pieces in &by_block[task] {
+                let block = pieces[0].0;
+                let sums = weights.add_up(pieces.iter().map(|&(_, links)| links), |to| {
+                    let to = successors.get(to);
+                    select_unpredictable(to == block, Block::NONE, to)
+                });
+                match block.rank() == self.rank {
+                    true => collected[block.index()].add(sums),
+                    false => leaving.extend(sums.iter().map(|&link| (block, link))),
+                }
+            }
+            leaving
+        });
+        drop(successors);
+        let leaving = Vec::from_iter(leaving.into_iter().flatten());
+        let receive = |next: usize, link| collected[next].add(&[link]);
+        self.send(leaving.len(), |item, outbox| outbox.send(leaving[item].0, leaving[item].1), receive).await
     }
 
     /// Notes each vertex's block in the next level, and that block's leader.
@@ -214,17 +227,20 @@ impl Coarsening<'_> {
     }
 }
 
-/// Deals rows to the waves, so that those for one block meet. A long row is spread over all of them.
-fn waves(rows: Vec<Box<[Link]>>, successors: &[Block]) -> Vec<Vec<Piece>> {
+type Waves<'a> = Vec<Vec<Piece<'a>>>;
+
+/// Spreads each long row over some first waves, and deals the other rows to later ones, in which those for one block meet.
+fn waves<'a>(level: &'a Level, successors: &[Block]) -> (Waves<'a>, Waves<'a>) {
+    let mut long_waves = vec![Vec::new(); WAVES];
     let mut waves = vec![Vec::new(); WAVES];
-    for (row, &block) in rows.into_iter().zip(successors).filter(|(row, _)| !row.is_empty()) {
-        if row.len() <= LONG_ROW {
+    for (index, &block) in successors.iter().enumerate() {
+        let row = level.links(index);
+        if row.len() > LONG_ROW {
+            let parts = row.chunks(row.len().div_ceil(WAVES));
+            long_waves.iter_mut().zip(parts).for_each(|(pieces, links)| pieces.push((block, links)));
+        } else if !row.is_empty() {
             waves[block.index() % WAVES].push((block, row));
-        } else {
-            for (pieces, links) in waves.iter_mut().zip(row.chunks(row.len().div_ceil(WAVES))) {
-                pieces.push((block, links.into()));
-            }
         }
     }
-    waves
+    (long_waves, waves)
 }

@@ -57,6 +57,14 @@ pub(super) const LONG_ROW: usize = 1 << 15;
 /// Nor is one that has less than one in so many of its level's links.
 const MOST_HUBS: u64 = 1 << 12;
 
+/// Where a block's links are.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Span {
+    pub array: u32,
+    pub len: u32,
+    pub start: usize,
+}
+
 /// This node's blocks of one level, by their indices.
 pub struct Level {
     /// The rank that its blocks are named by, which is 0 on every node if it is replicated.
@@ -64,7 +72,10 @@ pub struct Level {
     pub(super) is_replicated: bool,
     pub(super) heads: Vec<Head>,
     /// A long row has its heaviest links first. No block has a link to itself.
-    pub(super) rows: Vec<Box<[Link]>>,
+    pub(super) rows: Vec<Span>,
+    /// A few long arrays hold all rows. An allocation for each would leave the heap in pieces, and later passes would then take
+    /// more than their footprints.
+    pub(super) arrays: Vec<Vec<Link>>,
     /// On all nodes together.
     pub(super) linked_blocks: u64,
     pub(super) links: u64,
@@ -74,8 +85,18 @@ impl Level {
     /// So many blocks without weight or links.
     pub(super) fn blank(rank: usize, len: usize) -> Self {
         let heads = vec![Head::zeroed(); len];
-        let rows = vec![Box::default(); len];
-        Self { rank, is_replicated: false, heads, rows, linked_blocks: 0, links: 0 }
+        let rows = vec![Span::default(); len];
+        Self { rank, is_replicated: false, heads, rows, arrays: vec![Vec::new()], linked_blocks: 0, links: 0 }
+    }
+
+    /// Takes an array that holds the rows of some blocks one after another, given their indices and lengths.
+    pub(super) fn add_rows(&mut self, links: Vec<Link>, rows: impl IntoIterator<Item = (usize, u32)>) {
+        let mut start = 0;
+        for (index, len) in rows {
+            self.rows[index] = Span { array: self.arrays.len() as u32, len, start };
+            start += len as usize;
+        }
+        self.arrays.push(links);
     }
 
     /// How many blocks are here.
@@ -119,7 +140,8 @@ impl Level {
     /// A block's links, in any order.
     #[inline]
     pub fn links(&self, index: usize) -> &[Link] {
-        &self.rows[index]
+        let Span { array, len, start } = self.rows[index];
+        &self.arrays[array as usize][start..][..len as usize]
     }
 
     /// Starts loading what will be read of the next few of some blocks.

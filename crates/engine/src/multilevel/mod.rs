@@ -44,8 +44,8 @@ pub trait Multilevel: Sync {
     ) -> impl Future<Output = Result<Self::Outcome>> + Send;
 }
 
-/// Two levels and what a contraction holds between them, if it merges next to nothing. Rows are freed as they are contracted, and
-/// the room for a checkpoint and for the table of neighbours, which are not held meanwhile, covers the rest.
+/// Two levels and what a contraction holds between them, if it merges next to nothing. The room for a checkpoint and for the table of
+/// neighbours, which are not held meanwhile, covers the rest of the links.
 const COST: Cost = Cost {
     vertex_bits: 8 * BYTES_A_VERTEX,
     unsaved_bits: 8 * BYTES_A_VERTEX,
@@ -102,19 +102,22 @@ impl Graph {
             let (rank, master) = numbering.locate(address);
             Block::new(rank, master)
         };
-        let lists = self.engine.fold(&self.vertices().bits.clone(), Vec::new, |list, v| {
+        let blank = || (Vec::new(), Vec::new());
+        let lists = self.engine.fold(&self.vertices().bits.clone(), blank, |(list, links), v| {
             let row = neighbours.row(v);
-            let links = (0..row.columns()).map(|column| Link { to: block(row.get(column)), weight: 1 });
+            links.extend((0..row.columns()).map(|column| Link { to: block(row.get(column)), weight: 1 }));
             let head = Head { key: v.key(), volume: row.columns().into(), leader: v.address() };
-            list.push((v.master, head, Box::from_iter(links), block(leaders.get(v))));
+            list.push((v.master, head, block(leaders.get(v))));
         });
         drop(neighbours);
         let mut level = Level::blank(numbering.rank(), numbering.masters());
-        let mut groups = Vec::from_iter((0..level.len()).map(|index| level.block(index)));
-        for (master, head, row, group) in lists.into_iter().flatten() {
-            level.heads[master] = head;
-            level.rows[master] = row;
-            groups[master] = group;
+        let mut groups = Vec::from_iter(level.indices().map(|index| level.block(index)));
+        for (list, links) in lists {
+            level.add_rows(links, list.iter().map(|&(master, head, _)| (master, head.volume as u32)));
+            for (master, head, group) in list {
+                level.heads[master] = head;
+                groups[master] = group;
+            }
         }
         (level, groups)
     }

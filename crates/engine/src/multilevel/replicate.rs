@@ -36,7 +36,7 @@ impl Coarsening<'_> {
     /// Numbers the blocks in the order of their nodes, and gives all of them to every node.
     pub(super) async fn replicate(&mut self, part: Level, groups: Vec<Block>) -> Result<(Level, Vec<Block>)> {
         let nodes = self.context.layout.numbering.nodes();
-        let here = [part.len(), part.rows.iter().map(|row| row.len()).sum()];
+        let here = [part.len(), part.indices().map(|index| part.links(index).len()).sum()];
         let counts = self.concatenate([here].into_iter(), self.rank, nodes).await?;
         let mut starts = vec![[0, 0]];
         for (rank, [blocks, links]) in counts.into_iter().enumerate() {
@@ -52,7 +52,8 @@ impl Coarsening<'_> {
         let [first_block, first_link] = starts[self.rank];
         let [blocks, links] = starts[nodes];
         let records = self.concatenate(part.indices().map(record), first_block, blocks).await?;
-        let own_links = part.rows.concat().into_iter().map(|link| Link { to: renumber(link.to), ..link });
+        let own_links = part.indices().flat_map(|index| part.links(index));
+        let own_links = own_links.map(|&link| Link { to: renumber(link.to), ..link });
         let links = self.concatenate(own_links, first_link, links).await?;
 
         for place in self.places.iter().filter(|place| Block(place.load(Relaxed)) != Block::NONE) {
@@ -60,12 +61,15 @@ impl Coarsening<'_> {
         }
         self.rank = 0;
         self.is_whole = true;
-        let mut unread = &links[..];
-        let row = |record: &Record| unread.split_off(..record.links as usize).expect("all links came").into();
-        let rows = records.iter().map(row).collect();
-        let heads = records.iter().map(|record| record.head).collect();
-        let groups = records.iter().map(|record| record.group).collect();
-        Ok((Level { rank: 0, is_replicated: true, heads, rows, ..part }, groups))
+        let mut whole = Level {
+            is_replicated: true,
+            heads: records.iter().map(|record| record.head).collect(),
+            linked_blocks: part.linked_blocks,
+            links: part.links,
+            ..Level::blank(0, blocks)
+        };
+        whole.add_rows(links, records.iter().map(|record| record.links as u32).enumerate());
+        Ok((whole, records.iter().map(|record| record.group).collect()))
     }
 
     /// A list of `len` items, of which this node has those from `first` on.

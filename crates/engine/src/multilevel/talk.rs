@@ -137,7 +137,7 @@ impl<'a> Coarsening<'a> {
     /// Counts a new level's links.
     pub(super) async fn measure(&mut self, level: &mut Level) -> Result<()> {
         let count = |row: &[_]| [Sum(u64::from(!row.is_empty())), Sum(row.len() as u64)];
-        let here = level.rows.iter().map(|row| count(row)).fold(Merge::NOTHING, Merge::merge);
+        let here = level.indices().map(|index| count(level.links(index))).fold(Merge::NOTHING, Merge::merge);
         [Sum(level.linked_blocks), Sum(level.links)] = self.merge(here).await?;
         Ok(())
     }
