@@ -62,14 +62,17 @@ node with four threads, under `perf`, and NetworKit 11.3 with four threads.
 **The aim of twice NetworKit's speed is missed.** The last row differs from the one before it in two ways, which were not timed apart. A row's
 neighbours are all looked up before any is added, so that their cache misses overlap, and a phase ends when 1 block in 256 moves, not 1 in 1,000.
 
+Both rows are of a version in which each row of links was an allocation of its own, so that a contraction could free rows as it went. That took 13% of the
+time, and left the heap in pieces: in `crates/algorithms/tests/footprints.rs`, `summary` and `cycles` then took up to 6% more than their footprints when they ran
+after `leiden`. Rows are now in a few long arrays, which has not been timed.
+
 What is left:
 
-- Each row is an allocation of its own, so that a contraction can free rows as it goes. That is 13% of the time, and the freeing is on one thread.
-  Arrays for many rows would end it, and links of the first level could take 4 bytes rather than 16.
+- Links of the first level could take 4 bytes rather than 16, and a few passes over all blocks are on one thread.
 - The last iteration only shows that there is nothing to gain.
 - A turn takes five barriers on several nodes. On that host the first version took 11 s for `power-law` on three nodes of one thread, and 1 s on
   one node of four, and 22 s against 4 s for the smaller planted graph. A graph that fits on one node is best run in a group of one.
-- A level's links are on the nodes of their blocks' leaders, and nothing evens them out. The footprint allows a node about twice its share of the first level.
+- A level's links are on the nodes of their blocks' leaders, and nothing evens them out. The footprint allows a node two levels and a little more, each the size of its share of the first.
 
 **A wrong guess.** Blocks that move together were expected to cost modularity, so that more turns or damping would be needed. Sixteen turns were
 within 0.004 of igraph at the first try, and were not tuned.
