@@ -63,7 +63,7 @@ node with four threads, under `perf`, and NetworKit 11.3 with four threads.
 neighbours are all looked up before any is added, so that their cache misses overlap, and a phase ends when 1 block in 256 moves, not 1 in 1,000.
 
 Both rows are of a version in which each row of links was an allocation of its own, so that a contraction could free rows as it went. That took 13% of the
-time, and left the heap in pieces: in `crates/algorithms/tests/footprints.rs`, `summary` and `cycles` then took up to 6% more than their footprints when they ran
+time, and seems to have left the heap in pieces: in one run of `crates/algorithms/tests/footprints.rs`, `summary` and `cycles` then took up to 6% more than their footprints when they ran
 after `leiden`. Rows are now in a few long arrays, which has not been timed.
 
 What is left:
