@@ -75,17 +75,19 @@ def lose_power_under_checkpoints(target: Target):
 
 def _go_on_without(target: Target, absent: Machine):
     """Does the operator's part, if the leader has heard all other machines and still waits for that one."""
-    client = target.workload.client
-    others = {
-        node.name for machine in target.cluster.machines if machine is not absent for node in machine.nodes
-    }
+    client, machines = target.workload.client, target.cluster.machines
+    others = {node.name for machine in machines if machine is not absent for node in machine.nodes}
 
     def is_settled() -> bool:
         status = client.ask("/v1/status")
         if not status or not status.get("waiting"):
             return bool(status)
         awaited = set(re.split("[ ,;]+", status["waiting"]))
-        if awaited & {node.name for node in absent.nodes} and not awaited & others:
+        voting = {
+            machine.name for machine in machines for node in machine.nodes if node.name in status["voters"]
+        }
+        # Of five voters, those that are back would be a majority and one more, so no wait is excused.
+        if len(voting) < 5 and awaited & {node.name for node in absent.nodes} and not awaited & others:
             client.run("catalogue", "accept-loss")
         return False
 
