@@ -25,7 +25,7 @@ One comparison decides everything: running work is *long* if it is expected to g
 | A deadline after 30 s, whatever runs | Every user of a real night is then overdue, and the order is that of submission. Overdue work ignores slots, so twelve passes start at once |
 | Earning the budget only while somebody waits | It gives the 5% and "far longer than it costs" in one rule. But a visitor beside a job that has run for hours waits 20 checkpoints' time for nothing |
 | Charging lost work to the budget | A pass that never saves loses time 20 times as fast as the budget earns it, so it could never be stopped. It is stopped after two minutes instead, and that time doubles |
-| Stopping a load that keeps nothing, with doubling turns | A load of 500 s would take 930, and its visitors would wait 150, 270 and 500 s where they now wait 500 once. A load ends, so it is waited for |
+| Waiting for every load that keeps nothing | We chose this first, since a load of 500 s takes about twice that if it is stopped with doubling turns. But a user's load can be as long as she likes, and a job that needed its memory had not started after an hour. Only the operator's is waited for |
 | One rate in seconds a byte for all checkpoints | A tiny pass's checkpoint is all fixed cost. Scaled up, it would price a large pass out of ever being suspended. The last timing is only scaled down |
 | Trusting any forecast within a batch | A billion iterations keep to their forecast too. Over a thousand sweeps and over an hour count as endless |
 
@@ -74,4 +74,4 @@ Sixteen lanes of betweenness reserved about 550 bytes a vertex: 128 for numbers,
 ## What it costs
 
 A visitor beside work that is declared endless starts after 30 s, as before. Beside work that only turns out to be long she waits a minute, and one more turn for each user ahead of her: the last of
-40 users whose endless jobs each need all the memory used to start within a minute, and would now start after 20 minutes. A user's load that has read its edges is no longer stopped for anybody.
+40 users whose endless jobs each need all the memory used to start within a minute, and would now start after 20 minutes. The operator's load is no longer stopped for anybody once it has read its edges.

@@ -42,7 +42,8 @@ pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &m
     let is_asked = |attempt: &Attempt| suspensions.asked_for(view, attempt).is_some();
     let is_long = |attempt: &Attempt| is_asked(attempt) || forecasts.is_long_for(view, attempt, candidate);
     let is_ready = |it: &Attempt| is_long(it) && (is_asked(it) || suspension::may_yield(view, it));
-    let is_later = |attempt: &Attempt| attempt.run > passed_after && suspension::can_keep(view, attempt);
+    let is_later =
+        |attempt: &Attempt| attempt.run > passed_after && !suspension::is_left_to_end(view, attempt);
     let is_leaving =
         |attempt: &Attempt| is_later(attempt) && !is_long(attempt) && !forecasts.is_long(attempt);
     let without = |goes: &dyn Fn(&Attempt) -> bool| {

@@ -145,7 +145,7 @@ impl Suspensions {
                     && attempt.pass().is_some_and(|(_, it)| now < it.saving_since + history.slow_save());
                 return attempt
                     .pass()
-                    .filter(|_| is_due && !is_storing)
+                    .filter(|_| is_due && !is_storing && can_keep(view, attempt))
                     .map(|(id, _)| Decision::AskToSave(id));
             }
             history.time_to_keep *= 2;
@@ -188,13 +188,23 @@ impl Suspensions {
     }
 }
 
-/// Whether an attempt has had its turn, and can keep its work.
+/// Whether an attempt has had its turn, and is not one that is left to end.
 pub fn may_yield(view: View, attempt: &Attempt) -> bool {
-    view.cx.now() >= attempt.started_at + TURN && can_keep(view, attempt)
+    view.cx.now() >= attempt.started_at + TURN && !is_left_to_end(view, attempt)
 }
 
-/// A load keeps only the edges that it has read. One that has read them all is left to end, which it does.
-pub fn can_keep(view: View, attempt: &Attempt) -> bool {
+/// The night waits for the operator's load, so neither that nor a pass on its preview is ever made to lose its work.
+pub fn is_left_to_end(view: View, attempt: &Attempt) -> bool {
+    let load = match &attempt.work {
+        Work::Load(key) => view.loads.get(key),
+        Work::Pass(id) => view.loads.previewed_as(view.passes[*id].record.snapshot),
+        _ => None,
+    };
+    load.is_some_and(|load| load.user.is_none()) && !can_keep(view, attempt)
+}
+
+/// A load keeps only the edges that it has read, and nothing of what follows.
+fn can_keep(view: View, attempt: &Attempt) -> bool {
     match (&attempt.work, &attempt.progress) {
         (Work::Load(_), Progress::Load(load)) => load.fraction < EDGES_READ,
         // Nothing that is stored on a preview counts until its load has ended.
@@ -217,7 +227,7 @@ fn has_kept(view: View, attempt: &Attempt, asked_at: Duration, furthest: Option<
                 })
         }
         (Work::Export(key), _) => view.exports.get(key).is_some_and(|it| it.fruitless_attempts == 0),
-        (_, Progress::Load(load)) => Some(load.fraction) > furthest,
+        (_, Progress::Load(load)) => can_keep(view, attempt) && Some(load.fraction) > furthest,
         _ => false,
     }
 }

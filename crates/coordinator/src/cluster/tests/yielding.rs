@@ -49,24 +49,54 @@ fn so_does_a_load_from_what_it_has_read() {
 }
 
 #[test]
-fn a_load_that_can_keep_nothing_is_left_to_end_and_what_fits_runs_beside_it() {
+fn the_operators_load_is_left_to_end_if_it_can_keep_nothing() {
     let mut working = with_a_result();
-    let load = working.begin_load("loader", 0, 500);
-    let larger = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
-    working.work(200);
-    let smaller = working.submit("g", vec![(search(1, "analyst"), 1)], 0);
-    assert!(working.seconds_until_done(smaller, 2).is_some());
-    assert!(working.seconds_until_done(larger, 302).is_some());
+    let load = working.begin_load_of(None, 0, 500);
+    let job = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+    assert!(working.seconds_until_done(job, 502).is_some());
     assert_eq!(working.errands[load].attempts, 1);
 }
 
 #[test]
-fn an_export_that_keeps_nothing_has_twice_the_time_in_each_turn_and_so_ends() {
+fn what_fits_runs_beside_a_users_load_that_a_larger_job_waits_for() {
     let mut working = with_a_result();
-    let export = working.begin_export("exporter", 1, 500);
-    let waits = visit_until_it_ends(&mut working, export);
-    let most = (0..).map(|turn| PROMISED + (TIME_TO_KEEP << turn));
-    assert!(waits.len() == 3 && waits.iter().zip(most).all(|(&wait, most)| wait <= most), "{waits:?}");
+    working.begin_load("loader", 0, 500);
+    let larger = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+    working.work(100);
+    let smaller = working.submit("g", vec![(search(1, "analyst"), 1)], 0);
+    assert!(working.seconds_until_done(smaller, 2).is_some());
+    assert!(working.seconds_until_done(larger, PROMISED + TIME_TO_KEEP - 100).is_some());
+}
+
+#[test]
+fn a_users_load_or_an_export_that_keeps_nothing_has_twice_the_time_in_each_turn_and_so_ends() {
+    for is_load in [false, true] {
+        let mut working = with_a_result();
+        let errand = if is_load {
+            working.begin_load("loader", 0, 500)
+        } else {
+            working.begin_export("exporter", 1, 500)
+        };
+        let waits = visit_until_it_ends(&mut working, errand);
+        let most = (0..).map(|turn| PROMISED + (TIME_TO_KEEP << turn));
+        assert!(waits.len() == 3 && waits.iter().zip(most).all(|(&wait, most)| wait <= most), "{waits:?}");
+    }
+}
+
+#[test]
+fn a_users_load_that_has_no_end_starves_nobody_even_with_endless_jobs_on_its_preview() {
+    for has_early_job in [false, true] {
+        let mut working = with_a_result();
+        working.begin_load("greedy", 0, 1_000_000);
+        if has_early_job {
+            working.submit("load0", vec![(search(0, "greedy"), ENDLESS)], 0);
+            working.work(5);
+            assert_eq!(working.rig.passes.len(), 1);
+        }
+        let job = working.submit("g", vec![(large(0, "analyst"), 1)], 0);
+        let waited = working.seconds_until_done(job, PROMISED + TIME_TO_KEEP);
+        assert!(waited.is_some(), "{:?}", working.rig.job(job).waiting);
+    }
 }
 
 #[test]
@@ -76,7 +106,9 @@ fn a_load_that_keeps_nothing_ends_beside_an_endless_job_that_needs_all_the_memor
     let load = working.begin_load("loader", 0, 300);
     working.work(400);
     let job = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
-    assert_starts_in_time(&mut working, job);
+    // The load is in its second turn, and so has twice the time.
+    assert_eq!(working.errands[load].attempts, 2);
+    assert!(working.seconds_until_done(job, PROMISED + 2 * TIME_TO_KEEP).is_some());
     assert!(ends_within(&mut working, load, 2000));
 }
 
