@@ -72,6 +72,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
 - [The tests in half the time](quicker-tests.md)
+- [Fault tests that changed with voters, racks and the one rule for turns](changed-fault-tests.md)
 - [The audit](audit.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)

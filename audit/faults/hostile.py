@@ -266,10 +266,18 @@ def replace_snapshot(target: Target):
         status = workload.client.ask("/v1/status")
         return bool(status) and all(node.name not in status["voters"] for node in machine.nodes)
 
+    victims = target.cluster.machines[2:]
     with attacker(target) as user:
+        # If most machines go together, the leader need not decide a load, but it must not accept this one.
+        with killed([node for machine in victims for node in machine.nodes]):
+            until(f"{graph} to seem lost", seems_lost)
+            early = user.client.try_leader("POST", "/v1/graphs?wait=5", load_request("b", graph, 10))
+            what = "a load over a snapshot whose machines went at once"
+            user.record.write("trespass", what=what, status=early and early.status)
+        until("every node to be back", lambda: target.cluster.is_whole(workload.client.ask("/v1/status")))
+        # If they go one at a time, it must decide.
         with ExitStack() as outage:
-            # If most machines went at once, no load would be taken at all.
-            for machine in target.cluster.machines[2:]:
+            for machine in victims:
                 outage.enter_context(killed(machine.nodes))
                 until(f"{machine.name} to lose its vote", partial(has_no_vote, machine))
             until(f"{graph} to seem lost", seems_lost)

@@ -197,7 +197,7 @@ pub fn store_keeps_forgetting(seed: u64) -> Result<()> {
         }
         let is_away = client.world.random.random::<bool>();
         // Of under five voters, those that are left cannot show that none of them has an old disk.
-        client.world.operator.set_on_duty(is_away);
+        client.world.operator.set_on_duty(is_away && client.world.shape.machines < 5);
         client
             .world
             .hosts()
@@ -292,6 +292,7 @@ pub fn store_wanders(seed: u64) -> Result<()> {
     let mut client = with_a_result(seed, 3 + seed as usize % 3, |_| {})?;
     let mut acknowledged = Vec::new();
     let mut pasts = vec![client.world.backend.lock().memory.copy()];
+    let mut has_one_been_away = false;
     for round in 0..4 {
         for number in 0..client.world.random.random_range(0..3) {
             let name = format!("batch-{round}-{number}");
@@ -310,7 +311,9 @@ pub fn store_wanders(seed: u64) -> Result<()> {
         // A node that alone has a stamp is the case of `only_witness_is_away`.
         let may_be_away = |&host: &usize| stamps.iter().filter(|&&stamp| stamp >= stamps[host]).count() > 1;
         let away = (0..world.shape.nodes).filter(may_be_away).choose(&mut world.random);
-        world.operator.set_on_duty(away.is_some());
+        // Four of five voters need no operator. A node that has missed a round may have lost its vote.
+        world.operator.set_on_duty(away.is_some() && (world.shape.machines < 5 || has_one_been_away));
+        has_one_been_away |= away.is_some();
         world.hosts().filter(|&host| Some(host) != away).for_each(|host| world.start(host));
         let names = names_of_jobs(&mut client).with_context(|| format!("round {round}"))?;
         ensure!(acknowledged.iter().all(|name| names.contains(name)), "round {round} left {names:?}");

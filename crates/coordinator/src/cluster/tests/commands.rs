@@ -174,6 +174,7 @@ fn neither_a_refusal_nor_an_export_forks_a_catalogue_whose_last_writes_may_be_on
     rig.cluster.note_store(true);
     rig.rejoin(0..2);
     rig.wait(100);
+    assert!(rig.cluster.check(Access::Write).is_err());
     let stamp = rig.cluster.tables.root.latest_stamp();
     let removal = ticket("", 0, Subject::Removal);
     remove(&mut rig, &removal, "forgotten").unwrap_err();

@@ -90,6 +90,7 @@ impl Working {
 
     /// A new leader takes over. The nodes forget their loads, and the clients ask again.
     pub fn hand_over(&mut self) {
+        self.has_had_a_fault = true;
         self.rig.hand_over();
         self.rig.tick_after(Duration::from_millis(200));
         for errand in self.errands.iter_mut().filter(|errand| !errand.has_ended) {

@@ -238,6 +238,14 @@ fn a_user_with_many_suspended_passes_and_batches_delays_a_visitor_by_one_turn_at
     }
 }
 
+/// Cancels each of these jobs whose turn is over.
+fn leave_after_a_turn(rig: &mut Rig, visits: &mut Vec<u64>) {
+    let has_had_its_turn = |job: &mut u64| rig.job(*job).started_at.is_some() && rig.running() != [*job];
+    for job in Vec::from_iter(visits.extract_if(.., has_had_its_turn)) {
+        rig.act(|cluster| cluster.cancel(JobId(job))).unwrap();
+    }
+}
+
 #[test]
 fn a_suspended_pass_gets_its_turns_although_newcomers_never_stop_coming() {
     // They come more quickly than they can be served, just as quickly, and more slowly.
@@ -248,15 +256,43 @@ fn a_suspended_pass_gets_its_turns_although_newcomers_never_stop_coming() {
         for number in 1..=3000 / interval as usize {
             visits.push(working.submit("g", vec![(large(number, &format!("visitor{number}")), ENDLESS)], 0));
             working.work(interval);
-            // Each leaves once its turn is over.
-            let rig = &mut working.rig;
-            let has_had_its_turn =
-                |job: &mut u64| rig.job(*job).started_at.is_some() && rig.running() != [*job];
-            for job in Vec::from_iter(visits.extract_if(.., has_had_its_turn)) {
-                rig.act(|cluster| cluster.cancel(JobId(job))).unwrap();
-            }
+            leave_after_a_turn(&mut working.rig, &mut visits);
         }
         let turns = working.rig.job(1).resumed_from;
         assert!(turns.len() >= 2 && turns.is_sorted_by(|a, b| a < b), "every {interval} s: {turns:?}");
+    }
+}
+
+#[test]
+fn a_flood_of_newcomers_delays_a_suspended_pass_only_by_those_with_an_earlier_deadline() {
+    for interval in [3, 6, 22] {
+        let mut working = with_room_for_one_large_job();
+        working.submit("g", vec![(large(0, "patient"), ENDLESS)], 0);
+        // It is suspended after one turn. A newcomer's deadline is 30 s away.
+        let ahead = (PROMISED + PATIENCE_TO_RESUME - 30) / interval + 1;
+        let mut visits = Vec::new();
+        let has_resumed = (1..=(ahead + 1) * PROMISED / interval).any(|number| {
+            // A longer line would only slow the test down.
+            if visits.len() < ahead as usize + 5 {
+                let job = large(number as usize, &format!("visitor{number}"));
+                visits.push(working.submit("g", vec![(job, ENDLESS)], 0));
+            }
+            working.work(interval);
+            leave_after_a_turn(&mut working.rig, &mut visits);
+            !working.rig.job(1).resumed_from.is_empty()
+        });
+        assert!(has_resumed, "every {interval} s");
+    }
+}
+
+#[test]
+fn a_visitor_waits_only_half_a_minute_beside_a_job_that_says_that_it_has_no_end() {
+    for head_start in [0, 10, 1000] {
+        let mut working = with_room_for_one_large_job();
+        working.submit("g", vec![endless(0, "greedy")], 0);
+        working.work(head_start);
+        let job = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+        assert_eq!(working.rig.job(job).state, JobState::Queued);
+        assert_starts_within(&mut working, job, PROMISED - 30);
     }
 }

@@ -23,7 +23,7 @@ struct Attempt {
     seconds: u64,
     barrier_at: u64,
     is_asked_to_save: bool,
-    /// Whether it has ever been asked to make room.
+    /// Whether its checkpoints count as turns: before any fault they all do, and then once it has been asked to make room.
     is_yielding: bool,
     /// The checkpoint that is being stored, the lanes that were answered before it, and the second in which it began.
     saving: Option<(u64, LaneSet, u64)>,
@@ -42,6 +42,7 @@ pub struct Working {
     pub errands: Vec<Errand>,
     /// The seconds that passes have spent on storing checkpoints for turns and on reading any, each by its part of the nodes.
     pub overhead: f64,
+    pub has_had_a_fault: bool,
     /// By name, how many supersteps each job takes, and at what pace.
     lengths: BTreeMap<String, (u64, u64)>,
     attempts: BTreeMap<RunId, Attempt>,
@@ -57,6 +58,7 @@ impl Working {
             pace: 1,
             errands: Vec::new(),
             overhead: 0.0,
+            has_had_a_fault: false,
             lengths: BTreeMap::new(),
             attempts: BTreeMap::new(),
         }
@@ -128,7 +130,9 @@ impl Working {
     }
 
     fn take_second(&mut self, run: RunId, is_asked_to_save: bool) {
-        let Self { rig, saves_nothing, saving, restoring, overhead, lengths, attempts, .. } = self;
+        let Self {
+            rig, saves_nothing, saving, restoring, overhead, has_had_a_fault, lengths, attempts, ..
+        } = self;
         let Some(orders) = rig.passes.get(&run).cloned() else { return };
         let (&first, order) = orders.first_key_value().unwrap();
         let pace = order.jobs.iter().map(|job| lengths[&job.name].1).max().unwrap();
@@ -138,7 +142,7 @@ impl Working {
             seconds: 0,
             barrier_at: pace + order.resume.map_or(0, |_| *restoring),
             is_asked_to_save: false,
-            is_yielding: false,
+            is_yielding: !*has_had_a_fault,
             saving: None,
         });
         attempt.seconds += 1;

@@ -261,6 +261,37 @@ fn however_a_user_times_her_jobs_the_operators_load_loses_only_the_time_of_her_t
 }
 
 #[test]
+fn a_pass_that_has_lost_a_turn_goes_on_beside_the_operators_load_although_a_larger_job_waits_for_that() {
+    let mut working = with_a_result();
+    let load = working.begin_load_of(None, 70, 1000);
+    // The load goes on in half of the memory, and soon can keep nothing more.
+    let first = working.submit("g", vec![(large(0, "first"), 1)], 0);
+    working.seconds_until_done(first, PROMISED).unwrap();
+    working.work(130);
+    let larger = working.submit("g", vec![(large(1, "bob"), 1)], 0);
+    working.work(60);
+    let slow = working.submit("g", vec![(small(0, "ann"), 400)], 0);
+    working.work(10);
+    assert_eq!(working.rig.running(), [slow]);
+    let visit = working.submit("g", vec![(small(1, "visitor"), 1)], 0);
+    working.seconds_until_done(visit, PROMISED).unwrap();
+
+    assert!(working.seconds_until(PROMISED, |working| working.rig.running() == [slow]).is_some());
+    assert!(!working.errands[load].has_ended);
+    assert!(ends_within(&mut working, load, 1000));
+    assert!(working.seconds_until_done(larger, 5).is_some());
+}
+
+#[test]
+fn a_users_load_that_keeps_nothing_and_has_no_end_does_not_starve_the_operators() {
+    let mut working = with_a_result();
+    working.begin_load("greedy", 0, 1_000_000);
+    working.work(10);
+    let load = working.begin_load_of(None, 50, 50);
+    assert!(ends_within(&mut working, load, 3600));
+}
+
+#[test]
 fn a_load_or_an_export_gets_its_long_turn_among_passes_that_are_slow_to_save() {
     for is_load in [false, true] {
         let mut working = with_a_result();
