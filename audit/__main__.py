@@ -22,7 +22,7 @@ from .workload import MORE_HABITS, Workload
 def run(arguments) -> bool:
     """Start a cluster in network namespaces, inject faults under load, and check the record."""
     if others := [kind.name for kind in arguments.kinds if faults.testbed_of(kind) != arguments.testbed]:
-        sys.exit(f"{others[0]} is no fault of --testbed {arguments.testbed}; see docs/promises.md")
+        sys.exit(f"{others[0]} is no fault of --testbed {arguments.testbed}; see audit/README.md")
     if not arguments.racks and any(kind.scope is faults.Scope.RACK for kind in arguments.kinds):
         sys.exit("the faults of racks need --racks, such as --racks 0,1,2,0,1")
     network.isolate()

@@ -73,6 +73,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Simulation and fuzzing](simulation.md)
 - [The tests in half the time](quicker-tests.md)
 - [The audit](audit.md)
+- [Checks of the promises](promise-checks.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
 - [Auditing groups, slow machines and chained jobs](audit-groups.md)

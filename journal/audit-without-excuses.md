@@ -25,7 +25,7 @@ a third copy on a sound machine does not undo an excuse. A machine under a fault
 
 ## New faults
 
-[promises.md](../docs/promises.md#running-it) lists the families `failing_disks`, `half_leaders`, `half_machines`, `pairs`, `clocks`, `late_nodes` and `widths`. They are new families so that
+[The audit's page](../audit/README.md#running-it) lists the families `failing_disks`, `half_leaders`, `half_machines`, `pairs`, `clocks`, `late_nodes` and `widths`. They are new families so that
 the seeds of the old ones deal the same faults as before. All but the last two stay until a new load and two new jobs have ended.
 
 The families `mistakes`, `waits` and `costs` are three ways in which a user harms others by legal requests: an error that spreads beyond its job, work that never
@@ -85,7 +85,7 @@ Each was run once, and every promise was kept. None is in `scripts/test`.
 ## The faults that it lacked
 
 Three needed another testbed or a starved leader. Three more bugs had a fault of their kind that could not show them: the load under `fill_disk` and `crash_loop` is too small to spill or to
-outlast a node's life, and no drain was awaited while its node stayed dead. [promises.md](../docs/promises.md#running-it) has the flags. None is in `scripts/test` or among the default kinds.
+outlast a node's life, and no drain was awaited while its node stayed dead. [The audit's page](../audit/README.md#running-it) has the flags. None is in `scripts/test` or among the default kinds.
 
 Each fault was run against release builds of both commits, on a host with 200 to 400 runnable threads. At `bd6c504` every promise was kept.
 

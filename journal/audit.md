@@ -2,7 +2,7 @@
 
 The engine's own tests share its authors' assumptions. The audit was written from the requirements, the documents
 and the program's behaviour; engine sources were first opened after the checker was finished, to plant bugs.
-[docs/promises.md](../docs/promises.md) has the promises and the method. Its one shared part is `phantom verify`.
+[docs/promises.md](../docs/promises.md) has the promises, and [audit/README.md](../audit/README.md) the method. Its one shared part is `phantom verify`.
 
 Unless said otherwise, runs on one host used a 32-core virtual machine that was busy with other work (load average 80 to 180), a graph of
 40,000 edges, and disks in memory.

@@ -14,7 +14,7 @@ whose parts did not match their shards, and a node panicked on a column of the w
 **Cost.** It is part of version 9 of the protocol. No frame is longer.
 
 **Attempt to break it.** It held. The case with more repeats, which had failed in both of its runs, was run on a release build of `8bf3f83e` with those two seeds and a third. In all, 137 batches ran while 26,186 pieces
-arrived twice: every result could be read and was right, and no process panicked. [The whole check](../../docs/promises.md#the-checks-of-ee368ef7-and-8bf3f83e) then found nothing but known issues.
+arrived twice: every result could be read and was right, and no process panicked. [The whole check](../promise-checks.md#the-checks-of-ee368ef7-and-8bf3f83e) then found nothing but known issues.
 Reading found no way to put the two counts out of step. Whatever cancels a read or write of a numbered frame drops its connection. Neither end counts a keep-alive, or a message that its sender refuses as too long.
 A connection is wrapped anew only before its first numbered frame, and a pooled one keeps its counts. The links of the mesh have no such count, but number their bundles and ignore repeated credits and barriers.
 Not tried: repeats under TLS, or on the connections to clients, etcd and S3, which do not use these frames.

@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** In [the second check](../../docs/promises.md), of faf19f1. The command said that there is no such snapshot. The load then succeeded, and the
+**How it showed.** In [the second check](../promise-checks.md#the-check-of-803a803d), of faf19f1. The command said that there is no such snapshot. The load then succeeded, and the
 jobs stayed cancelled.
 
 **Cause.** A new leader knows of a load only once its client has asked again.

@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** In [the second check](../../docs/promises.md), of faf19f1. A job that another uses was cancelled while their snapshot loaded.
+**How it showed.** In [the second check](../promise-checks.md#the-check-of-803a803d), of faf19f1. A job that another uses was cancelled while their snapshot loaded.
 `rerun --batch` exited 0 and the first job was done, but the other had failed.
 
 **Cause.** The dependent job stayed queued until the load ended, so the command did not list it. It failed just before the rerun was accepted.

@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** In [the second check](../../docs/promises.md), of faf19f1. One command was paused between copying the earlier table aside and
+**How it showed.** In [the second check](../promise-checks.md#the-check-of-803a803d), of faf19f1. One command was paused between copying the earlier table aside and
 withdrawing it. Another waited for a load in vain, brought the table back and removed the hidden copy. The first then withdrew the only copy, though no
 batch had been accepted. In S3 the earlier table also came back after another command's job had failed.
 
