@@ -15,8 +15,8 @@ No seed or number of seeds was changed. Seven replacements were weaker than they
 | `holdups`: newcomers never stop coming | They came every 3 to 22 s, and then only every 20 to 100 s | A second test has them every 3, 6 and 22 s, and bounds the wait by the deadlines ahead. It holds |
 | the 5% in `crowd` and `nights` | It came to count only the checkpoints of passes that the scheduler itself said it was suspending | Until a test's first fault every checkpoint counts. It holds |
 | the audit's `replace_snapshot` | Three machines of five went one at a time, and no longer together | Both, in turn. When they go together the load may be left undecided, but not accepted. It holds |
-| the simulation's `store_keeps_forgetting` and `store_wanders` | The operator ran `accept-loss` with four voters of five back, which would have hidden a needless wait | She is off duty there. It holds |
-| the simulation's `keepers_on_bad_disks` | She was on duty when a living leader lost exactly half, and acted after 10 s, before the leases had ended | She is off duty there. It holds |
+| the simulation's `store_keeps_forgetting` and `store_wanders` | The operator ran `accept-loss` with four voters of five back, which would have hidden a needless wait | The operator is off duty there. It holds |
+| the simulation's `keepers_on_bad_disks` | The operator was on duty when a living leader lost exactly half, and acted after 10 s, before the leases had ended | The operator is off duty there. It holds |
 
 ## Forced, and as strict as the new promise allows
 

@@ -25,7 +25,7 @@ One comparison decides everything: running work is *long* if it is expected to g
 | A deadline after 30 s, whatever runs | Every user of a real night is then overdue, and the order is that of submission. Overdue work ignores slots, so twelve passes start at once |
 | Earning the budget only while somebody waits | It gives the 5% and "far longer than it costs" in one rule. But a visitor beside a job that has run for hours waits 20 checkpoints' time for nothing |
 | Charging lost work to the budget | A pass that never saves loses time 20 times as fast as the budget earns it, so it could never be stopped. It is stopped after two minutes instead, and that time doubles |
-| Waiting for every load that keeps nothing | We chose this first, since a load of 500 s takes about twice that if it is stopped with doubling turns. But a user's load can be as long as she likes, and a job that needed its memory had not started after an hour. Only the operator's is waited for |
+| Waiting for every load that keeps nothing | We chose this first, since a load of 500 s takes about twice that if it is stopped with doubling turns. But a user's load can be of any length, and a job that needed its memory had not started after an hour. Only the operator's is waited for |
 | One rate in seconds a byte for all checkpoints | A tiny pass's checkpoint is all fixed cost. Scaled up, it would price a large pass out of ever being suspended. The last timing is only scaled down |
 | Trusting any forecast within a batch | A billion iterations keep to their forecast too. Over a thousand sweeps and over an hour count as endless |
 
