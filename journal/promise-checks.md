@@ -530,3 +530,45 @@ The verdicts and their counts are for `8bf3f83e`. "Held" means that these runs d
 | P62 | A command that could not do what it was asked exits non-zero and says why. | held |
 | P63 | `estimate` gives a `--memory` that admits the job, and `verify` accepts a right answer. | held |
 | P64 | A cluster that Python started runs until it is closed, and on Ray a process that dies is started again. The documented alerts can fire. | held, by the reproductions only |
+
+## The check of `36c6de6c`
+
+Since the last check Phantom had gained voters, racks, spot machines, waiting for machines, a new scheduler, grants, repeated loads, edge columns, aggregates and `--like`.
+P65 to P71 were added for those, and P2, P7, P14, P15, P18, P31, P36, P50, P52 and P61 were reworded with the product. Release builds were checked while the changes
+landed (`3b0fdf4e`, `edd2fdd9`, `9e96611f`), and then `36c6de6c` with new seeds. Answers were compared with DuckDB's, SciPy's and igraph's, by tools that are not in this repository.
+The host had 32 cores and a load of 100 to 400, so no time here is a measurement.
+
+| what was run | on the earlier builds | on `36c6de6c` |
+|---|---|---|
+| Clusters of 4 to 8 machines in network namespaces, 3 coordinators and 3 members of etcd, some with racks and spot machines. Kills, `SIGTERM`, pauses, cuts, empty and old disks, whole racks, etcd put back | 200 faults; 5,677 commands; 2,179 jobs | 142 faults; 5,112 commands; 2,869 jobs |
+| Of those jobs: restarted; resumed from a checkpoint; aggregates and summaries; using another snapshot's result | 363; 143; 709; 252 | 570; 283; 755; 285 |
+| Compared with the oracle: downloads; later downloads; exported tables; answers of `edges` | 2,218; 279; 737; 806 | 2,892; 464; 802; 644 |
+| Loads of Hive partitions with integer or string ids; with `--like`; that kept the placement | 448; 57; 23 | 497; 183; 72 |
+| Grants and revocations; requests that had to be refused | 333; 1,175 | 236; 1,013 |
+| Half of the machines away under a batch, which then return, return blank or are given up, or the snapshot is loaded again | 7 | 5 |
+| Writes while machines come and go. Then the coordinators or all processes stop, etcd usually goes back, and one disk may be old or empty | 72 rounds; 228 confirmed writes | 34 rounds; 110 confirmed writes |
+| The audit, with real power cuts | 20 faults; 2,021 jobs done | 5 faults; 402 jobs done |
+| Random graphs and batches under faults | 88 faults; 570 jobs | 54 faults; 348 jobs on large graphs |
+| The exact algorithms in crowded passes | 14 kills; 1,035 jobs | 2,120 jobs in tight memory |
+| The simulation, in eight modes | 160 seeds | 200 seeds |
+
+**No answer was wrong, nothing confirmed was lost, nothing leaked, and no process panicked.** These were seen:
+
+- `edge_where: "src < dst"` is refused, with its reason, on a snapshot with string ids.
+- A write can be confirmed just before the voters that missed it have lost their votes. If more machines die within that second, they count as lost at once with the first,
+  and the leader waits, as `status` says. On `36c6de6c` that held up 6 of 116 writes.
+- Loading a lost snapshot again does not end the wait of jobs that also use a lost result. They wait for its machines, and say so.
+- Results were called lost while two machines or all nodes were away, which is documented. Machines were called slow while their links were being cut.
+
+`leiden` landed last, and had one minute on `5fe74e36`: 171 jobs through 16 faults, of which 79 restarted. Every community was connected, modularity was at most 0.012 below
+that of one run of igraph's Leiden, and the same job on the same snapshot always gave the same answer. Weights and other clusters were not tried.
+
+etcd itself was twice damaged by putting its three members back to copies from slightly different moments. Once a member never rejoined, so pausing another left no majority, and commands failed
+until that pause ended. The first driver has since copied all members at one moment. The other time, to judge by the terms in the logs, the members served different states. One coordinator got the writes back from the nodes and led.
+Another led the other state and answered no read, so the cluster was never whole again in that run. No confirmed write was missing from any answer.
+
+The checker made three mistakes of its own. Its first PageRank in `both` directions counted a pair with an edge each way twice, so 18 tables differed; all later ones agreed with the corrected oracle.
+It called a checkpoint lost that was only the last of a job that had ended. And it sent `SIGTERM` to a process that it had paused.
+
+**Not checked:** S3 and the delegation of a store's calls to nodes, odd input files, the embedded catalogue put back, backups, upgrades, hostile users, quotas, the 5% for turns, hung disks and mounts,
+the six hours' limit, Python and Ray, and any scale beyond nine nodes. The fuzzers' graphs had at most 3e6 edges, and the audit's 5e6.
