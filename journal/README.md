@@ -72,7 +72,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
-- [The tests in half the time](quicker-tests.md)
+- [The tests side by side](quicker-tests.md)
 - [Fault tests that changed with voters, racks and the one rule for turns](changed-fault-tests.md)
 - [The audit](audit.md)
 - [Checks of the promises](promise-checks.md)

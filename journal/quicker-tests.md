@@ -1,4 +1,4 @@
-# The tests in half the time
+# The tests side by side
 
 `scripts/test` took 29 minutes on 32 cores. It ran its steps one after the other, `cargo test` ran 85 binaries one after the other,
 and the lints of Python came last, so a long line failed a run after 27 minutes.
@@ -18,3 +18,7 @@ Installing the Python package builds the binary again without the tests' feature
 use a copy, and the tests that have that path compiled in wait for the installation.
 
 A sandboxed test whose set-up missed its timing used to be skipped, which would have hidden a test that never ran. It fails now.
+
+**The aim of 15 minutes is missed, by one stage.** In a fresh clone of 3ce88add, with a little other work on the host, the build took 158 s, and every stage but the simulation had ended after
+769 s. The simulation had by then used over 30 core-minutes, and went on for minutes on nine cores while the rest were idle. On a busy host it took 1,101 s, and the whole run 26 minutes.
+Its last tests should share their seeds among more threads, or run as processes of their own. Installing the Python package is the next longest wait, at 302 s.
