@@ -50,21 +50,27 @@ def start(
     dir: str | None = None,
     staging: StrPath | None = None,
     timeout: float = 120,
+    rack_label: str = "ray.io/availability-zone",
 ) -> RayCluster:
     """Starts a node on each of Ray's hosts that has CPUs, and returns when all are up.
 
     `cpus` is how many of each host's CPUs to reserve from Ray and compute on; by default, all. `memory` is
     each node's limit; by default, what Ray has for tasks there. Data is kept under `dir` on each host, by
     default in its temporary folder, and is deleted by `close`. `staging` is as for `phantom.connect`.
+
+    A host's `rack_label`, if it has that label, is its node's rack. A host whose `ray.io/market-type` is
+    `spot` gets a spot node.
     """
     if not ray.is_initialized():
         ray.init(address="auto")
     # Two Ray nodes at one address fail together, so they are one machine.
     alive = (host for host in _live_hosts() if host["Resources"].get("CPU", 0) >= (cpus or 1))
     hosts = {host["NodeManagerAddress"]: host for host in alive}
-    if len(hosts) < 2:
+    ordinary = [address for address, host in hosts.items() if not _is_spot(host)]
+    if len(ordinary) < 2:
         raise Refused(
-            f"two copies need two Ray hosts with {cpus or 1} CPUs or more, and there are {len(hosts)}"
+            f"two copies need two Ray hosts that have {cpus or 1} CPUs or more and are not spot hosts,"
+            f" and there are {len(ordinary)}"
         )
 
     credentials = Path(tempfile.mkdtemp(prefix="phantom-"))
@@ -72,12 +78,13 @@ def start(
     try:
         Command()("credentials", out=credentials)
         files = {file.name: file.read_bytes() for file in credentials.iterdir()}
-        first = next(iter(hosts))
+        first = ordinary[0]
         port, http_port = ray.get(_on(first, _free_ports, num_cpus=0).remote(first), timeout=timeout)
         for address, host in hosts.items():
             threads = cpus or int(host["Resources"]["CPU"])
             limit = memory or int(host["Resources"]["memory"])
             processes = {"node": flags(join=_endpoint(first, port), threads=threads, memory=limit)}
+            processes["node"] += flags(rack=host["Labels"].get(rack_label) or None, spot=_is_spot(host))
             if address == first:
                 processes["coordinator"] = flags(port=port, http_port=http_port)
             actor = _on(address, _Host, num_cpus=threads, max_restarts=-1)
@@ -142,6 +149,10 @@ def _on(address: str, code: Any, **options: Any) -> Any:
 
 def _live_hosts() -> list[dict[str, Any]]:
     return [host for host in ray.nodes() if host["Alive"]]  # type: ignore[no-untyped-call]
+
+
+def _is_spot(host: Mapping[str, Any]) -> bool:
+    return bool(host["Labels"].get("ray.io/market-type", "").lower() == "spot")
 
 
 def _free_ports(address: str) -> tuple[int, int]:

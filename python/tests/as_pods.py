@@ -26,7 +26,8 @@ def start(pod, address, spec, folder):
         shutil.copy(folder / "credentials" / item["key"], home / "credentials" / item["path"])
 
     argv = [*container.get("command", [binary()]), *container["args"]]
-    here = {"$(POD)": pod, "$(HOST)": f"host-{pod[-1]}", "0.0.0.0": address}
+    host = "spot-host" if spec.get("nodeSelector") else f"host-{pod[-1]}"
+    here = {"$(POD)": pod, "$(HOST)": host, "$(RACK)": f"zone-{pod[-1]}", "0.0.0.0": address}
     here |= {f"={mount['mountPath']}": f"={home / mount['name']}" for mount in container["volumeMounts"]}
     for written, meant in here.items():
         argv = [argument.replace(written, meant) for argument in argv]
@@ -76,6 +77,8 @@ def main(folder):
     cluster = eventually(
         lambda: phantom.connect(urls, token=token, ca=credentials / "ca.pem", staging=folder)
     )
+    nodes = sorted((node["machine"], node["rack"], node["spot"]) for node in cluster.status()["nodes"])
+    assert nodes == [("host-0", "zone-0", False), ("host-1", "zone-1", False), ("spot-host", "zone-0", True)]
     job = cluster.load("path", nx.path_graph(50)).bfs(0)
     assert job.to_arrow().num_rows == 50
     assert sorted(job.status().stored_on) == ["host-0", "host-1"]

@@ -1,4 +1,4 @@
-"""Starts two Ray nodes on this host, and a Phantom cluster on them. See test_ray.py."""
+"""Starts three Ray nodes on this host, and a Phantom cluster on them. See test_ray.py."""
 
 import os
 import signal
@@ -15,6 +15,7 @@ import ray
 import phantom.ray
 
 HOSTS = ["127.0.0.2", "127.0.0.3"]
+SPOT_HOST = "127.0.0.4"
 
 
 def start_ray(host, *flags):
@@ -41,9 +42,10 @@ def eventually(holds):
 def main(folder, ray_folder):
     start_ray(HOSTS[0], "--head", "--include-dashboard=false", f"--temp-dir={ray_folder}")
     ray.init(address=f"{HOSTS[0]}:6379", _node_ip_address=HOSTS[0])
+    start_ray(SPOT_HOST, f"--address={HOSTS[0]}:6379", "--labels=ray.io/market-type=spot")
     with pytest.raises(phantom.Refused, match="two Ray hosts"):
         phantom.ray.start()
-    start_ray(HOSTS[1], f"--address={HOSTS[0]}:6379")
+    start_ray(HOSTS[1], f"--address={HOSTS[0]}:6379", "--labels=ray.io/availability-zone=b")
 
     with phantom.ray.start(memory="1GiB", dir=folder, staging=folder) as cluster:
 
@@ -53,6 +55,8 @@ def main(folder, ray_folder):
             }
 
         assert cluster.url.startswith("https://")
+        nodes = sorted((node["machine"], node["rack"], node["spot"]) for node in cluster.status()["nodes"])
+        assert nodes == [(HOSTS[0], None, False), (HOSTS[1], "b", False), (SPOT_HOST, None, True)]
         graph = cluster.load("path", nx.path_graph(50))
         job = graph.bfs(0).wait()
         assert sorted(job.status().stored_on) == HOSTS
@@ -70,7 +74,7 @@ def main(folder, ray_folder):
 
     assert not os.listdir(folder)
     assert not any(os.path.exists(f"/proc/{pid}") for pid in last)
-    eventually(lambda: ray.available_resources().get("CPU") == 4)
+    eventually(lambda: ray.available_resources().get("CPU") == 6)
 
 
 if __name__ == "__main__":

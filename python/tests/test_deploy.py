@@ -23,6 +23,11 @@ EVERY_OPTION = {
     "coordinators": {"flags": ["--keep-results=7d"]},
 }
 
+RACKS_AND_SPOT = {
+    "rackLabel": "topology.kubernetes.io/zone",
+    "spot": {"replicas": 1, "nodeSelector": {"a": "b"}},
+}
+
 
 def render(values):
     with helm.Chart.load(CHART) as chart:
@@ -39,10 +44,10 @@ def test_the_chart_passes_helm_lint():
     assert helm.lint(CHART)["errors"] == []
 
 
-@pytest.mark.parametrize("values", [{}, EVERY_OPTION], ids=["defaults", "every-option"])
-def test_every_manifest_fits_kubernetes_schemas(values):
+@pytest.mark.parametrize(("values", "count"), [({}, 9), (EVERY_OPTION | RACKS_AND_SPOT, 11)])
+def test_every_manifest_fits_kubernetes_schemas(values, count):
     manifests = render(values)
-    assert len(manifests) == 9
+    assert len(manifests) == count
     for manifest in manifests:
         kubernetes_validate.validate(manifest, "1.34", strict=True)
 
@@ -68,5 +73,5 @@ def test_pods_of_one_kind_never_share_a_host():
 
 def test_the_pods_command_lines_make_a_working_cluster(isolated, tmp_path):
     values = {"nodes": {"replicas": 2, "threads": 1}, "coordinators": EVERY_OPTION["coordinators"]}
-    (tmp_path / "manifests.json").write_text(json.dumps(render(values)))
+    (tmp_path / "manifests.json").write_text(json.dumps(render(values | RACKS_AND_SPOT)))
     isolated("as_pods.py", tmp_path)

@@ -17,6 +17,10 @@ outputClaim: ""
 # Empty for the cluster's default.
 storageClass: ""
 
+# The label that names a host's rack or zone. Two copies then never share one, and pods of each kind are spread over them.
+# Pods must be given their host's label, as Kubernetes 1.35 does for topology.kubernetes.io/zone. A node without it does not start.
+rackLabel: ""
+
 # Each node needs a host to itself: a host is a failure domain, and two copies never share one.
 nodes:
   replicas: 4
@@ -24,6 +28,13 @@ nodes:
   # The pod's limit. The node keeps itself under four fifths of it.
   memory: 32Gi
   storage: 200Gi
+  nodeSelector: {}
+  tolerations: []
+
+# Further nodes of that size, on hosts that may be taken away at any time. They compute, and keep no copies.
+# Taint those hosts, so that no other pod of this chart runs there.
+spot:
+  replicas: 0
   nodeSelector: {}
   tolerations: []
 

@@ -1,4 +1,4 @@
-{{/* Each of these takes (list $ ROLE), where ROLE is node, coordinator or etcd. */}}
+{{/* Each of these takes (list $ ROLE), where ROLE is node, spot, coordinator or etcd. */}}
 
 {{- define "phantom.name" -}}
 {{ (first .).Release.Name }}-{{ last . }}
@@ -41,6 +41,15 @@ template:
           - topologyKey: kubernetes.io/hostname
             labelSelector:
               matchLabels: {{- include "phantom.labels" . | nindent 16 }}
+    {{- if (first .).Values.rackLabel }}
+    topologySpreadConstraints:
+      - topologyKey: {{ (first .).Values.rackLabel | quote }}
+        maxSkew: 1
+        # The catalogue survives a rack only if etcd does. Other pods may crowd into the racks that are up.
+        whenUnsatisfiable: {{ eq (last .) "etcd" | ternary "DoNotSchedule" "ScheduleAnyway" }}
+        labelSelector:
+          matchLabels: {{- include "phantom.labels" . | nindent 12 }}
+    {{- end }}
 {{- end }}
 
 {{- define "phantom.container" -}}
@@ -54,6 +63,10 @@ env:
     valueFrom: {fieldRef: {fieldPath: metadata.name}}
   - name: HOST
     valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+  {{- with (first .).Values.rackLabel }}
+  - name: RACK
+    valueFrom: {fieldRef: {fieldPath: {{ printf "metadata.labels['%s']" . | quote }}}}
+  {{- end }}
 volumeMounts:
   - {name: data, mountPath: /data}
   - {name: credentials, mountPath: /credentials, readOnly: true}
@@ -77,9 +90,9 @@ ports:
   - {name: peers, containerPort: 7401}
 # A node is ready once it has joined. A standby fails /readyz, and a rolling update would wait for it for ever.
 readinessProbe:
-  httpGet: {scheme: HTTPS, port: clients, path: {{ eq (last .) "node" | ternary "/readyz" "/healthz" }}}
+  httpGet: {scheme: HTTPS, port: clients, path: {{ eq (last .) "coordinator" | ternary "/healthz" "/readyz" }}}
 args:
-  - {{ last . }}
+  - {{ last . | replace "spot" "node" }}
   - --dir=/data
   - --credentials=/credentials
   - --name=$(POD)
@@ -93,7 +106,7 @@ args:
 
 {{/* Each role sees only the credentials that it needs. */}}
 {{- define "phantom.volumes" -}}
-{{- $own := dict "etcd" list "node" (list "secret") "coordinator" (list "secret" "token") -}}
+{{- $own := dict "etcd" list "node" (list "secret") "spot" (list "secret") "coordinator" (list "secret" "token") -}}
 - name: credentials
   secret:
     secretName: {{ (first .).Values.credentialsSecret }}
@@ -102,6 +115,9 @@ args:
       {{- range concat (list "ca.pem" "cert.pem" "key.pem") (get $own (last .)) }}
       - {key: {{ . }}, path: {{ . }}}
       {{- end }}
+{{- if eq (last .) "spot" }}
+- {name: data, emptyDir: {}}
+{{- end }}
 {{- if and (first .).Values.inputClaim (ne (last .) "etcd") }}
 - name: input
   persistentVolumeClaim: {claimName: {{ (first .).Values.inputClaim }}, readOnly: true}

@@ -1,4 +1,4 @@
-{{- range $name := list "node" "coordinator" "etcd" }}
+{{- range $name := compact (list "node" "coordinator" "etcd" (and .Values.spot.replicas "spot")) }}
 {{- $role := list $ $name }}
 ---
 # Gives each pod a name of its own, before it is ready too: the pods need each other to become so.
@@ -13,6 +13,7 @@ spec:
   selector: {{- include "phantom.labels" $role | nindent 4 }}
   ports:
     - {name: clients, port: {{ eq $name "etcd" | ternary 2379 7400 }}}
+{{- if ne $name "spot" }}
 ---
 # There are two copies of everything, so hosts are drained one at a time.
 apiVersion: policy/v1
@@ -24,4 +25,5 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- include "phantom.labels" $role | nindent 6 }}
+{{- end }}
 {{- end }}
