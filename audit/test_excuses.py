@@ -1,6 +1,7 @@
 """Only evidence about a job's own copies excuses its failure, its lost checkpoint or its lost result."""
 
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -86,7 +87,20 @@ NO_EXCUSES = {
 }
 
 
-@pytest.mark.parametrize("promise, harm", HARMS)
+@pytest.mark.parametrize("case", EXCUSES)
+def test_a_job_must_wait_for_a_holder_that_is_only_away(case: str, tmp_path: Path) -> None:
+    promise, harm = HARMS[0]
+    assert breaches(promise, EXCUSES[case] + harm, tmp_path)
+
+
+@pytest.mark.parametrize("second", [stock("m1", went=OBJECTS, is_destroyed=True), fault("rot", "m1")])
+def test_a_job_may_fail_if_neither_copy_can_come_back(second: dict, tmp_path: Path) -> None:
+    promise, harm = HARMS[0]
+    events = [*on("m0", "m1"), stock("m0", went=OBJECTS, is_destroyed=True), second]
+    assert not breaches(promise, events + harm, tmp_path)
+
+
+@pytest.mark.parametrize("promise, harm", HARMS[1:])
 @pytest.mark.parametrize("case", EXCUSES)
 def test_the_loss_of_both_copies_is_an_excuse(promise, harm, case, tmp_path):
     assert not breaches(promise, EXCUSES[case] + harm, tmp_path)

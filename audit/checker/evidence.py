@@ -30,6 +30,8 @@ OF_ONE_NODE = {
     "die_while_drained",
 }
 """The record says which node was away, and when."""
+SPOIL_COPIES = {"rot", "mount_late"}
+"""Faults of a machine under which its nodes are up, and cannot read what they have."""
 SLACK_SECONDS = 1
 """How late the audit may see a pack, and the leader a return."""
 
@@ -65,22 +67,24 @@ class Evidence:
         self._manifests = {manifest["job"]: manifest for manifest in history.all("manifest")}
         self._outages = defaultdict(list)
         """By the name of a node, or of a machine for all its nodes."""
+        self._spoilt = defaultdict(list)
+        """Those of a machine's outages in which it was not merely away."""
         self._restarts = defaultdict(list)
         """By the name of a node, when it was away together with all the others."""
         self._note_absences([away for away in history.all("away") if away["role"] == "node"])
         for fault in history.faults:
             self._note_fault(fault)
 
-    def result_was_gone(self, job: str, start: float, end: float) -> bool:
+    def result_was_gone(self, job: str, start: float, end: float, for_good: bool = False) -> bool:
         manifest = self._manifests.get(job)
         objects = [manifest["output"], manifest["ids"]] if manifest else []
-        return self._excuses("results that could not be read", objects, start, end)
+        return self._excuses("results that could not be read", objects, start, end, for_good)
 
     def all_nodes_were_away(self, start: float, end: float) -> bool:
         """Nothing is lost then, but a leader can name no holder."""
         return any(_meet(time, (start, end)) for times in self._restarts.values() for time in times)
 
-    def snapshot_was_gone(self, graph: str, start: float, end: float) -> bool:
+    def snapshot_was_gone(self, graph: str, start: float, end: float, for_good: bool = False) -> bool:
         """One that no job was done on is known only by when it was stored."""
         graph_of = {each["ids"]: self.history.batch_of(job)["graph"] for job, each in self._manifests.items()}
         loads = [call for call in self.history.all("load") if call["graph"] == graph]
@@ -93,7 +97,7 @@ class Evidence:
 
         snapshots = [name for name in self._copies if name.startswith("snapshot-") and name.endswith("-0")]
         objects = [ids.removesuffix("0") + part for ids in snapshots if is_its(ids) for part in "01"]
-        return self._excuses("snapshots that could not be read", objects, start, end)
+        return self._excuses("snapshots that could not be read", objects, start, end, for_good)
 
     def checkpoint_was_gone(self, job: dict, start: float, end: float) -> bool:
         """Clients are not told a checkpoint's name, so it is known by its superstep.
@@ -150,27 +154,28 @@ class Evidence:
         name, shard = shard_of(blob)
         return self._copies.get(name, {}).get(shard, [])
 
-    def _excuses(self, what: str, objects, start: float, end: float) -> bool:
-        was_gone = any(self._was_gone(name, (start, end)) for name in objects)
+    def _excuses(self, what: str, objects, start: float, end: float, for_good: bool = False) -> bool:
+        was_gone = any(self._was_gone(name, (start, end), for_good) for name in objects)
         self.excused[what] += was_gone
         return was_gone
 
-    def _was_gone(self, name: str, during: Interval) -> bool:
+    def _was_gone(self, name: str, during: Interval, for_good: bool) -> bool:
         """Whether the copies of one shard in two racks were out of reach at the same moment.
 
-        A machine that has no label is a rack of its own.
+        A machine that has no label is a rack of its own. `for_good` leaves out holders that are only away.
         """
         for copies in self._copies.get(name, {}).values():
             for one, other in combinations(copies, 2):
                 if self._racks.get(one.machine, one.machine) != self._racks.get(other.machine, other.machine):
-                    pairs = product(self._gone(name, one, during), self._gone(name, other, during))
+                    pairs = product(*(self._gone(name, copy, during, for_good) for copy in (one, other)))
                     if any(_meet(*pair) for pair in pairs):
                         return True
         return False
 
-    def _gone(self, name: str, copy: Copy, during: Interval) -> list[Interval]:
+    def _gone(self, name: str, copy: Copy, during: Interval, for_good: bool) -> list[Interval]:
         held = (copy.came - SLACK_SECONDS, copy.went)
-        gone = [_meet(out, held) for out in self._outages[copy.process] + self._outages[copy.machine]]
+        outages = self._outages[copy.process] + self._outages[copy.machine]
+        gone = [_meet(out, held) for out in (self._spoilt[copy.machine] if for_good else outages)]
         if copy.is_destroyed:
             # `under_replicated` does not count checkpoints, so nothing says when one has been rebuilt.
             is_checkpoint = name.startswith("checkpoint")
@@ -209,6 +214,8 @@ class Evidence:
             # Of the ends of a link, only that which the leader has left out is gone.
             if len(machines) == 1 or any(machine in status["down"] for status in looks):
                 self._outages[machine].append(outage)
+            if fault["kind"] in SPOIL_COPIES:
+                self._spoilt[machine].append(outage)
 
     def _back_after(self, machine: str, time: float) -> float:
         return self._first_status(time + SLACK_SECONDS, lambda status: machine not in status["down"])

@@ -36,14 +36,16 @@ def _failed_jobs(history: History):
         if state == "failed" and not is_explained:
             before = [seen.start for seen in sightings if seen.end < ended.start]
             start = max(before, default=history.batch_of(name)["start"])
-            if "lost" not in str(error) or not _input_was_gone(history, name, start, ended.end):
+            if "lost" not in str(error) or not _input_was_gone(
+                history, name, start, ended.end, for_good=True
+            ):
                 yield f"{name} failed at {ended.end:.3f}: {error}"
 
 
-def _input_was_gone(history: History, name: str, start: float, end: float) -> bool:
+def _input_was_gone(history: History, name: str, start: float, end: float, for_good: bool = False) -> bool:
     evidence = history.evidence
-    return evidence.snapshot_was_gone(history.batch_of(name)["graph"], start, end) or any(
-        evidence.result_was_gone(used, start, end) for used in history.used_by(name).values()
+    return evidence.snapshot_was_gone(history.batch_of(name)["graph"], start, end, for_good) or any(
+        evidence.result_was_gone(used, start, end, for_good) for used in history.used_by(name).values()
     )
 
 
