@@ -1,0 +1,76 @@
+"""The faults, and what each may cost."""
+
+import itertools
+import signal
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from .fleet import HEAD, RACKS
+from .night import Night
+
+# Spot nodes join after this share of the batch that the others would need alone.
+EARLY = 0.1
+
+
+@dataclass
+class Fault:
+    strike: Callable[[Night], None]
+    # The most time that it may take, as a multiple of the time with no fault.
+    aim: float
+    # Whether it strikes half the night on half the nodes, of which only the batch is compared.
+    is_halved: bool = False
+
+
+def nothing(night: Night) -> None:
+    pass
+
+
+def lose_machine(night: Night) -> None:
+    night.sleep(night.healthy["busiest_at"])
+    night.fleet.lose(night.fleet.machines()[1:2])
+
+
+def lose_rack(night: Night) -> None:
+    night.sleep(night.healthy["seconds"] / 2)
+    night.fleet.lose(night.fleet.machines()[: night.fleet.shape.nodes // RACKS])
+
+
+def restart_machines(night: Night) -> None:
+    # Every third, so that one restart after another goes round the racks.
+    for name in itertools.islice(itertools.cycle(night.fleet.machines()), 0, None, 3):
+        if night.is_over.wait(night.restart_every):
+            return
+        night.fleet.restart(name, signal.SIGKILL)
+
+
+def restart_in_turn(night: Night) -> None:
+    """The restarts are spread over the middle half of the night, and the coordinator's comes first."""
+    names = [HEAD, *night.fleet.machines()]
+    night.sleep(night.healthy["seconds"] / 4)
+    for name in names:
+        night.sleep(night.healthy["seconds"] / 2 / len(names))
+        night.fleet.restart(name, signal.SIGTERM)
+        night.fleet.await_return(name)
+
+
+def add_spot_nodes(night: Night) -> None:
+    night.is_loaded.wait()
+    night.sleep(night.healthy["batch_seconds"] * EARLY)
+    night.fleet.add_spot_nodes()
+
+
+def add_and_lose_spot_nodes(night: Night) -> None:
+    """They go halfway through the batch that they are meant to bring about."""
+    add_spot_nodes(night)
+    night.sleep(night.healthy["batch_seconds"] * (FAULTS["spot"].aim / 2 - EARLY))
+    night.fleet.lose(night.fleet.machines()[night.fleet.shape.nodes :])
+
+
+FAULTS = {
+    "machine": Fault(lose_machine, 1.15),
+    "rack": Fault(lose_rack, 1.5),
+    "restarts": Fault(restart_machines, 2),
+    "rolling": Fault(restart_in_turn, 1.5),
+    "spot": Fault(add_spot_nodes, 0.75, is_halved=True),
+    "spot-lost": Fault(add_and_lose_spot_nodes, 1.1, is_halved=True),
+}
