@@ -9,7 +9,7 @@ use phantom_format::pass::Copies;
 
 use crate::bits::Bits;
 use crate::channel::Channel;
-use crate::checkpoint::{Checkpoints, Containers};
+use crate::checkpoint::{Checkpoints, Containers, Reluctance};
 use crate::confinement::Confinement;
 use crate::error::Result;
 use crate::merge::Merge;
@@ -42,25 +42,25 @@ pub(crate) struct Tally<M> {
     pub value: M,
     /// A bit for each job that some node has been told to drop.
     withdrawn: u64,
-    /// 1 if some node does not want a checkpoint yet.
-    is_unready: u8,
+    /// To make a checkpoint.
+    reluctance: Reluctance,
 }
 
 impl<M: Merge> Tally<M> {
     /// The same tally with another value, for a superstep whose history should hold less than its barrier merged.
     pub fn with<N: Merge>(self, value: N) -> Tally<N> {
-        Tally { value, withdrawn: self.withdrawn, is_unready: self.is_unready }
+        Tally { value, withdrawn: self.withdrawn, reluctance: self.reluctance }
     }
 }
 
 impl<M: Merge> Merge for Tally<M> {
-    const NOTHING: Self = Self { value: M::NOTHING, withdrawn: 0, is_unready: 0 };
+    const NOTHING: Self = Self { value: M::NOTHING, withdrawn: 0, reluctance: Reluctance::NONE };
 
     fn merge(self, other: Self) -> Self {
         Self {
             value: M::merge(self.value, other.value),
             withdrawn: self.withdrawn | other.withdrawn,
-            is_unready: self.is_unready | other.is_unready,
+            reluctance: self.reluctance.max(other.reluctance),
         }
     }
 }
@@ -126,13 +126,13 @@ impl Engine {
 
     /// What this node brings to the barrier of a superstep.
     pub fn tally<M: Merge>(&mut self, value: M) -> Tally<M> {
-        let is_ready = self.checkpoints.is_ready(self.channel.report.state_bytes);
-        Tally { value, withdrawn: self.checkpoints.withdrawn(), is_unready: u8::from(!is_ready) }
+        let reluctance = self.checkpoints.reluctance(self.channel.report.state_bytes);
+        Tally { value, withdrawn: self.checkpoints.withdrawn(), reluctance }
     }
 
     /// Ends a superstep that was not replayed, and gives its merged value.
     pub fn end<M: Merge>(&mut self, total: Tally<M>) -> M {
-        self.checkpoints.agreed = total.is_unready == 0;
+        self.checkpoints.agreed = total.reluctance;
         self.closed_jobs |= total.withdrawn;
         self.channel.end_superstep();
         let report = &mut self.channel.report;
@@ -142,7 +142,7 @@ impl Engine {
             report.state_bytes = report.state_bytes.max(state_bytes as u64);
         }
         self.checkpoints.report_progress(report.supersteps);
-        self.checkpoints.record(&[Tally { is_unready: 0, ..total }]);
+        self.checkpoints.record(&[Tally { reluctance: Reluctance::NONE, ..total }]);
         total.value
     }
 }

@@ -14,6 +14,7 @@ use phantom_runtime::version::BuildId;
 use phantom_storage::{Disk, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
+use crate::backlog::Backlogs;
 use crate::cache::Cache;
 use crate::health::LongestStall;
 use crate::keeping::Keeping;
@@ -69,6 +70,7 @@ pub struct Context {
     pub replicas: Replicas,
     pub workers: Workers,
     pub cache: Cache,
+    pub backlogs: Backlogs,
     pub open_loads: OpenLoads,
     pub input_turns: Mounts,
     pub destinations: Destinations,
@@ -112,6 +114,7 @@ impl Context {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
+            backlogs: Backlogs::default(),
             open_loads: OpenLoads::default(),
             destinations: Destinations::new(&workers),
             input_turns: workers.mount_turns(),

@@ -23,6 +23,7 @@
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
 mod allowance;
+mod backlog;
 mod build;
 mod cache;
 mod columns;

@@ -25,6 +25,7 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
             node.cache.clear();
             node.store.clear_cache();
             node.open_loads.shed();
+            node.backlogs.shed();
         }
     });
 }

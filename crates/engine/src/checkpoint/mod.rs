@@ -13,9 +13,10 @@ mod history;
 mod label;
 mod parts;
 mod persist;
+mod sections;
+mod timing;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytemuck::Pod;
 use futures::FutureExt;
@@ -31,6 +32,8 @@ pub(crate) use self::parts::WAVES;
 #[cfg(test)]
 pub(crate) use self::persist::refill;
 pub(crate) use self::persist::{Containers, Owner, Persist};
+pub(crate) use self::timing::Reluctance;
+use self::timing::Timing;
 use crate::channel::Channel;
 use crate::error::{Error, Result, Stop};
 use crate::pass::{Cadence, Keeper};
@@ -44,18 +47,6 @@ const REHEARSED_BARRIERS: u64 = 1024;
 
 /// A pass is stopped at an await, and a long replay would reach no other.
 const BARRIERS_BETWEEN_YIELDS: u64 = 4 * REHEARSED_BARRIERS;
-
-/// A pass never saves more often than this: a shorter loss is cheaper than noticing the failure.
-const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
-/// For state whose saving has not been timed, the interval is its size at this many bytes a second.
-const FIRST_INTERVAL_RATE: u64 = 2 << 20;
-/// A pass makes its largest containers around its first two supersteps, and is measured when each has ended. Until then it
-/// seems to hold nothing, and on a large graph those supersteps alone outlast the shortest interval.
-const UNMEASURED_SUPERSTEPS: u64 = 2;
-/// The interval as a multiple of the time that saving stops the pass for.
-const INTERVAL_PER_STALL: u32 = 50;
-/// The interval as a multiple of the time that writing takes, which outputs need the same disks for.
-const INTERVAL_PER_WRITE: u32 = 20;
 
 /// A pass's checkpoints: when the next is due, and the one that is being replayed.
 pub(crate) struct Checkpoints {
@@ -73,19 +64,13 @@ pub(crate) struct Checkpoints {
     loops: Vec<(u64, usize)>,
     loops_started: u64,
     last_superstep: u64,
-    /// When the pass began or last saved, and the size of the state that it saved.
-    saved_at: Instant,
-    saved_bytes: u64,
-    /// The size of the state when it was last asked about.
-    state_bytes: u64,
-    /// How often it has been asked about, which is once a superstep that is not replayed.
-    times_asked: u64,
-    /// By the timing of the last save.
-    due_at: Option<Instant>,
+    timing: Timing,
     /// The checkpoint that is being written, and when that began.
     writing: Option<(BoxFuture<'static, ()>, Instant)>,
-    /// Whether the nodes agreed at the last barrier to save before the next superstep.
-    pub agreed: bool,
+    /// What the nodes agreed at the last barrier about saving before the next superstep.
+    pub agreed: Reluctance,
+    /// Whether the next superstep begins a round.
+    is_between_rounds: bool,
     /// Whether a checkpoint before the next superstep would be no progress.
     is_put_off: bool,
 }
@@ -123,13 +108,10 @@ impl Checkpoints {
             loops: Vec::new(),
             loops_started: 0,
             last_superstep: 0,
-            saved_at: Instant::now(),
-            saved_bytes: 0,
-            state_bytes: 0,
-            times_asked: 0,
-            due_at: None,
+            timing: Timing::new(),
             writing: None,
-            agreed: false,
+            agreed: Reluctance::NOT_YET,
+            is_between_rounds: false,
             is_put_off: false,
         }
     }
@@ -210,23 +192,24 @@ impl Checkpoints {
         self.keeper.iter().for_each(|keeper| keeper.progress(superstep));
     }
 
-    /// Whether this node would like to save soon.
-    pub fn is_ready(&mut self, state_bytes: u64) -> bool {
+    /// How much this node would mind saving after the present superstep.
+    pub fn reluctance(&mut self, state_bytes: u64) -> Reluctance {
         if let Some((write, began)) = &mut self.writing
             && write.now_or_never().is_some()
         {
-            self.due_at = self.due_at.max(Some(*began + began.elapsed() * INTERVAL_PER_WRITE));
+            self.timing.note_write(*began);
             self.writing = None;
         }
-        // A quick save of a pass that had hardly begun says nothing about what saving it would take now.
-        self.state_bytes = state_bytes;
-        let untimed_bytes = state_bytes.saturating_sub(2 * self.saved_bytes);
-        let interval = SHORTEST_INTERVAL.max(Duration::from_secs(untimed_bytes / FIRST_INTERVAL_RATE));
-        self.times_asked += 1;
-        let is_due = self.cadence == Cadence::Adaptive
-            && self.times_asked > UNMEASURED_SUPERSTEPS
-            && Some(Instant::now()) >= self.due_at.max(Some(self.saved_at + interval));
-        self.writing.is_none() && (is_due || self.keeper.iter().any(|keeper| keeper.wants_checkpoint()))
+        let is_asked = self.keeper.iter().any(|keeper| keeper.wants_checkpoint());
+        let reluctance = self.timing.reluctance(state_bytes, self.cadence == Cadence::Adaptive, is_asked);
+        if self.writing.is_some() { Reluctance::NOT_YET } else { reluctance }
+    }
+
+    /// Says that the next superstep begins a [round](timing), and how many bytes of state rounds hand on to later ones. Every
+    /// node must call it at the same points.
+    pub fn begin_round(&mut self, lasting_bytes: u64) {
+        self.is_between_rounds = true;
+        self.timing.begin_round(lasting_bytes);
     }
 
     /// Makes no checkpoint before the next superstep, because a pass that resumed from it would be no further than from the
@@ -254,7 +237,8 @@ impl Checkpoints {
             self.last_superstep = superstep;
         }
         let is_next = |steps: u64| superstep - self.last_superstep >= steps.max(1);
-        let is_due = std::mem::take(&mut self.agreed)
+        let agreed = std::mem::replace(&mut self.agreed, Reluctance::NOT_YET);
+        let is_due = agreed.allows(std::mem::take(&mut self.is_between_rounds))
             || matches!(self.cadence, Cadence::Every(steps) if is_next(steps));
         if std::mem::take(&mut self.is_put_off) || !is_due || self.is_replaying() {
             return Ok(false);
@@ -266,33 +250,9 @@ impl Checkpoints {
         let (out, parts) = mpsc::channel(parts::wave_size(context));
         let write = keeper.checkpoint(superstep, parts);
         parts::save(label, self.history.bytes(), context, containers, out).await;
-        self.saved_at = began;
-        self.saved_bytes = self.state_bytes;
-        self.due_at = Some(Instant::now() + SHORTEST_INTERVAL.max(began.elapsed() * INTERVAL_PER_STALL));
+        self.timing.note_save(began);
         self.writing = Some((write, began));
         self.last_superstep = superstep;
         Ok(true)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether a pass wants to save at each barrier, if supersteps take ten seconds and its state has these sizes.
-    async fn wishes(sizes: [u64; 4]) -> Vec<bool> {
-        let mut checkpoints = Checkpoints::rehearsal();
-        let mut wishes = Vec::new();
-        for state_bytes in sizes {
-            tokio::time::advance(Duration::from_secs(10)).await;
-            wishes.push(checkpoints.is_ready(state_bytes));
-        }
-        wishes
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_start_does_not_make_a_pass_save_before_its_state_has_been_measured() {
-        assert_eq!(wishes([0, 1 << 20, 1 << 30, 1 << 30]).await, [false; 4]);
-        assert_eq!(wishes([0, 1 << 20, 1 << 20, 1 << 20]).await, [false, false, true, true]);
     }
 }

@@ -10,7 +10,8 @@ use futures::future::join_all;
 use tokio::sync::mpsc;
 
 use super::label::{Identity, Label};
-use super::persist::{Containers, Owner, read_section, refill, skip_section, write_section};
+use super::persist::{Containers, Owner, refill};
+use super::sections::{read_section, split_section, write_section};
 use crate::channel::Channel;
 use crate::error::Stop;
 use crate::merge::{Max, Or};
@@ -44,12 +45,16 @@ pub(super) async fn save(
     let save_shard = |shard: Shard| {
         let mut part = Vec::from(bytemuck::bytes_of(&label));
         let mut plain = Vec::new();
-        write_section(&mut part, if holds_history(context, shard.position) { history } else { &[] });
+        write_section(
+            &mut part,
+            if holds_history(context, shard.position) { history } else { &[] },
+            &context.workers,
+        );
         for (owner, container) in &containers {
             part.extend_from_slice(bytemuck::bytes_of(owner));
             plain.clear();
             container.save(shard, &mut plain);
-            write_section(&mut part, &plain);
+            write_section(&mut part, &plain, &context.workers);
         }
         Bytes::from(part.into_boxed_slice())
     };
@@ -76,15 +81,15 @@ pub(super) async fn restore(
         let restore_shard = |shard: Shard| {
             let mut part = &parts[shard.position - wave.start][..];
             take::<Label>(&mut part).filter(|&saved| label.accepts(saved))?;
-            read_section(&mut part)?;
+            split_section(&mut part)?;
             let mut unfilled = containers.iter();
             while !part.is_empty() {
                 let owner = take::<Owner>(&mut part)?;
                 if owner.is_kept(label.left_out) {
                     let (_, container) = unfilled.next().filter(|(expected, _)| *expected == owner)?;
-                    refill(&**container, shard, &read_section(&mut part)?)?;
+                    refill(&**container, shard, &read_section(&mut part, &context.workers)?)?;
                 } else {
-                    skip_section(&mut part)?;
+                    split_section(&mut part)?;
                 }
             }
             unfilled.next().is_none().then_some(())
@@ -105,7 +110,7 @@ pub(super) async fn share_history(
 ) -> Result<Vec<u8>, Stop> {
     let read = |mut part: &[u8]| {
         take::<Label>(&mut part).filter(|saved| saved.identity == identity)?;
-        read_section(&mut part)
+        read_section(&mut part, &context.workers)
     };
     let here = match holds_history(context, 0) {
         true => read(&keeper.saved_part(0).await),

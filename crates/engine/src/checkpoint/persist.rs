@@ -1,13 +1,12 @@
-//! The containers that checkpoints hold, and their stored form.
+//! The containers that checkpoints hold.
 
 use std::sync::{Arc, Weak};
 
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
-use phantom_runtime::memory::with_room;
 
 use crate::bits::Bits;
-use crate::shard::{Shard, take};
+use crate::shard::Shard;
 
 /// A container that checkpoints hold, shard by shard, so that any later layout can restore it.
 pub(crate) trait Persist: Send + Sync {
@@ -105,43 +104,4 @@ impl Persist for Bits {
 /// Refills a container from a section that holds nothing else.
 pub(crate) fn refill(container: &dyn Persist, shard: Shard, mut saved: &[u8]) -> Option<()> {
     container.restore(shard, &mut saved).filter(|()| saved.is_empty())
-}
-
-/// Appends one compressed section to a checkpoint's part.
-pub(super) fn write_section(part: &mut Vec<u8>, plain: &[u8]) {
-    let packed = lz4_flex::compress(plain);
-    part.extend_from_slice(bytemuck::bytes_of(&[plain.len() as u64, packed.len() as u64]));
-    part.extend(packed);
-}
-
-/// Passes over a section without unpacking it.
-pub(super) fn skip_section(part: &mut &[u8]) -> Option<()> {
-    let [_, packed] = take::<[u64; 2]>(part)?;
-    part.split_off(..packed as usize).map(drop)
-}
-
-pub(super) fn read_section(part: &mut &[u8]) -> Option<Vec<u8>> {
-    const LZ4_BEST_RATIO: usize = 255;
-    let [plain, packed] = take::<[u64; 2]>(part)?.map(|len| len as usize);
-    let packed = part.split_off(..packed).filter(|packed| plain / LZ4_BEST_RATIO <= packed.len())?;
-    with_room(plain, || lz4_flex::decompress(packed, plain)).ok().filter(|section| section.len() == plain)
-}
-
-#[cfg(test)]
-mod tests {
-    use phantom_harness::fuzz::fuzz;
-
-    use super::*;
-
-    #[test]
-    fn fuzzed_sections() {
-        let example = |plain: &[u8]| {
-            let mut part = Vec::new();
-            write_section(&mut part, plain);
-            part
-        };
-        fuzz([example(b""), example(&[0; 100_000]), example(b"to and fro and to and fro")], |mut bytes| {
-            read_section(&mut bytes).is_some()
-        });
-    }
 }

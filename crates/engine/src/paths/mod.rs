@@ -162,6 +162,7 @@ impl ShortestPaths {
                 return Ok(None);
             }
             let engine = &mut graph.engine;
+            self.rounds.announce_round(engine, &self.searches);
             let Max(ended) = match engine.begin().await? {
                 Some(recalled) => recalled,
                 None => {

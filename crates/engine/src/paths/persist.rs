@@ -7,12 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::RwLock;
 use phantom_runtime::Workers;
 
+use super::Searches;
 use super::arrays::{LIGHT_WORK, Lanes, Member, among};
 use super::course::{Course, Phase};
 use super::narrowing::{Kept, Owed};
 use super::round::Rounds;
 use crate::cells::Words;
 use crate::checkpoint::Persist;
+use crate::engine::Engine;
 use crate::lanes::ones;
 use crate::shard::{Shard, take};
 
@@ -25,6 +27,19 @@ pub(super) struct Resting(pub RwLock<Option<Rounds>>);
 /// What every shard's part begins with: the course, how many sources each job has started, what earlier ones are owed,
 /// and which jobs have sums.
 type Header = (Course, Vec<usize>, Owed, u64);
+
+impl Resting {
+    /// Tells the checkpoints if the next superstep begins a round. Only the sums of a job of several rounds outlast one.
+    pub fn announce_round(&self, engine: &mut Engine, searches: &[Searches]) {
+        let rounds = self.0.read();
+        let Some(rounds) = rounds.as_ref().filter(|_| !engine.is_replaying()) else { return };
+        if rounds.course.phase == Phase::BetweenRounds {
+            let has_long_job = searches.iter().any(|job| job.sources.len() > rounds.width);
+            let sums = if has_long_job { engine.context.masters() * size_of::<f64>() } else { 0 };
+            engine.checkpoints.begin_round(sums as u64);
+        }
+    }
+}
 
 impl Persist for Resting {
     fn size(&self) -> usize {

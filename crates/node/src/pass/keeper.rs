@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_engine::{Answer, Keeper};
 use phantom_protocol::{Event, Fault, LaneSet, Pass, PassReport};
+use phantom_runtime::memory::has_to_spare;
 use phantom_storage::Object;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -18,6 +19,7 @@ use tracing::info;
 
 use super::answers::{News, Writer};
 use super::{Requests, parts};
+use crate::backlog::Backlog;
 use crate::inputs::Lookups;
 use crate::local_graph::LocalGraph;
 use crate::routes::LatestRoutes;
@@ -25,6 +27,8 @@ use crate::run::{Routes, Run};
 
 /// Supersteps can take microseconds, and nobody reads progress that fast.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
+/// With fewer, the disk would wait while a part is on the link, and the link while it is written.
+const PARTS_IN_FLIGHT: usize = 2;
 
 /// Its tasks end when it is dropped.
 pub struct NodeKeeper {
@@ -43,6 +47,7 @@ pub struct NodeKeeper {
     checkpoints_served: AtomicU64,
     /// To the writer of answers. It carries at most two messages for each lane, and one more.
     news: mpsc::UnboundedSender<News>,
+    backlog: Arc<Backlog>,
     saving: Mutex<JoinSet<()>>,
     _writing: JoinSet<()>,
 }
@@ -79,6 +84,7 @@ impl NodeKeeper {
             answered: Mutex::default(),
             checkpoints_served: AtomicU64::default(),
             news,
+            backlog: run.node.backlogs.open(),
             saving: Mutex::default(),
             _writing: writing,
         };
@@ -138,13 +144,15 @@ impl Keeper for NodeKeeper {
         self.checkpoints_served.store(self.requests.borrow().checkpoints, Relaxed);
         let answered = *self.answered.lock();
         let lookups = self.lookups.clone();
+        let backlog = self.backlog.clone();
         let (ended, end) = oneshot::channel::<()>();
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
         saving.spawn(async move {
             // The states come only once, so if the routes change meanwhile this checkpoint is given up.
             let states = Mutex::new(Some(states));
-            let store = |routes| store_checkpoint(&run, superstep, states.lock().take(), &lookups, routes);
+            let store =
+                |routes| store_checkpoint(&run, superstep, states.lock().take(), &backlog, &lookups, routes);
             match routes.attempt(&run, store).await {
                 Ok((true, version)) => run.report(Event::Checkpointed(superstep, answered, version)),
                 Ok((false, _)) => {}
@@ -176,23 +184,30 @@ async fn store_checkpoint(
     run: &Run,
     superstep: u64,
     states: Option<mpsc::Receiver<Bytes>>,
+    backlog: &Backlog,
     lookups: &Lookups,
     routes: Routes,
 ) -> Result<bool, Fault> {
-    let Some(mut states) = states else { return Ok(false) };
+    let Some(mut states) = states.map(|states| backlog.receive(states, has_to_spare)) else {
+        return Ok(false);
+    };
     let began = Instant::now();
-    let upload = run.upload();
+    let mut upload = run.upload();
     let mut bytes = 0;
-    // The pass does nothing else until it has handed over its last state, which is at most this long.
-    let mut stalled = 0.0;
     for (route, lookup) in routes.iter().zip(lookups.by_shard()) {
-        let Some(state) = states.recv().await else { return Ok(false) };
-        stalled = began.elapsed().as_secs_f64();
+        let Some(state) = states.next().await else { return Ok(false) };
         let part = parts::seal(state, lookup, run.node.config.build_id);
         bytes += part.len();
-        upload.add(run.id.checkpoint(superstep).blob(route.shard, 0), part, &route.replicas).await?;
+        let in_flight = PARTS_IN_FLIGHT * part.len();
+        if has_to_spare(in_flight) {
+            upload = upload.widened_to(u32::try_from(in_flight * route.replicas.len()).unwrap_or(u32::MAX));
+        }
+        let blob = run.id.checkpoint(superstep).blob(route.shard, 0);
+        states.beside(upload.add(blob, part, &route.replicas)).await?;
     }
     upload.finish().await?;
+    // The pass does nothing else until it has handed over its last state.
+    let stalled = (states.received_at - began).as_secs_f64();
     let seconds = began.elapsed().as_secs_f64();
     run.report(Event::Saved(bytes as u64));
     info!(run = %run.id, superstep, bytes, stalled, seconds, "a checkpoint is stored");

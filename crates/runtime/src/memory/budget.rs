@@ -140,6 +140,13 @@ pub fn on_pressure(shed: impl Fn() + Send + 'static) {
     }
 }
 
+/// Whether `bytes` more would leave an eighth of the limit free, even if all that is allocated were touched. Nothing is shed.
+pub fn has_to_spare(bytes: usize) -> bool {
+    BUDGET
+        .get()
+        .is_none_or(|budget| count::allocated() + budget.overhead + bytes as u64 <= budget.limit / 8 * 7)
+}
+
 /// Says whether `bytes` more fit under the limit, after shedding the caches if that is what it takes.
 pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
     reserve(bytes).map(drop)

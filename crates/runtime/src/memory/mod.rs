@@ -22,7 +22,9 @@ pub(crate) mod spare;
 pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
-pub use budget::{OutOfMemory, Reservation, Usage, check, on_pressure, room_or_refusal, set_limit, usage};
+pub use budget::{
+    OutOfMemory, Reservation, Usage, check, has_to_spare, on_pressure, room_or_refusal, set_limit, usage,
+};
 pub(crate) use budget::{shed_if_short, trim_if_worthwhile};
 pub use code::map_code_sparingly;
 pub use count::{allocated, allocations_of_this_thread};
