@@ -9,7 +9,7 @@ use tokio::time::Instant;
 /// A load that holds rows may yield after so long. The next work then waits up to 20 s for its memory, and is promised a minute.
 const LONG_SILENCE: Duration = Duration::from_secs(20);
 /// A mount that leaves one call unanswered for so long is taken to hang.
-const HANG: Duration = Duration::from_secs(60);
+pub const HANG: Duration = Duration::from_secs(60);
 
 /// Reports whenever a mount begins or ceases to hold an attempt up. That one hangs is said again and again, since it may have
 /// come back for the other machines. An `obstacle` is a mount that the attempt needs, and that has been silent for some time.

@@ -3,7 +3,7 @@
 //! A run that is stopped goes on computing until its next await. The coordinator has already given its memory to
 //! other runs, so those wait here until the stopped one is gone. Only a load is not waited for without end, since
 //! nothing can interrupt a read of its input from a mount that hangs. One that is stuck there before its first rows holds
-//! little, and is not waited for at all.
+//! little, and is not waited for at all. Nor is one whose mount is already taken to hang, since other work has waited long enough.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,8 @@ use phantom_runtime::mounts::Reader;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
+
+use crate::hung_mounts::HANG;
 
 /// A load that is still there so long after it was stopped is taken to hang. The memory limit holds beside it all the same.
 const LOAD_PATIENCE: Duration = Duration::from_secs(20);
@@ -80,7 +82,8 @@ impl Stopped {
         let Some((input, deadline)) = self.load else { return self.holders.closed().await };
         while !input.is_stuck_at_start() {
             let until = deadline.min(Instant::now() + LOAD_POLL);
-            if timeout_at(until, self.holders.closed()).await.is_ok() || until == deadline {
+            let is_gone = timeout_at(until, self.holders.closed()).await.is_ok();
+            if is_gone || until == deadline || input.obstacle(HANG).is_some() {
                 return;
             }
         }
@@ -173,7 +176,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stopped_load_is_waited_for_only_until_its_mount_is_silent_unless_it_holds_rows() {
-        for (holds_rows, expected) in [(false, SILENCE), (true, LOAD_PATIENCE)] {
+        let cases = [
+            (false, Duration::ZERO, SILENCE),
+            (true, Duration::ZERO, LOAD_PATIENCE),
+            (true, HANG, LOAD_POLL),
+        ];
+        for (holds_rows, silent_for, expected) in cases {
             let input = Reader::new(Workers::new(1).mount_turns(), MountTable::default());
             if holds_rows {
                 input.note_rows();
@@ -188,6 +196,7 @@ mod tests {
                 runtime.block_on(own_input.in_turns(vec!["s3://lake/edges".into()], read))
             });
             has_begun.recv().unwrap();
+            tokio::time::advance(silent_for).await;
 
             let stopped = StoppedRuns::default();
             let (holders, _hold) = watch::channel(());

@@ -166,6 +166,8 @@ fn a_sound_load_waits_only_seconds_for_each_load_that_hangs_before_its_first_row
 
 /// How long the nodes wait for the memory of a load that hangs with rows, before they start the next work.
 const LETTING_GO: u64 = 20;
+/// The same, if its mount has been silent for a minute by then.
+const LETTING_GO_AFTER_A_HANG: u64 = 1;
 
 fn begin_load_that_hangs_with_rows(working: &mut Working, user: Option<&str>) -> usize {
     let load = working.begin_load_of(user, 5, 5);
@@ -194,16 +196,17 @@ fn other_work_gets_its_turn_in_time_behind_a_load_that_hangs_after_its_first_row
 }
 
 #[test]
-#[should_panic(expected = "a turn is late")]
 fn so_it_does_if_that_load_has_yielded_before_and_its_mount_came_back_meanwhile() {
-    // This is expected to fail. See journal/bugs/hung-mount-costs-minutes.md.
     let mut working = with_a_result();
     begin_load_that_hangs_with_rows(&mut working, None);
     let first = working.submit("g", vec![(large(0, "analyst"), 1)], 0);
     working.seconds_until_done(first, PROMISED).unwrap();
     working.seconds_until(PROMISED, |working| working.rig.cluster.runs.attempts().count() == 1).unwrap();
     let second = working.submit("g", vec![(large(1, "visitor"), 1)], 0);
-    assert!(working.seconds_until_done(second, PROMISED - LETTING_GO).is_some(), "a turn is late");
+    assert!(
+        working.seconds_until_done(second, PROMISED - LETTING_GO_AFTER_A_HANG).is_some(),
+        "a turn is late"
+    );
 }
 
 #[test]
