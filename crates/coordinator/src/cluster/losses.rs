@@ -1,11 +1,13 @@
 //! The two ways in which an operator ends a wait for machines: giving them up, and loading the snapshot again.
 
-use phantom_api::Result;
+use std::collections::BTreeSet;
+
+use phantom_api::{ErrorKind, JobId, Result};
 use phantom_protocol::RunId;
 use tracing::{info, warn};
 
 use super::Cluster;
-use crate::queries::losses;
+use crate::queries::{jobs, losses, results};
 
 impl Cluster {
     /// Forgets nodes that are down. The jobs that waited for them then fail like any whose input is lost. Nothing is
@@ -33,12 +35,50 @@ impl Cluster {
                 self.dependants.remove(id);
                 self.tables.jobs.move_to(id, &self.tables.snapshots[new].shape, false, &mut self.cx);
             }
-            jobs.into_iter().for_each(|id| self.enqueue_again(id));
+            jobs.iter().for_each(|&id| self.enqueue_again(id));
+            self.recompute_results_used_by(jobs, lost);
         }
         let name = &self.tables.snapshots[lost].graph.name;
         let reason =
             format!("snapshot {name} was lost, and has been loaded from other input; submit the job again");
         self.fail_jobs_on(lost, &reason);
         self.remove_snapshot(lost);
+    }
+
+    /// Reruns the jobs whose results went with a `lost` snapshot, if these jobs need them, directly or through others.
+    /// A rerun gives up an output that may yet come back, so none is made unless all that it reads is there or on its way.
+    fn recompute_results_used_by(&mut self, mut dependants: Vec<JobId>, lost: RunId) {
+        let mut needed = BTreeSet::new();
+        while let Some(id) = dependants.pop() {
+            let used =
+                self.tables.jobs[id].uses.iter().filter_map(|used| self.tables.jobs.job(used.job).ok());
+            let missing = used.filter(|job| job.snapshot == lost && results::is_missing(self.view(), job));
+            dependants.extend(missing.map(|job| job.id).filter(|&id| needed.insert(id)));
+        }
+        loop {
+            let ready = Vec::from_iter(needed.extract_if(.., |&id| self.will_have_inputs(id)));
+            if ready.is_empty() {
+                return;
+            }
+            for id in ready {
+                match self.rerun_unasked(id) {
+                    Ok(()) => info!(job = %id, "a lost result that other jobs wait for is computed again"),
+                    Err(error) => warn!(job = %id, %error, "a lost result cannot be computed again"),
+                }
+            }
+        }
+    }
+
+    fn will_have_inputs(&self, id: JobId) -> bool {
+        self.tables.jobs[id].uses.iter().all(|used| {
+            let Ok(job) = self.tables.jobs.job(used.job) else { return false };
+            job.end.is_none() || (job.output().is_some() && !results::is_missing(self.view(), job))
+        })
+    }
+
+    fn rerun_unasked(&mut self, id: JobId) -> Result<()> {
+        let Some(rerun) = jobs::prepare_rerun(self.view(), id, None, None)? else { return Ok(()) };
+        let job = rerun.verdict(self.algorithms).map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        self.accept_rerun(id, None, None, &rerun, Ok(job))
     }
 }

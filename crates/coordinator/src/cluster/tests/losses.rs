@@ -121,3 +121,34 @@ fn removing_a_snapshot_that_is_away_ends_its_jobs_and_a_rerun_waits_like_a_new_j
     assert_eq!(states(&rig), [JobState::Failed; 2]);
     assert!(!rig.job(2).error.unwrap().contains("wait"));
 }
+
+#[test]
+fn a_reload_computes_again_the_lost_results_that_jobs_wait_for_and_gives_up_no_other() {
+    let cores_of =
+        |job: u64| json!({"name": "a", "algorithm": "kcore", "uses": {"c": job}, "where": "c.core > 1"});
+    for is_first_removed in [false, true] {
+        let mut rig = Rig::new(6, None);
+        for job in [json!({"name": "cores", "algorithm": "kcore"}), cores_of(1), lone(0, "a")] {
+            rig.submit(vec![job]);
+            rig.finish();
+        }
+        if is_first_removed {
+            rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+        }
+        [0, 3].into_iter().for_each(|node| rig.kill(node));
+        rig.submit(vec![cores_of(2)]);
+        rig.wait(100);
+        rig.load("second");
+        assert_eq!(rig.job(3).state, JobState::Done, "nobody waits for it");
+        if is_first_removed {
+            assert_eq!(rig.job(2).state, JobState::Done, "it could not be computed again");
+            continue;
+        }
+        for job in [1, 2, 4] {
+            rig.wait(2);
+            assert_eq!(rig.running(), [job]);
+            rig.finish();
+        }
+        assert_eq!(rig.job(4).state, JobState::Done);
+    }
+}
