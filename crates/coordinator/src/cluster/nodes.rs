@@ -330,7 +330,7 @@ impl Cluster {
         } else {
             return;
         };
-        let Some(silent) = self.members.silent_machine(least_silence) else { return };
+        let Some(silent) = self.members.silent_machines(least_silence) else { return };
         let nodes = Vec::from_iter(silent.iter().copied());
         self.note_incident(|attempt| attempt.group.overlaps(&nodes));
         self.runs.stop_where(|attempt| is_load_on(attempt, &nodes), self.members.roster(), &mut self.cx);

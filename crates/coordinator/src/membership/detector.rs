@@ -94,6 +94,11 @@ impl FailureDetector {
         self.silent_for(least.max(self.overdue())).filter(move |_| is_telling)
     }
 
+    /// The nodes that have not been heard since `node` can last have been running, itself included.
+    pub fn unheard_with(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.silent_for(self.silence[&node].saturating_sub(heartbeat(self.timeout)))
+    }
+
     fn silent_for(&self, least: Duration) -> impl Iterator<Item = NodeId> {
         self.silence.iter().filter(move |(_, silence)| **silence >= least).map(|(&node, _)| node)
     }

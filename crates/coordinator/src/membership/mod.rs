@@ -19,6 +19,7 @@ mod node;
 mod outages;
 mod ring;
 mod roster;
+mod silence;
 mod slow;
 mod strangers;
 
@@ -176,19 +177,6 @@ impl Membership {
         let namesake = self.roster.get(self.roster.named(&process.id)?)?.session.as_ref()?;
         (namesake.address != *address)
             .then(|| format!("a node named {} is already up at {}", process.id, namesake.address))
-    }
-
-    /// The nodes of the ring that have been silent for `least` or more, if they are exactly one machine and the
-    /// others could work without it.
-    pub fn silent_machine(&self, least: Duration) -> Option<BTreeSet<NodeId>> {
-        let overdue = self.detector.overdue_nodes(least, self.now);
-        let silent: BTreeSet<_> = overdue.filter(|&node| self.ring.contains(node)).collect();
-        let machine = |node: &NodeId| &self.roster.process(*node).machine;
-        let first = machine(silent.first()?);
-        let is_one_machine =
-            self.ring.nodes().iter().all(|node| silent.contains(node) == (machine(node) == first));
-        let left = self.roster.count_machines(self.ring.nodes().iter().filter(|node| !silent.contains(node)));
-        (is_one_machine && left >= self.copies).then_some(silent)
     }
 }
 

@@ -1,0 +1,40 @@
+//! Which silent nodes the others may begin to work without, before those count as failed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Membership;
+use crate::ids::NodeId;
+
+impl Membership {
+    /// The nodes of the ring that are silent, once one has been for `least`. They must be whole machines that fail together:
+    /// one machine, those of one rack, or spot machines. The others then have a copy of everything.
+    pub fn silent_machines(&self, least: Duration) -> Option<BTreeSet<NodeId>> {
+        let overdue =
+            |least| self.detector.overdue_nodes(least, self.now).filter(|&it| self.ring.contains(it));
+        let first = overdue(least).next()?;
+        let silent = BTreeSet::from_iter(overdue(Duration::ZERO));
+        let has_one_cause = silent.iter().all(|&node| self.fail_together(first, node));
+
+        // Machines that stop at one moment become overdue one by one, and work that began without only some would stall again.
+        let is_undecided =
+            |node| self.ring.contains(node) && !silent.contains(&node) && self.fail_together(first, node);
+        let is_complete = !self.detector.unheard_with(first).any(is_undecided);
+
+        let machine = |node: &NodeId| &self.roster.process(*node).machine;
+        let machines = BTreeSet::from_iter(silent.iter().map(machine));
+        let others = self.ring.nodes().iter().filter(|node| !silent.contains(node));
+        let are_whole = others.clone().all(|node| !machines.contains(machine(node)));
+        // A silent rack still counts as up, so nothing may be stored in the only other one alone.
+        let can_store = self.roster.count_machines(others.clone()) >= self.copies
+            && self.roster.count_racks(others) >= self.copies.min(self.ring.racks());
+        (has_one_cause && is_complete && are_whole && can_store).then_some(silent)
+    }
+
+    fn fail_together(&self, one: NodeId, other: NodeId) -> bool {
+        let [one, other] = [one, other].map(|node| self.roster.process(node));
+        one.machine == other.machine
+            || (one.spot && other.spot)
+            || (one.rack.is_some() && one.rack == other.rack)
+    }
+}
