@@ -71,6 +71,9 @@ impl Cluster {
         let hung_on = self.view().mount_holding_up(attempt).map(|mount| (mount.to_owned(), self.cx.now()));
         let has_read_inputs = attempt.pass().is_some_and(|(_, progress)| progress.saving > 0);
         self.activity.note_suspension(run);
+        if let Work::Pass(id) = work {
+            self.passes[id].jobs().for_each(|job| self.tables.jobs.note_suspension(job));
+        }
         self.runs.stop(run, self.members.roster(), &mut self.cx);
         // Such a pass has no question open at another node. If it excused the job that it makes room for, one that does
         // not fit would wait for nine turns to be told so.

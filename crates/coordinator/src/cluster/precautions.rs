@@ -42,11 +42,13 @@ fn interval(cost: Option<Duration>, between_faults: Duration) -> Duration {
 }
 
 impl Cluster {
-    /// A change of leader interrupts every pass, and may be one of many. The jobs' records say how often they have restarted.
+    /// A change of leader interrupts every pass, and may be one of many. The jobs' records say how often they have restarted,
+    /// and how often the scheduler chose that.
     pub(super) fn inherit_rate_of_faults(&mut self) {
-        let gaps = self.tables.jobs.open().filter(|job| !job.resumed_from.is_empty()).filter_map(|job| {
+        let gaps = self.tables.jobs.open().filter_map(|job| {
+            let faults = (job.resumed_from.len() as u64).saturating_sub((job.moves + job.suspensions).into());
             let age = self.cx.timestamp().checked_sub(job.started_at?)?;
-            Some(Duration::from_millis(age / (job.resumed_from.len() as u64 + 1)))
+            (faults > 0).then(|| Duration::from_millis(age / (faults + 1)))
         });
         self.precautions.last_gap = gaps.min();
         self.precautions.interrupted_at = self.cx.now();

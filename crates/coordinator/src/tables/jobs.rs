@@ -235,6 +235,11 @@ impl Jobs {
         self.job_mut(id).moves += 1;
     }
 
+    /// It is written when the job starts again.
+    pub fn note_suspension(&mut self, id: JobId) {
+        self.job_mut(id).suspensions += 1;
+    }
+
     /// Replaces one share of a job that is bound to the `used` results by so many smaller ones.
     pub fn split(&mut self, id: JobId, share: Share, ways: u32, used: Vec<UsedResult>, cx: &mut Context) {
         self.change(id, cx, |job| job.split.get_or_insert_with(|| Split::whole(used)).divide(share, ways));

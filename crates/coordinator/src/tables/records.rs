@@ -305,6 +305,9 @@ pub struct JobRecord {
     /// How many of its restarts the scheduler chose, to run it elsewhere.
     #[serde(default)]
     pub moves: u32,
+    /// How many it chose in order to make room for other work.
+    #[serde(default)]
+    pub suspensions: u32,
     pub started_at: Option<u64>,
     /// When its latest attempt began. A new leader tells by this how long it has waited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -342,6 +345,7 @@ impl JobRecord {
             uses,
             split: None,
             moves: 0,
+            suspensions: 0,
             started_at: None,
             turn_at: None,
             superstep: 0,

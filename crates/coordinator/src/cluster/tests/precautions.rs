@@ -70,3 +70,18 @@ fn a_node_that_is_told_to_stop_is_let_go_once_its_pass_has_saved() {
     rig.tell(2, Report::Leaving);
     assert!(!is_up(&rig, 2), "an idle node has nothing to hand over");
 }
+
+#[test]
+fn a_new_leader_does_not_take_turns_for_faults() {
+    let mut working = waits::with_room_for_one_large_job();
+    for (number, user) in ["ann", "bob"].into_iter().enumerate() {
+        working.submit("g", vec![(waits::large(number, user), working::ENDLESS)], 0);
+    }
+    working.work(900);
+    let mut rig = working.rig;
+    assert!(!rig.job(1).resumed_from.is_empty());
+    rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+    rig.hand_over();
+    rig.asked_to_save.clear();
+    assert_eq!(save_when_asked(&mut rig, 600), 0);
+}
