@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `racks`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -30,6 +30,7 @@ mod operator;
 mod oracle;
 mod racks;
 mod resets;
+mod restarts;
 mod scenario;
 mod sickness;
 mod slowness;
@@ -56,6 +57,7 @@ pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use racks::{rack_lost_for_good, rack_storm};
 pub use resets::{Resets, changes_of_leader};
+pub use restarts::restart_storm;
 pub use scenario::{
     Crash, analysis_storm, crash_during_aggregate, crash_during_commits, crash_during_dependent_search,
     crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm, sick_storm, sparse_storm, storm,

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use phantom_simulation::{
     Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
-    rack_lost_for_good, rack_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
+    rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm, sparse_storm, storm,
+    structure_storm,
 };
 use rayon::prelude::*;
 
@@ -54,6 +55,9 @@ struct Args {
     /// Loses one rack for good.
     #[arg(long)]
     rack_lost: bool,
+    /// Restarts something every few seconds until a long batch has ended.
+    #[arg(long)]
+    restarts: bool,
 }
 
 fn main() -> ExitCode {
@@ -72,6 +76,7 @@ fn main() -> ExitCode {
         loading,
         racks,
         rack_lost,
+        restarts,
     } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
@@ -82,6 +87,7 @@ fn main() -> ExitCode {
         _ if sick => sick_storm,
         _ if racks => rack_storm,
         _ if rack_lost => rack_lost_for_good,
+        _ if restarts => restart_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

@@ -1,6 +1,6 @@
-//! Whole racks fail, and spot machines. A seed that fails here replays with `--racks --replay` or `--rack-lost --replay`.
+//! Whole racks fail, and spot machines. A seed that fails here replays with `--replay` and `--racks`, `--rack-lost` or `--restarts`.
 
-use phantom_simulation::{Tally, rack_lost_for_good, rack_storm};
+use phantom_simulation::{Tally, rack_lost_for_good, rack_storm, restart_storm};
 use rayon::prelude::*;
 
 #[test]
@@ -19,4 +19,14 @@ fn everything_is_in_two_racks_before_and_after_one_is_lost_for_good() {
     (0..30).into_par_iter().for_each(|seed| {
         rack_lost_for_good(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     });
+}
+
+#[test]
+fn a_batch_ends_although_restarts_never_stop() {
+    let run = |seed| restart_storm(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    let tally = (0..12).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    assert!(tally.get("faults: restarts") > 3 * 12, "{tally}");
+    for algorithm in ["pagerank", "betweenness"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
 }
