@@ -1,7 +1,7 @@
 """The long night under each kind of fault, against the same night with none.
 
     cargo build --release --package phantom --package phantom-links
-    python3 -m benchmarks.faulty_night                # every fault: nine nights
+    python3 -m benchmarks.faulty_night                # every fault: ten nights
     python3 -m benchmarks.faulty_night rack restarts  # only these, after the night with no fault
 
 Each node is bound to its own share of the cores, so a machine that is lost takes its cores with it. It falls

@@ -4,6 +4,7 @@ import itertools
 import signal
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from .fleet import HEAD, RACKS
 from .night import Night
@@ -43,12 +44,12 @@ def restart_machines(night: Night) -> None:
         night.fleet.restart(name, signal.SIGKILL)
 
 
-def restart_in_turn(night: Night) -> None:
-    """The restarts are spread over the middle half of the night, and the coordinator's comes first."""
+def restart_in_turn(night: Night, pauses: float) -> None:
+    """The coordinator goes first, and each node once the last is back. `pauses` is a share of the night."""
     names = [HEAD, *night.fleet.machines()]
-    night.sleep(night.healthy["seconds"] / 4)
+    night.sleep(night.healthy["seconds"] * (1 - pauses) / 2)
     for name in names:
-        night.sleep(night.healthy["seconds"] / 2 / len(names))
+        night.sleep(night.healthy["seconds"] * pauses / len(names))
         night.fleet.restart(name, signal.SIGTERM)
         night.fleet.await_return(name)
 
@@ -70,7 +71,8 @@ FAULTS = {
     "machine": Fault(lose_machine, 1.15),
     "rack": Fault(lose_rack, 1.5),
     "restarts": Fault(restart_machines, 2),
-    "rolling": Fault(restart_in_turn, 1.5),
+    "rolling": Fault(partial(restart_in_turn, pauses=0), 1.5),
+    "rolling-slowly": Fault(partial(restart_in_turn, pauses=0.5), 1.5),
     "spot": Fault(add_spot_nodes, 0.75, is_halved=True),
     "spot-lost": Fault(add_and_lose_spot_nodes, 1.1, is_halved=True),
 }

@@ -1,6 +1,6 @@
 # A mount that hung on nodes held up loads and exports for minutes
 
-**State:** open. It is mended for exports and for loads, except for one whose mount comes back and hangs a second time while it holds rows.
+**State:** mended.
 
 **How it showed.** In the check of the promises (P28, P39). The operator's sound load took 70 s behind one that hung, and 311 s behind six. While a shared folder hung on one machine of three, an export to it
 took 371 s, where the check allows 360. All ended by themselves, and were right.
@@ -12,6 +12,8 @@ took 371 s, where the check allows 360. All ended by themselves, and were right.
 - A node says whether the load that waits for a silent mount holds rows yet. If it holds none, it has little memory and nothing to lose. It then yields after 10 s to whatever wants its memory, and the node does not
   wait for it to let go. It yields so early only once (`View::mount_holding_up`), so one whose mount is slow gets through in its next attempt.
 - A load that holds rows yields after 20 s of silence, and also only once (`Load::has_yielded_rows`). The nodes still wait up to 20 s for its memory, which a mount that is only slow gives back.
+- A load that hangs again keeps its place for a minute, so that one with slow reads ends. The nodes then no longer wait 20 s more for its memory, which had made 80 s of the minute
+  that is promised. Yielding after 40 s instead would have starved a load whose reads take 40 to 60 s.
 - A node reports an export's silent destination as it does a load's input. After a minute the other machines write its files, unless those that wait or have been left out are most of the machines. Such an attempt
   does not count towards giving up, and an export has three at most (`Export::change_writers`). So a destination that is slow for all keeps its five minutes.
 
@@ -22,7 +24,7 @@ A call that returns late is like one of [a writer that wakes](node-cut-from-s3-f
 - `a_sound_load_waits_only_seconds_for_each_load_that_hangs_before_its_first_rows` in `crates/coordinator/src/cluster/tests/yielding.rs`.
 - `a_stopped_load_is_waited_for_only_until_its_mount_is_silent_unless_it_holds_rows` in `crates/node/src/running.rs`.
 - `the_files_of_a_machine_on_which_alone_the_destination_hangs_are_written_by_the_others` in `crates/coordinator/src/cluster/tests/cut_off.rs`.
-- `other_work_gets_its_turn_in_time_behind_a_load_that_hangs_after_its_first_rows` in `yielding.rs`. The test after it, of a second hang, is expected to fail.
+- `other_work_gets_its_turn_in_time_behind_a_load_that_hangs_after_its_first_rows` in `yielding.rs`. The test after it is of a second hang. It had taken the nodes' 20 s off the promise, and now takes off the one second to which the test in `running.rs` holds them.
 - The three cases of `tests/sandboxed/test_hung_mount_costs_minutes.py`, on real processes.
 
 `a_load_whose_mount_is_only_slow_ends_although_its_memory_is_always_wanted` and the tests after the third check that a slow mount fails neither a load nor an export. In the check's own cases the sound load now takes 2 s behind a load that has hung for 8 s, and 53 s behind six, each on another mount.
@@ -39,7 +41,7 @@ What a mount that hangs still holds up:
 
 - Work behind loads that hang waits 10 s for each further mount, since only a call shows that one hangs.
 - A load that hangs after its first rows holds up the next work for 40 s, once for each mount.
-- If its mount comes back, and hangs again in a later attempt that holds rows, it keeps its place for a minute, and the next work waits 20 s more. By then it usually has only half of the memory. If it yielded early every time,
+- If its mount comes back, and hangs again in a later attempt that holds rows, it keeps its place for a minute. By then it usually has only half of the memory. If it yielded early every time,
   a load from a mount that takes 30 s for a read would never end beside other work.
 - An export to a destination that hangs on most machines waits as before.
 

@@ -32,7 +32,7 @@ pub fn restart_storm(seed: u64) -> Result<Tally> {
         nodes: sites.len(),
         coordinators: random.random_range(1..=2),
         routing: Routing::Auto,
-        network_model: NetworkModel { latency: 40, delay_probability: 0.0, replay_probability: 0.02 },
+        network_model: NetworkModel { latency: 60, delay_probability: 0.0, replay_probability: 0.02 },
         is_restless: false,
     };
     let world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
@@ -40,8 +40,8 @@ pub fn restart_storm(seed: u64) -> Result<Tally> {
     let gap = Duration::from_secs(random.random_range(8..=14));
     let storm = Restarts { is_raging: is_raging.clone(), gap, last: Duration::ZERO };
     let jobs: Vec<Job> = serde_json::from_value(json!([
-        {"name": "ranks", "algorithm": "pagerank", "iterations": 400, "damping": 0.99},
-        {"name": "brokers", "algorithm": "betweenness", "samples": 100, "seed": seed},
+        {"name": "ranks", "algorithm": "pagerank", "iterations": 800, "damping": 0.99},
+        {"name": "brokers", "algorithm": "betweenness", "samples": 300, "seed": seed},
     ]))?;
     let mut workload =
         Workload::begin(Client::new(world, storm), Spec::new(Model::Payments, 2000), "partial", &jobs)?;

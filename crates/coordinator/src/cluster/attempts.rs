@@ -32,6 +32,7 @@ impl Cluster {
             Decision::DropLayout(id) => {
                 self.runs.drop_layouts_where(|layout| layout.id == id, self.members.roster(), &mut self.cx);
             }
+            Decision::VacateLayout(id) => self.vacate_layout(id),
             Decision::StartPass(NewPass { snapshot, options, lanes, jobs_by_lane }, grant) => {
                 let id = PassId(self.cx.fresh_run());
                 let lanes = lanes.into();

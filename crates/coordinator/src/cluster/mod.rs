@@ -228,6 +228,7 @@ impl Cluster {
         self.consider_hedging();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
+        self.drop_vacated_layouts();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();
         }

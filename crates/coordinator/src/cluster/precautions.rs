@@ -1,16 +1,22 @@
 //! Checkpoints that the leader asks for, because it expects a pass to be interrupted.
 //!
 //! A pass times its own checkpoints so that they cost little, which suits a cluster in which nothing fails. Only the leader
-//! outlives an attempt, so only it can tell that faults come faster than that, or that a node is about to stop.
+//! outlives an attempt, so only it can tell that faults come faster than that, that a node is about to stop, or that a
+//! layout is about to be replaced.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tracing::info;
+
 use super::Cluster;
-use crate::ids::{NodeId, PassId};
+use crate::ids::{LayoutId, NodeId, PassId};
+use crate::runs::Attempt;
 
 /// So little work is quicker to do again than to save. Faults that are closer together than this count as one.
 const MOMENT: Duration = Duration::from_secs(1);
+/// Passes that have not all saved in this time keep their layout, since the first of them would lose too much by then.
+const LONGEST_VACATING: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Precautions {
@@ -92,14 +98,18 @@ impl Cluster {
     /// Has the passes save that a node computes for. It waits for a few seconds at most, and stops when its session ends.
     pub(super) fn on_leaving(&mut self, node: NodeId) {
         self.precautions.leaving.insert(node, self.cx.now());
-        self.unsaved_passes(node, self.cx.now()).into_iter().for_each(|id| self.ask_for_checkpoint(id));
+        self.ask_to_save(|attempt| attempt.group.overlaps(&[node]));
         self.release_leaving_nodes();
     }
 
     pub(super) fn release_leaving_nodes(&mut self) {
         for (node, since) in self.precautions.leaving.clone() {
-            if self.unsaved_passes(node, since).is_empty() {
+            if self.unsaved_passes(|attempt| attempt.group.overlaps(&[node]), since).is_empty() {
+                // A stop that was announced has lost no work, so it is no reason to save more often.
+                let Precautions { interrupted_at, last_gap, .. } = self.precautions;
                 self.fail_node(node);
+                self.precautions.interrupted_at = interrupted_at;
+                self.precautions.last_gap = last_gap;
             }
         }
     }
@@ -108,9 +118,38 @@ impl Cluster {
         self.precautions.leaving.remove(&node);
     }
 
-    /// The passes on a node that had work to lose `then`, and have not saved since.
-    fn unsaved_passes(&self, node: NodeId, then: Duration) -> Vec<PassId> {
-        let own = self.view().running_passes().filter(|(_, attempt)| attempt.group.overlaps(&[node]));
+    pub(super) fn vacate_layout(&mut self, id: LayoutId) {
+        info!(layout = %id.0, "the passes of a layout are to save, and go on with the nodes that have joined");
+        self.runs.set_vacated_since(id, Some(self.cx.now()));
+        self.ask_to_save(|attempt| attempt.layout() == Some(id));
+    }
+
+    pub(super) fn drop_vacated_layouts(&mut self) {
+        let vacated =
+            self.runs.layouts().filter_map(|it| Some((it.id, it.vacated_since?, it.group.ring_size())));
+        for (id, since, size) in Vec::from_iter(vacated) {
+            let is_on_it = |attempt: &Attempt| attempt.layout() == Some(id);
+            if self.cx.now() > since + LONGEST_VACATING || self.members.ring().nodes().len() <= size {
+                self.runs.set_vacated_since(id, None);
+            } else if self.unsaved_passes(is_on_it, since).is_empty() {
+                let moved = self.view().running_passes().filter(|(_, attempt)| is_on_it(attempt));
+                for job in Vec::from_iter(moved.flat_map(|(pass, _)| pass.jobs())) {
+                    self.tables.jobs.note_move(job);
+                }
+                self.runs.drop_layouts_where(|layout| layout.id == id, self.members.roster(), &mut self.cx);
+            }
+        }
+    }
+
+    fn ask_to_save(&mut self, is_concerned: impl Fn(&Attempt) -> bool) {
+        self.unsaved_passes(is_concerned, self.cx.now())
+            .into_iter()
+            .for_each(|id| self.ask_for_checkpoint(id));
+    }
+
+    /// Those of some passes that had work to lose `then`, and have not saved since.
+    fn unsaved_passes(&self, is_concerned: impl Fn(&Attempt) -> bool, then: Duration) -> Vec<PassId> {
+        let own = self.view().running_passes().filter(|(_, attempt)| is_concerned(attempt));
         let unsaved = own.filter(|(pass, attempt)| attempt.started_at.max(pass.saved_at) + MOMENT < then);
         unsaved.map(|(pass, _)| pass.record.id).collect()
     }

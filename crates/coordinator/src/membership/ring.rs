@@ -1,6 +1,7 @@
 //! Which of the nodes that are up take work and new copies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Membership;
 use crate::ids::NodeId;
@@ -33,6 +34,11 @@ impl Membership {
         let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
         let missed: Vec<_> = earlier.nodes().iter().copied().filter(is_missed).collect();
         if missed.is_empty() { RingChange::Harmless } else { RingChange::LostEngagedNodes(missed) }
+    }
+
+    /// For how long the ring has been as it is.
+    pub fn ring_age(&self) -> Duration {
+        self.now.saturating_sub(self.ring_changed_at)
     }
 
     /// Also returns the nodes that are shunned.

@@ -382,6 +382,7 @@ impl Attempt {
             censuses,
             built_at: now,
             used_at: now,
+            vacated_since: None,
             is_stalled: false,
         })
     }

@@ -20,6 +20,8 @@ pub struct Layout {
     /// When it was built, or when a pass last started on it.
     pub used_at: Duration,
     pub built_at: Duration,
+    /// When its passes were asked to save, so that it can be dropped.
+    pub vacated_since: Option<Duration>,
     /// Whether a member is silent, so that nothing starts on it.
     pub(super) is_stalled: bool,
 }
@@ -56,6 +58,10 @@ impl Runs {
     /// What forming a snapshot's groups has sent since this was last asked.
     pub fn take_forming_bytes(&mut self, snapshot: RunId) -> u64 {
         self.forming_bytes.remove(&snapshot).unwrap_or(0)
+    }
+
+    pub fn set_vacated_since(&mut self, id: LayoutId, since: Option<Duration>) {
+        self.layouts.get_mut(&id).expect("the layout exists").vacated_since = since;
     }
 
     /// Drops the layouts of a snapshot that is gone, and what is known of them.

@@ -37,6 +37,8 @@ pub enum Decision {
         memory: u64,
     },
     DropLayout(LayoutId),
+    /// Has the passes on a layout save, and drops it when they have.
+    VacateLayout(LayoutId),
     /// A job has not fitted in a group of so many nodes, so this snapshot's groups must be larger.
     EnlargeGroups(RunId, usize),
     /// These jobs do not fit on the ring, so the nodes that were left out for being slow must join it again.

@@ -21,7 +21,7 @@ use super::passes::{self, Urgency};
 use super::plan::Plan;
 use super::portions::{LEAST_SECONDS, Share};
 use super::queue::{Queue, Queued};
-use super::{layouts, slots};
+use super::{growth, layouts, slots};
 use crate::runs::Layout;
 use crate::view::View;
 use crate::work::Pass;
@@ -239,7 +239,7 @@ impl<'a> Dispatcher<'a> {
     /// The next step towards a layout with the nodes that have joined since this one, if the waiting work wins its time back.
     fn step_to_new_nodes(&self, layout: &Layout, job: JobId) -> Option<Verdict> {
         let Self { view, snapshot, plan, forecasts, .. } = *self;
-        layouts::is_outgrown(view, layout).then_some(())?;
+        (layouts::is_outgrown(view, layout) && !growth::is_growing(view)).then_some(())?;
         let Outlook { offers, queued, .. } = self.outlook();
         let shape = offers[0].shape;
         let saving = queued * (shape.nodes as f64 / layout.group.nodes().len() as f64 - 1.0);

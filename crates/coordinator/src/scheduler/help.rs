@@ -64,15 +64,18 @@ pub fn decide(view: View, snapshot: RunId, plan: &Plan) -> Option<Decision> {
     })
 }
 
+pub fn may_move(view: View, pass: &Pass) -> bool {
+    pass.jobs()
+        .all(|job| view.tables.jobs[job].moves < MOST_MOVES && !view.members.crashes().is_isolated(job))
+}
+
 impl<'a> Straggler<'a> {
     fn new(view: View<'a>, measured: &'a Measurements, pass: &'a Pass, attempt: &'a Attempt) -> Option<Self> {
         let (_, progress) = attempt.pass()?;
-        let may_move =
-            |job| view.tables.jobs[job].moves < MOST_MOVES && !view.members.crashes().is_isolated(job);
         let shape = Shape::of(view, pass.record.snapshot, attempt.group.nodes());
         let predicted = drafts::time_of(pass, progress, shape, measured).among(USUAL_OVERLAP);
         let left = drafts::remaining(predicted, progress.served) / predicted;
-        pass.jobs().all(may_move).then_some(Self { view, measured, pass, attempt, progress, shape, left })
+        may_move(view, pass).then_some(Self { view, measured, pass, attempt, progress, shape, left })
     }
 
     fn seconds_here(&self) -> f64 {

@@ -13,7 +13,7 @@
 //! - [`layouts`]: which layouts are built and dropped.
 //!
 //! If the obstacle is running work, [`room`] says what may start meanwhile, and whether there is to be a [`suspension`].
-//! When no candidate is left, idle machines may [`help`] the passes that still run.
+//! When no candidate is left, idle machines may [`help`] the passes that still run. After much [`growth`] of the ring, all of them move.
 //!
 //! What work will take is known from [`drafts`] of its passes, and from [`measurements`] of those that have ended. Running
 //! work has a [`forecast`].
@@ -30,6 +30,7 @@ mod drafts;
 pub mod exports;
 mod forecast;
 mod grouping;
+mod growth;
 mod help;
 mod lanes;
 mod layouts;
@@ -159,6 +160,10 @@ impl Scheduler {
         let forecasts = Forecasts::new(view, &self.plans, &self.suspensions);
         if is_new {
             self.deadlines.review(view, &self.queue, &forecasts);
+            let grow = |(snapshot, plan)| growth::decide(view, &self.queue, snapshot, plan);
+            if let Some(decision) = self.plans.in_force().find_map(grow) {
+                return Some(decision);
+            }
         }
         if self.first_in_line.as_ref().is_some_and(|(first, _)| !self.is_waiting(view, first)) {
             self.first_in_line = None;

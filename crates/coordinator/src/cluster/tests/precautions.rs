@@ -85,3 +85,28 @@ fn a_new_leader_does_not_take_turns_for_faults() {
     rig.asked_to_save.clear();
     assert_eq!(save_when_asked(&mut rig, 600), 0);
 }
+
+#[test]
+fn stops_that_are_announced_do_not_make_checkpoints_more_frequent() {
+    let mut rig = one_long_pass();
+    rig.wait(12);
+    rig.tell(2, Report::Leaving);
+    assert_eq!(save_when_asked(&mut rig, 60), 1);
+}
+
+#[test]
+fn a_pass_that_fills_the_memory_saves_and_goes_on_with_the_many_nodes_that_have_joined() {
+    let line = json!({"name": "ranks", "algorithm": "pagerank", "iterations": 1_000_000});
+    let mut rig = waits::with_room(6, waits::need(line.clone())).rig;
+    for node in [1, 2, 5] {
+        rig.kill(node);
+        rig.wait(100);
+    }
+    rig.submit_to("g", vec![line], 1);
+    rig.wait(5);
+    assert_eq!(rig.pass().1.len(), 3);
+    [1, 2, 5].into_iter().for_each(|node| rig.start(node));
+    assert_eq!(save_when_asked(&mut rig, 10), 1);
+    assert_eq!((rig.pass().1.len(), rig.job(1).moves), (6, 1));
+    assert!(matches!(rig.job(1).resumed_from[..], [(1..)]));
+}
