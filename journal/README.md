@@ -100,6 +100,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The synthetic graphs and the two nights](night.md)
 - [A rough graph, and random nights that look for cliffs](rough-night.md), and [hunting for those cliffs](cliffs.md)
 - [The long night, its slow variant and its roofline](long-night.md)
+- [The tenth: where sixteen machines wait](the-tenth.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)

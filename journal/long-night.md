@@ -61,3 +61,21 @@ Worked out from earlier measurements, and not measured here. At 16 nodes a lifte
 | disks, in the slow variant | two copies of the snapshot and the outputs, at most the 67 GB of the best run | at most 56 s |
 
 The plain night is three times its first line, and the slow one 3.5 times its links. In the slow variant, fewer bytes are worth more than faster kernels.
+
+## After the new scheduler
+
+`--slow`, three runs each in turn on a quiet machine, with every answer checked.
+
+| | 4da87425 | 65b9617f |
+|---|---|---|
+| seconds | 286, 303, 299 | 245, 253, 245 |
+| of which the load | 121, 121, 126 | 101, 120, 100 |
+| core-seconds | 6,953, 7,348, 7,247 | 5,640, 5,823, 5,642 |
+| of which during the load | 2,633, 2,568, 2,701 | 2,037, 2,486, 2,005 |
+| busy | 76% | 72% |
+| sent, GB | 141, 143, 146 | 123 |
+| of which during the load | 66, 69, 71 | 57, 59, 57 |
+| written, GB | 88, 94, 102 | 61 |
+| peak memory, GB | 49.8, 42.5, 46.7 | 44.6 |
+| passes that ended | 21, 21, 24 | 8 |
+| jobs that were stopped and resumed | 27, 28, 19 | 0 |
