@@ -111,7 +111,6 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
 - [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
@@ -123,6 +122,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
 **Mended**
+- [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [An export deleted files that a Delta table had adopted](bugs/export-breaks-delta-table.md)
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)

@@ -335,6 +335,10 @@ impl Cluster {
         self.note_incident(|attempt| attempt.group.overlaps(&nodes));
         self.runs.stop_where(|attempt| is_load_on(attempt, &nodes), self.members.roster(), &mut self.cx);
         self.runs.stall(&nodes, &mut self.cx);
+        // Spot machines seldom speak again, so the memory of what they have stalled is better given to the new attempts.
+        if self.members.roster().count_machines(&nodes) == 0 {
+            self.runs.drop_stalled(self.members.roster(), &mut self.cx);
+        }
         self.reroute_around(&nodes);
         self.members.bypass(silent);
         self.update_ring();

@@ -152,7 +152,7 @@ fn an_attempt_that_refuses_its_checkpoint_does_not_cost_the_pass_a_later_one() {
 }
 
 /// The members of each attempt at a job, after the first two nodes have fallen silent, with their last heartbeats 0.7 s apart.
-fn attempts_after_two_fall_silent(mut rig: Rig) -> Vec<Vec<usize>> {
+fn attempts_after_two_fall_silent(rig: &mut Rig) -> Vec<Vec<usize>> {
     rig.wait(70);
     rig.submit_to("g", vec![lone(0, "a")], 1);
     rig.silent = 0..1;
@@ -166,7 +166,7 @@ fn the_others_start_again_without_a_silent_rack_if_they_have_two_racks_themselve
     for (racks, is_hedged) in [([0, 0, 1, 1, 2], true), ([0, 0, 1, 1, 1], false)] {
         let mut rig = Rig::new(5, None);
         rig.label(&racks);
-        assert_eq!(attempts_after_two_fall_silent(rig).contains(&vec![2, 3, 4]), is_hedged);
+        assert_eq!(attempts_after_two_fall_silent(&mut rig).contains(&vec![2, 3, 4]), is_hedged);
     }
 }
 
@@ -175,5 +175,8 @@ fn the_others_start_again_without_silent_spot_machines_of_any_racks() {
     let mut rig = Rig::new(5, None);
     rig.spots = 0..2;
     rig.label(&[0, 1, 2, 3, 4]);
-    assert!(attempts_after_two_fall_silent(rig).contains(&vec![2, 3, 4]));
+    assert_eq!(attempts_after_two_fall_silent(&mut rig), [[2, 3, 4]]);
+    rig.hush(0..0, 1);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done, "it does no harm if they speak after all");
 }
