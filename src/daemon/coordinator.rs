@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use humantime::{format_duration, parse_duration};
 use phantom_algorithms::Registry;
 use phantom_catalogue::{Backup, Catalogue};
@@ -145,6 +145,7 @@ impl Args {
         };
         let (coordinator, running) =
             phantom_coordinator::start(config, catalogue, network, peers, Workers::new(1));
+        super::termination::first(coordinator.clone().hand_over()).context("cannot listen for signals")?;
         let service = Arc::new(coordinator);
         let roots = Roots(self.policy.load_roots);
         let server = Server {

@@ -1,7 +1,7 @@
 //! Ends a node or a coordinator when it is told to, by `SIGTERM` or `SIGINT`.
 //!
 //! Linux delivers no signal to a container's first process unless that has a handler, so both roles set one. All that was
-//! acknowledged is on disk, and a coordinator ends at once. A node first gives its passes a moment to save.
+//! acknowledged is on disk, but a node or a leader first gives its passes a moment to save.
 
 use std::io;
 use std::os::fd::IntoRawFd;
@@ -13,10 +13,10 @@ use tokio::io::AsyncReadExt;
 
 use super::crash_record;
 
-/// How many seconds a node has to hand over its work. Docker kills a container after ten.
+/// How many seconds a process has to hand over its work. Docker kills a container after ten.
 const HANDOVER_SECONDS: u32 = 5;
 
-/// Where the handler tells a node of `SIGTERM`, until it has.
+/// Where the handler tells the process of `SIGTERM`, until it has.
 static NOTICE: AtomicI32 = AtomicI32::new(-1);
 
 pub fn install() {

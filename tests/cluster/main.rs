@@ -35,6 +35,7 @@ mod slow;
 mod snapshots;
 mod soak;
 mod strangers;
+mod termination;
 mod threads;
 mod upgrades;
 mod uses;

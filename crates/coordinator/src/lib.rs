@@ -131,6 +131,18 @@ impl Coordinator {
         self.delegates.clone()
     }
 
+    /// Prepares to stop. If it leads, it returns once the running passes have saved.
+    pub async fn hand_over(self) {
+        const POLL: Duration = Duration::from_millis(20);
+        let Ok(leadership) = self.leadership() else { return };
+        let asked_at = leadership.act(|cluster| cluster.ask_all_to_save());
+        while !leadership.act(|cluster| cluster.has_saved(asked_at)) {
+            tokio::time::sleep(POLL).await;
+        }
+        // If it no longer leads, it can do no more for them.
+        let _ = leadership.confirm().await;
+    }
+
     fn leadership(&self) -> Result<Arc<Leadership>> {
         self.leadership.lock().clone().ok_or_else(|| Error {
             leader: self.leader_url.lock().clone(),

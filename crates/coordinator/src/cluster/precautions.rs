@@ -118,6 +118,17 @@ impl Cluster {
         self.precautions.leaving.remove(&node);
     }
 
+    /// Has every pass save, because this leader is about to stop. Returns the time by which to ask [`Self::has_saved`].
+    pub fn ask_all_to_save(&mut self) -> Duration {
+        self.ask_to_save(|_| true);
+        self.cx.now()
+    }
+
+    /// Whether all the work that passes had done by `then` is in checkpoints or outputs.
+    pub fn has_saved(&self, then: Duration) -> bool {
+        self.unsaved_passes(|_| true, then).is_empty()
+    }
+
     pub(super) fn vacate_layout(&mut self, id: LayoutId) {
         info!(layout = %id.0, "the passes of a layout are to save, and go on with the nodes that have joined");
         self.runs.set_vacated_since(id, Some(self.cx.now()));
