@@ -1,9 +1,12 @@
 //! What a load may take from the snapshot that `--like` names. Each attempt asks afresh, and nothing waits for that
 //! snapshot or holds on to it, so its loss or removal costs only time.
 
-use phantom_ingest::Earlier;
-use phantom_protocol::{RunId, ShardSize};
+use std::collections::BTreeMap;
 
+use phantom_ingest::{Earlier, Identity};
+use phantom_protocol::{RunId, ShardSize, StoredSplit};
+
+use crate::tables::records::SnapshotRecord;
 use crate::view::View;
 use crate::work::Load;
 use crate::{placement, rights};
@@ -14,12 +17,23 @@ const KEY_BYTES: u64 = 10;
 /// For the sake of a placement, the fullest node may have so many times the share that it would have of new shards.
 const MOST_IMBALANCE: f64 = 1.1;
 
+/// The snapshot that a load names, if its user may use all of that.
+fn named<'a>(view: View<'a>, load: &Load) -> Option<&'a SnapshotRecord> {
+    let (snapshot, rights) = rights::named(view, load.user.as_deref(), load.like.as_deref()?).ok()?;
+    rights.is_all().then_some(snapshot)
+}
+
+/// The stored splits that a load may share with that snapshot.
+pub fn splits(view: View, load: &Load) -> BTreeMap<Identity, StoredSplit> {
+    let snapshot = named(view, load).filter(|_| !load.splits.distrusts_earlier);
+    let splits = snapshot.into_iter().flat_map(|it| it.split_identities.iter().zip(&it.splits));
+    splits.filter_map(|(&identity, &split)| Some((identity?, split))).collect()
+}
+
 /// The snapshot whose placement a load may keep, if it names one, or else why it cannot.
 pub fn earlier(view: View, load: &Load) -> Option<Result<(RunId, Earlier), &'static str>> {
-    load.like.as_deref().map(|name| {
-        let named =
-            rights::named(view, load.user.as_deref(), name).ok().filter(|(_, rights)| rights.is_all());
-        let (snapshot, _) = named.ok_or("there is no such snapshot, or you may not use all of it")?;
+    load.like.is_some().then(|| {
+        let snapshot = named(view, load).ok_or("there is no such snapshot, or you may not use all of it")?;
         if view.replication.is_missing(snapshot.id().ids()) {
             return Err("some of it is lost, or on nodes that are down");
         }

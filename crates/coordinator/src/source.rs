@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
-use phantom_ingest::Source;
+use phantom_ingest::{Identity, Source};
 use phantom_tables::{Input, READERS_VERSION, TextOptions};
 
 use crate::fingerprint::Fingerprint;
@@ -37,6 +37,8 @@ pub struct Planned {
     /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
     pub former_fingerprint: Fingerprint,
     pub asked: Asked,
+    /// By split of the vertex table.
+    pub identities: Arc<[Option<Identity>]>,
 }
 
 impl Planned {
@@ -54,7 +56,8 @@ impl Planned {
             ),
             other => (Fingerprint::of(other), Fingerprint::of(other)),
         };
-        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked }
+        let identities = source.vertex_identities().into();
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities }
     }
 }
 

@@ -83,7 +83,7 @@ impl<'a> View<'a> {
 
     /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.
     pub fn is_lost(self, snapshot: RunId) -> bool {
-        snapshot.all_series().into_iter().any(|object| self.replication.is_lost(object, self.members))
+        self.replication.objects_of(snapshot).any(|object| self.replication.is_lost(object, self.members))
     }
 
     /// The jobs on a snapshot that have not ended.

@@ -62,6 +62,7 @@ mod vertices;
 pub use load::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
+pub use phantom_tables::Identity;
 pub use pipeline::load_topology;
 pub use placement::kept::{Earlier, NotKept};
 pub use placement::record::Record as PlacementRecord;

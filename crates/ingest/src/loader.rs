@@ -70,6 +70,12 @@ impl Loader {
         self.splits.iter().copied().filter(move |split| of_table.contains(split))
     }
 
+    /// Whether an earlier attempt or snapshot has stored one of this node's splits of the vertex table.
+    #[allow(dead_code, reason = "no vertex table is stored in splits yet")]
+    pub fn is_stored(&self, split: usize) -> bool {
+        self.output.has_split(split)
+    }
+
     /// Runs `work`, which reads this node's splits of a `table`. Nothing else may, because their mounts may hang.
     pub fn reading<T>(&self, table: Table, work: impl Future<Output = T>) -> impl Future<Output = T> {
         let mut paths = Vec::from_iter(self.splits(table).filter_map(|split| self.source.path(split)));

@@ -33,6 +33,27 @@ pub trait Sink: Send + Sync + 'static {
         bytes: Bytes,
     ) -> impl Future<Output = Result<(), String>> + Send;
 
+    /// Takes the piece with this `number` of what is stored of a split of the vertex table. They are numbered from zero with
+    /// no gaps. Other snapshots may share them, so they must follow from the split alone.
+    fn store_split(
+        &self,
+        _split: usize,
+        _number: u64,
+        _bytes: Bytes,
+    ) -> impl Future<Output = Result<(), String>> + Send {
+        std::future::ready(Ok(()))
+    }
+
+    /// Is told that it has been given all pieces of a split, which are at least one.
+    fn end_split(&self, _split: usize) -> impl Future<Output = Result<(), String>> + Send {
+        std::future::ready(Ok(()))
+    }
+
+    /// Whether it has a split already, and must not be given it.
+    fn has_split(&self, _split: usize) -> bool {
+        false
+    }
+
     /// Is told how far this node has come, from 0 to 1.
     fn progress(&self, fraction: f64);
 
@@ -50,9 +71,14 @@ pub trait Sink: Send + Sync + 'static {
     }
 }
 
+/// A numbered piece of a split, or the mark of its end.
+type SplitPiece = Option<(u64, Vec<u8>)>;
+
 /// A [`Sink`] that can be boxed, so that no phase has to be generic over it.
 trait AnySink: Send + Sync {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
+    fn store_split(&self, split: usize, piece: SplitPiece) -> BoxFuture<'_, Result<(), String>>;
+    fn has_split(&self, split: usize) -> bool;
     fn earlier_ids(&self, shard: ShardId) -> BoxFuture<'_, Option<Bytes>>;
     fn progress(&self, fraction: f64);
     fn note_edges(&self, rows: u64);
@@ -62,6 +88,17 @@ trait AnySink: Send + Sync {
 impl<S: Sink> AnySink for S {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(Sink::store(self, shard, piece, bytes))
+    }
+
+    fn store_split(&self, split: usize, piece: SplitPiece) -> BoxFuture<'_, Result<(), String>> {
+        match piece {
+            Some((number, bytes)) => Box::pin(Sink::store_split(self, split, number, bytes.into())),
+            None => Box::pin(Sink::end_split(self, split)),
+        }
+    }
+
+    fn has_split(&self, split: usize) -> bool {
+        Sink::has_split(self, split)
     }
 
     fn earlier_ids(&self, shard: ShardId) -> BoxFuture<'_, Option<Bytes>> {
@@ -97,6 +134,7 @@ pub struct Output {
     sink: Arc<dyn AnySink>,
     input: Reader,
     queue: Mutex<Vec<(ShardId, Piece, Vec<u8>)>>,
+    split_queue: Mutex<Vec<(usize, SplitPiece)>>,
     queued_bytes: AtomicUsize,
     stored: Mutex<BTreeMap<ShardId, Stored>>,
 }
@@ -116,6 +154,7 @@ impl Output {
             sink,
             input,
             queue: Mutex::default(),
+            split_queue: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             stored: Mutex::default(),
         }
@@ -125,6 +164,24 @@ impl Output {
     pub fn push(&self, shard: ShardId, piece: Piece, bytes: Vec<u8>) {
         self.queued_bytes.fetch_add(PIECE_BYTES + bytes.len(), Relaxed);
         self.queue.lock().push((shard, piece, bytes));
+    }
+
+    /// Queues a piece for [`Sink::store_split`].
+    #[allow(dead_code, reason = "no vertex table is stored in splits yet")]
+    pub fn push_split(&self, split: usize, number: u64, bytes: Vec<u8>) {
+        self.queued_bytes.fetch_add(PIECE_BYTES + bytes.len(), Relaxed);
+        self.split_queue.lock().push((split, Some((number, bytes))));
+    }
+
+    /// Queues the [end](Sink::end_split) of a split.
+    #[allow(dead_code, reason = "no vertex table is stored in splits yet")]
+    pub fn end_split(&self, split: usize) {
+        self.split_queue.lock().push((split, None));
+    }
+
+    /// See [`Sink::has_split`].
+    pub fn has_split(&self, split: usize) -> bool {
+        self.sink.has_split(split)
     }
 
     pub fn stored(&self, shard: usize) -> Stored {
@@ -177,6 +234,13 @@ impl Host for Output {
             phantom_runtime::memory::safe_point();
             self.count(shard, piece, bytes.len());
             self.sink.store(shard, piece, bytes.into()).await.map_err(Error::Disk)?;
+        }
+        let split_queue = std::mem::take(&mut *self.split_queue.lock());
+        for (split, piece) in split_queue {
+            phantom_runtime::memory::safe_point();
+            self.queued_bytes
+                .fetch_sub(piece.as_ref().map_or(0, |(_, bytes)| PIECE_BYTES + bytes.len()), Relaxed);
+            self.sink.store_split(split, piece).await.map_err(Error::Disk)?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_tables::{Checks, Chunks, IdKind, Notes, Original, Plan};
+use phantom_tables::{Checks, Chunks, IdKind, Identity, Notes, Original, Plan};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -88,6 +88,14 @@ impl Source {
     /// The same input in splits whose bounds are [certain](Plan::uncut), unless they are so already.
     pub fn uncut(&self) -> Option<Self> {
         if let Self::Files(plan) = self { plan.uncut().map(Self::Files) } else { None }
+    }
+
+    /// By split of the vertex table, what tells it from any that would give other rows, if anything does.
+    pub fn vertex_identities(&self) -> Vec<Option<Identity>> {
+        match self {
+            Self::Files(plan) | Self::Share(Share { plan, .. }) => plan.vertex_identities(),
+            Self::Generated(plan) => plan.vertices.iter().map(|split| Some(Identity::of(split))).collect(),
+        }
     }
 
     /// How many splits both tables have.

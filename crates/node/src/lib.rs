@@ -60,6 +60,7 @@ mod running;
 mod scan;
 mod session;
 mod shuffle;
+mod split_writer;
 mod sum;
 mod topology;
 mod upkeep;

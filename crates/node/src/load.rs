@@ -31,6 +31,7 @@ use crate::hung_mounts::report_hung_mounts;
 use crate::local_graph::LocalGraph;
 use crate::open_loads::OpenLoad;
 use crate::run::{Channel, Run};
+use crate::split_writer::{SplitWriter, complete_copies};
 
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
@@ -67,13 +68,19 @@ pub async fn load(
     let mut scratch_fault = pin!(
         scratch_failure.map(|error| Fault::from(Failure { node: run.node.config.address.clone(), error }))
     );
+    let attempt = Attempt { run, order: &order, open: &open, input: &input, writer: writer.clone() };
+    let work = async {
+        let (loaded, ()) = futures::try_join!(attempt.store_and_lay_out(), complete_copies(run, &order))?;
+        writer.splits.finish().await?;
+        Ok::<_, Fault>(loaded)
+    };
     let (graph, summary) = tokio::select! {
         biased;
         Some(fault) = fault.recv() => Err(fault),
         fault = &mut scratch_fault => Err(fault),
         fault = report_usage(writer.clone(), order.peers.members.len()) => Err(fault),
         never = hindrances, if reads_files(&order) => never,
-        loaded = Attempt { run, order: &order, open: &open, input: &input, writer }.store_and_lay_out() => {
+        loaded = work => {
             loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))
         }
     }?;
@@ -353,6 +360,8 @@ struct ShardWriter {
     /// The pieces that a layout is built from, the ids, and the edge columns.
     topology: Upload,
     properties: Upload,
+    splits: SplitWriter,
+    stored_splits: Vec<usize>,
     kept: Mutex<Kept>,
     /// The most that may be kept. With more, there would be no room to lay it out while it is stored.
     room: u64,
@@ -379,6 +388,7 @@ impl ShardWriter {
         let shares = Shares::of(run.node.config.memory);
         // A node receives about as much as it sends, for each of the two uploads.
         let upload = || run.upload().widened_to((shares.slack / 4).min(WIDEST_WINDOW) as u32);
+        let properties = upload();
         Self {
             run: run.clone(),
             open,
@@ -390,7 +400,9 @@ impl ShardWriter {
                 Piece::KEYS
             })),
             topology: upload(),
-            properties: upload(),
+            splits: SplitWriter::new(run, order, properties.another()),
+            stored_splits: order.stored_splits.clone(),
+            properties,
             kept: Mutex::default(),
             room: shares.work / 4,
             percent: (order.peers.rank == 0).then(AtomicU32::default),
@@ -423,23 +435,46 @@ impl ShardWriter {
         let upload = if is_property { &self.properties } else { &self.topology };
         Ok(upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }
+
+    async fn send_split(&self, split: usize, piece: u64, bytes: Bytes) -> Result<(), Fault> {
+        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
+        self.splits.add(split, piece, bytes).await
+    }
+
+    /// Ends the attempt if `work` fails. An error would end the load on every node as hopeless. The coordinator can do better
+    /// with the fault itself, which says whose disk or link to avoid.
+    async fn or_end_attempt(&self, work: impl Future<Output = Result<(), Fault>>) -> Result<(), String> {
+        let Err(fault) = work.await else { return Ok(()) };
+        let _ = self.faults.try_send(fault);
+        std::future::pending().await
+    }
 }
 
 struct SharedWriter(Arc<ShardWriter>);
 
 impl Sink for SharedWriter {
     async fn store(&self, ShardId(shard): ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
-        let ShardWriter { kept, room, faults, .. } = &*self.0;
+        let ShardWriter { kept, room, .. } = &*self.0;
         let is_needed = piece == Piece::KEYS || piece == Piece::TOPOLOGY;
         if is_needed && size(&kept.lock()) + bytes.len() as u64 <= *room {
             kept.lock().insert((shard, piece), bytes);
-        } else if let Err(fault) = self.0.send(shard, piece, bytes).await {
-            // An error would end the load on every node as hopeless. The coordinator can do better with the
-            // fault itself, which says whose disk or link to avoid.
-            let _ = faults.try_send(fault);
-            std::future::pending::<()>().await;
+            return Ok(());
         }
-        Ok(())
+        self.0.or_end_attempt(self.0.send(shard, piece, bytes)).await
+    }
+
+    async fn store_split(&self, split: usize, number: u64, bytes: Bytes) -> Result<(), String> {
+        self.0.or_end_attempt(self.0.send_split(split, number, bytes)).await
+    }
+
+    async fn end_split(&self, split: usize) -> Result<(), String> {
+        self.0.or_end_attempt(self.0.splits.end(split)).await
+    }
+
+    fn has_split(&self, split: usize) -> bool {
+        self.0.stored_splits.binary_search(&split).is_ok()
     }
 
     async fn earlier_ids(&self, ShardId(shard): ShardId) -> Option<Bytes> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
-use phantom_storage::{BlobId, Object, Upload};
+use phantom_storage::{BlobId, Object, Upload, Want};
 use phantom_transport::{Epoch, Exchange};
 use tokio::sync::watch;
 use tracing::warn;
@@ -60,6 +60,11 @@ impl Run {
 
     pub fn upload(&self) -> Upload {
         self.node.replicas.upload(self.epoch.0)
+    }
+
+    /// Makes this node's copies of these shards whole.
+    pub async fn repair(&self, wants: &[Want]) -> Result<(), Fault> {
+        Ok(self.node.replicas.repair(self.epoch.0, wants).await?)
     }
 
     /// Reports an event that is due to a fault. If another node seems out of reach, it then probes that node.

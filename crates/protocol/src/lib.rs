@@ -22,6 +22,7 @@ mod report;
 mod route;
 mod rows;
 mod snapshot;
+mod splits;
 
 pub use allowance::{Allowance, Usage};
 pub use cut_blob::CutBlob;
@@ -39,3 +40,4 @@ pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, Silent
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};
+pub use splits::StoredSplit;

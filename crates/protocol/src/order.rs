@@ -126,6 +126,10 @@ pub struct Load {
     pub allowance: Option<Allowance>,
     /// The snapshot whose placement it may keep.
     pub like: Option<Like>,
+    /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
+    pub stored_splits: Vec<usize>,
+    /// The stored splits of which it must have a sound copy before it reports the load done.
+    pub copies: Vec<Want>,
 }
 
 /// An earlier snapshot, as one node of a load needs to know it.

@@ -148,6 +148,8 @@ pub enum Event {
     HeldUp(Option<SilentMount>),
     /// What a user's load has taken on this node, [rounded down](crate::Allowance::round_down).
     Used(Usage),
+    /// A split that the node has read is fsynced at these nodes.
+    SplitStored(crate::StoredSplit, Vec<Address>),
 }
 
 /// A mount or a bucket that has left a call unanswered.

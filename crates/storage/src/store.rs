@@ -138,7 +138,7 @@ impl Store {
     }
 
     /// Checks a blob in little memory, and returns its size.
-    pub(crate) async fn check(&self, id: BlobId) -> Result<u64> {
+    pub async fn check(&self, id: BlobId) -> Result<u64> {
         Ok(self.slice(id, 0, 0).await?.size)
     }
 

@@ -74,6 +74,12 @@ impl Upload {
         self
     }
 
+    /// An upload that shares this one's window, and is finished by itself.
+    pub fn another(&self) -> Self {
+        let Self { replicas, window, .. } = self;
+        Self { replicas: replicas.clone(), window: window.clone(), state: Mutex::default(), ..*self }
+    }
+
     /// Sends a blob to each of `holders`, waiting only while too much is on its way. Fails once any
     /// earlier blob has. It can be called concurrently.
     pub async fn add(&self, id: BlobId, blob: Bytes, holders: &[Address]) -> Result<(), Failure> {

@@ -15,6 +15,7 @@ mod ambiguities;
 mod csv;
 mod edge_columns;
 mod globs;
+mod identity;
 mod lake;
 mod listing;
 mod memory;
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
 pub use globs::fixed_part;
+pub use identity::Identity;
 pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;

@@ -112,6 +112,7 @@ impl Cluster {
                 Err("the load began without it")
             }
         });
+        let copies = self.inherit_splits(&key, &nodes_by_rank);
         let load = self.loads.get_mut(&key);
         load.why_unlike = like.as_ref().and_then(|like| like.as_ref().err().copied());
         let splits = load.divide(replicas.len(), &load.cut_off.usable(group.nodes(), &self.members));
@@ -119,7 +120,7 @@ impl Cluster {
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
-        let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, &load.source));
+        let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, load));
         let order = |run, peers: protocol::Peers, routes: Vec<protocol::Route>| {
             let like = like.iter().flatten().next().map(|(snapshot, earlier, all)| protocol::Like {
                 snapshot: *snapshot,
@@ -131,6 +132,9 @@ impl Cluster {
             let splits = splits.cloned().unwrap_or_default();
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
+            let is_stored = |&split: &usize| load.splits.stored.contains_key(&(split as u32));
+            let stored_splits = splits.iter().copied().filter(is_stored).collect();
+            let copies = copies.get(&nodes_by_rank[peers.rank]).cloned().unwrap_or_default();
             Order::Load(
                 run,
                 protocol::Load {
@@ -145,6 +149,8 @@ impl Cluster {
                     memory,
                     allowance,
                     like,
+                    stored_splits,
+                    copies,
                 },
             )
         };

@@ -19,6 +19,9 @@ impl Cluster {
         if let Event::Saved(bytes) = event {
             return self.activity.note_saved(run, bytes);
         }
+        if let Event::SplitStored(split, holders) = &event {
+            return self.note_stored_split(run, *split, holders);
+        }
         let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the
         // consequence. A stalled attempt's reports are heard when it goes on.
@@ -84,8 +87,10 @@ impl Cluster {
             unreachable!("rank 0 has reported the summary");
         };
         self.forget_saved_work(key);
+        self.note_inherited_copies(key);
+        let mut record = self.loads[key].snapshot(run, summary, self.cx.now());
+        let splits = self.take_splits_of_load(key);
         let load = self.loads.remove(key);
-        let mut record = load.snapshot(run, summary, self.cx.now());
         record.graph.loaded_at = Some(self.cx.timestamp());
         record.origin.note_success(load.user.as_deref(), &self.cx);
         record.first_layout = attempt
@@ -94,6 +99,7 @@ impl Cluster {
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);
         self.tables.snapshots.insert(record, &mut self.cx);
+        self.release_splits(splits);
         load.tickets().iter().for_each(|ticket| self.note_outcome(Some(ticket), Ok(run.0.to_string())));
         self.stamp();
         self.members.note_commit(attempt.group.nodes());

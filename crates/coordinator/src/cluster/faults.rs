@@ -28,6 +28,12 @@ impl Cluster {
                 warn!(%run, reason, "a load is tried again with each text file in one piece, in case one was cut inside quotes");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
+            (Work::Load(key), Fault::Unreadable(reason)) if self.loads[key].splits.were_inherited() => {
+                warn!(%run, reason, "a load is tried again without what was stored before");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+                self.loads.get_mut(key).splits.distrusts_earlier = true;
+                self.release_splits_of_load(key);
+            }
             // The nodes do this in only one attempt at a load.
             (Work::Load(_), Fault::OutOfMemory(reason)) if attempt.has_divided_columns() => {
                 warn!(%run, reason, "a load is tried again, with all its columns together");
@@ -121,7 +127,7 @@ impl Cluster {
         // The copy that can be read may be on a node that is about to return, or that sits out.
         self.members.expects_nodes()
             || (self.members.may_regain_a_machine()
-                && snapshot.is_some_and(|id| id.all_series().into_iter().any(is_out_of_reach)))
+                && snapshot.is_some_and(|id| self.replication.objects_of(id).any(is_out_of_reach)))
     }
 
     /// Counts a fault of the network against the nodes at its ends. Says whether one of them must now leave the ring.
@@ -251,6 +257,9 @@ impl Cluster {
             .tickets()
             .iter()
             .for_each(|ticket| self.note_outcome(Some(ticket), Err(error.clone())));
+        self.release_splits_of_load(key);
+        // That finds the splits that were only begun.
+        self.replication.request_all_listings();
         self.loads.fail(key, error, self.cx.now());
         self.cx.announce_end();
     }

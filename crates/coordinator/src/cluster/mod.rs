@@ -14,6 +14,7 @@
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
+//! - [`splits`]: what loads and snapshots share of their vertex tables;
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
@@ -39,6 +40,7 @@ mod repeated_loads;
 mod requests;
 mod restless;
 mod slow;
+mod splits;
 #[cfg(test)]
 mod tests;
 mod uses;
@@ -136,7 +138,7 @@ impl Cluster {
             ),
             history,
             replication: Replication::default(),
-            loads: Loads::new(term),
+            loads: Loads::new(term, rows.splits),
             passes: Passes::default(),
             parsed: Parsed::default(),
             dependants: Dependants::default(),
@@ -225,6 +227,7 @@ impl Cluster {
         self.review_history();
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
+        self.record_splits();
         self.consider_hedging();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
@@ -241,6 +244,7 @@ impl Cluster {
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.fail_jobs_of_forgotten_loads();
+            self.release_idle_splits();
             self.dependants.wake_stranded();
             self.ask_again_for_checkpoints();
             self.exports.forget_old_outcomes(now);
@@ -325,6 +329,8 @@ impl Cluster {
     /// Lists the catalogue's snapshots and outputs, with no copy yet.
     fn list_stored_objects(&mut self) {
         self.tables.snapshots.iter().for_each(|snapshot| self.replication.add_snapshot(snapshot, &[]));
+        let left_splits = self.loads.left_splits.iter().flat_map(|record| &record.splits);
+        left_splits.for_each(|(_, split)| self.replication.hold(split));
         for job in self.tables.jobs.all() {
             job.stored_objects().for_each(|object| self.replication.add(object, job.snapshot, &[]));
         }

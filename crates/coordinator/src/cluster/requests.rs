@@ -374,6 +374,7 @@ impl Cluster {
         for object in id.all_series().into_iter().filter(|&object| object != id.ids()) {
             self.replication.discard(object, self.members.roster(), &mut self.cx);
         }
+        self.release_splits(self.tables.snapshots[id].splits.clone());
         self.tables.snapshots.mark_removed(id, &mut self.cx);
         self.release_ids(id);
     }

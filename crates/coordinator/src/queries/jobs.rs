@@ -197,7 +197,7 @@ pub fn prepare_rerun(
     let may_wait = job.output().is_none()
         && (view.members.expects_nodes()
             || view.replication.is_mending(snapshot.id())
-            || view.may_return(snapshot.id().all_series()));
+            || view.may_return(view.replication.objects_of(snapshot.id())));
     if view.replication.lacks_shards(snapshot.id()) && !may_wait {
         return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
     }

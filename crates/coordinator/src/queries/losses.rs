@@ -27,7 +27,7 @@ impl View<'_> {
             return format!("both copies of a shard of snapshot {name} are damaged, and are being joined");
         }
         let loss = format!("both copies of a shard of snapshot {name} are lost or down");
-        if let Some(wait) = self.describe_wait(snapshot.all_series()) {
+        if let Some(wait) = self.describe_wait(self.replication.objects_of(snapshot)) {
             return format!("{loss}; {wait}, or load {name} again");
         }
         let withheld = self.members.withholding_node().map_or_else(String::new, |node| {
@@ -103,7 +103,7 @@ pub fn losses(view: View, names: &[String]) -> Result<Losses> {
         !survey.may_return(view.replication, beyond_repair, &others)
     };
     let listed = view.tables.snapshots.listed();
-    let snapshots = Vec::from_iter(listed.filter(|it| is_lost(&mut it.id().all_series().into_iter())));
+    let snapshots = Vec::from_iter(listed.filter(|it| is_lost(&mut view.replication.objects_of(it.id()))));
     let jobs = &view.tables.jobs;
     let lost_results = jobs.all().filter(|job| is_lost(&mut results::objects(job)));
     let lost_results = Vec::from_iter(lost_results.map(|job| job.id));

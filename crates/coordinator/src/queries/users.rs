@@ -10,6 +10,7 @@ use phantom_protocol::Allowance;
 use crate::job_line::JobLine;
 use crate::tables::records::SnapshotRecord;
 use crate::view::View;
+use crate::work::Load;
 
 /// What a row of a result counts as. Parts are packed and hold no ids, so most take less.
 const ROW_BYTES: u64 = 8;
@@ -71,8 +72,8 @@ pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
     view.tables.jobs.quotas().allow_text(user, other, added, view.tables.room)
 }
 
-/// What a load may really take, which was accepted on the estimate of its `source` and counts at that.
-pub fn allowance(view: View, user: &str, source: &Source) -> Allowance {
+/// What an attempt at a load may really take. The load was accepted on the estimate of its source, and counts at that.
+pub fn allowance(view: View, user: &str, Load { source, splits, .. }: &Load) -> Allowance {
     /// No estimate counts the few bytes that every shard and column has.
     const LEAST: u64 = 1 << 20;
     /// The rows of a text file are estimated from a sample, and may be so many times more.
@@ -88,7 +89,7 @@ pub fn allowance(view: View, user: &str, source: &Source) -> Allowance {
     let on_disk = if follows_room { left / 2 } else { left };
     let accepted = source.bytes().max(LEAST);
     Allowance {
-        bytes: on_disk.max(accepted),
+        bytes: on_disk.max(accepted).saturating_sub(splits.bytes()),
         // So many edges would have been accepted in a file that showed them all.
         edge_bytes: left.max(accepted.saturating_mul(ROWS_FACTOR)),
         scratch_bytes: on_disk

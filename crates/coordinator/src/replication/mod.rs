@@ -8,6 +8,7 @@
 mod arrangement;
 mod inventory;
 mod repair;
+mod shared;
 mod survey;
 mod unlisted;
 
@@ -15,11 +16,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_protocol::{Fault, Order, RunId};
+use phantom_protocol::{Fault, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
 use self::inventory::{CommitCount, Inventory};
 use self::repair::{PlannedTask, RepairPlan};
+use self::shared::NO_SNAPSHOT;
 pub use self::survey::Survey;
 use self::unlisted::Unlisted;
 use crate::context::Context;
@@ -44,6 +46,8 @@ pub struct Replication {
     inventory: Inventory,
     unlisted: Unlisted,
     snapshots: BTreeMap<RunId, Sharding>,
+    /// By [shared] object, how many snapshots and loads list it.
+    listers: BTreeMap<Object, u32>,
     /// Where the loads that have previews are storing them. Repair leaves those alone.
     previews: BTreeMap<RunId, Arc<ByShard>>,
     /// For each node that is up.
@@ -59,6 +63,8 @@ struct Sharding {
     single_pieces: Arc<[u32]>,
     /// Where the shards belong on the present ring, once someone has asked.
     replicas: Option<Arc<ByShard>>,
+    /// The shared objects that it needs.
+    splits: Vec<Object>,
 }
 
 /// One node's part in repair.
@@ -139,12 +145,12 @@ impl Replication {
     }
 
     pub fn lacks_shards(&self, snapshot: RunId) -> bool {
-        snapshot.all_series().into_iter().any(|object| self.is_missing(object))
+        self.objects_of(snapshot).any(|object| self.is_missing(object))
     }
 
     /// Whether a snapshot lacks shards, all of which repair may yet join from damaged copies.
     pub fn is_mending(&self, snapshot: RunId) -> bool {
-        let mut missing = snapshot.all_series().into_iter().filter(|&object| self.is_missing(object));
+        let mut missing = self.objects_of(snapshot).filter(|&object| self.is_missing(object));
         self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
     }
 
@@ -178,7 +184,10 @@ impl Replication {
                 self.inventory.insert(object, id, pieces.into(), holders);
             }
         }
-        self.snapshots.insert(id, Sharding { single_pieces: vec![1; shards.len()].into(), replicas: None });
+        record.splits.iter().for_each(|split| self.hold(split));
+        let splits = record.splits.iter().map(StoredSplit::object).collect();
+        let single_pieces = vec![1; shards.len()].into();
+        self.snapshots.insert(id, Sharding { single_pieces, replicas: None, splits });
     }
 
     /// Notes where a load that is under way has stored its topology.
@@ -203,6 +212,8 @@ impl Replication {
         }
         if object == entry.snapshot.ids() {
             self.snapshots.remove(&entry.snapshot);
+        } else if object == entry.snapshot.body() {
+            self.snapshots.entry(entry.snapshot).and_modify(|sharding| sharding.splits.clear());
         }
     }
 
@@ -392,10 +403,15 @@ impl Replication {
             }
             latest = Some(object);
             let snapshot = self.inventory.get(object).expect("it is unsettled").snapshot;
-            if let Some(Sharding { replicas: None, single_pieces }) = self.snapshots.get(&snapshot) {
+            if let Some(Sharding { replicas: None, single_pieces, .. }) = self.snapshots.get(&snapshot) {
                 plan.note_placement(single_pieces.len());
             }
-            let replicas = self.replicas(snapshot, members);
+            let replicas = if snapshot == NO_SNAPSHOT {
+                plan.note_placement(members.ring().nodes().len());
+                Arc::new(self.split_replicas(object, members))
+            } else {
+                self.replicas(snapshot, members)
+            };
             let entry = self.inventory.get(object).expect("it is unsettled");
             if plan.add(object, entry, &replicas, members) {
                 self.inventory.settle(object);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use phantom_protocol::{RepairTask, RunId};
+use phantom_protocol::{RepairTask, RunId, StoredSplit};
 use phantom_storage::{Object, Want};
 use phantom_transport::Address;
 
@@ -32,7 +32,7 @@ const STEPS_TO_PLACE: usize = 4;
 /// Whether an object is a snapshot's topology and properties or its edge columns, which are far larger than anything else.
 fn is_body(object: Object) -> bool {
     let snapshot = RunId(object.run);
-    object == snapshot.body() || object == snapshot.rows()
+    object == snapshot.body() || object == snapshot.rows() || StoredSplit::names(object)
 }
 
 /// A shard's replicas, with a shunned node that has a `whole` copy in place of one that would have to fetch it. That

@@ -20,7 +20,7 @@ const IDLE_SNAPSHOTS: usize = 2;
 /// Fails unless a snapshot can be read, and outputs can be stored.
 pub fn check_storage(view: View, snapshot: RunId) -> Result<(), Verdict> {
     let loss = || view.describe_loss(snapshot);
-    let may_return = || view.may_return(snapshot.all_series());
+    let may_return = || view.may_return(view.replication.objects_of(snapshot));
     match (view.members.obstacle_to_storing(false), view.replication.lacks_shards(snapshot)) {
         (Some(few), true) => Err(wait(format!("{few}; {}", loss()))),
         (Some(few), false) => Err(wait(few)),

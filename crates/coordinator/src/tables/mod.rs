@@ -29,7 +29,7 @@ pub use self::quotas::{Quotas, no_room};
 pub use self::receipts::{Receipts, Subject, Ticket};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
-    VotersRecord,
+    SplitsRecord, VotersRecord,
 };
 pub use self::root::{Root, has_forgotten, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
@@ -59,6 +59,7 @@ pub struct OtherRows {
     pub coordinators: BTreeMap<String, Process>,
     /// The newest first.
     pub passes: Vec<PassRecord>,
+    pub splits: Vec<SplitsRecord>,
 }
 
 impl Tables {
@@ -100,6 +101,7 @@ impl Tables {
             nodes: reader.table::<NodeRecord>().into_values().collect(),
             voters: reader.table().into_values().next(),
             coordinators: reader.table(),
+            splits: reader.table().into_values().collect(),
             passes: passes.into_values().rev().collect(),
         };
         let mut grants = Grants::new(reader.table());

@@ -12,8 +12,9 @@ use phantom_algorithms::Registry;
 use phantom_api::{BatchId, BatchTimeline, Cost, Grant, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
+use phantom_ingest::Identity;
 use phantom_layout::Census;
-use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, Term};
+use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, StoredSplit, Term};
 use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,7 @@ tables! {
     Grant => "grant", String, |grant| Fingerprint::of(&(&grant.granted_by, &grant.user, &grant.pattern)).as_str().into();
     QuotaRecord => "quota", String, |quota| quota.user.clone();
     SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
+    SplitsRecord => "splits", RunId, |record| record.id;
     BatchRecord => "batch", BatchId, |batch| batch.id;
     JobRecord => "job", JobId, |job| job.id;
     PassRecord => "pass", PassId, |pass| pass.id;
@@ -222,6 +224,21 @@ pub struct SnapshotRecord {
     /// What a later load needs to keep its placement, if it has one.
     #[serde(default)]
     pub placement: Option<phantom_ingest::PlacementRecord>,
+    /// What is stored of the splits of its vertex table, ascending. Other snapshots may list the same objects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<StoredSplit>,
+    /// That of each of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub split_identities: Vec<Option<Identity>>,
+}
+
+/// Some splits that a load has stored, so that it need not store them again under the next leader.
+#[derive(Serialize, Deserialize)]
+pub struct SplitsRecord {
+    pub id: RunId,
+    /// That of the load.
+    pub input: Fingerprint,
+    pub splits: Vec<(Identity, StoredSplit)>,
 }
 
 impl SnapshotRecord {

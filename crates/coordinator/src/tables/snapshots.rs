@@ -87,6 +87,8 @@ impl Snapshots {
         let record = self.records.get_mut(&id).expect("the snapshot exists");
         record.removed = true;
         record.graph.source = None;
+        record.splits.clear();
+        record.split_identities.clear();
         cx.write(record.put());
     }
 

@@ -1,6 +1,6 @@
 //! Loads that are under way, or have just failed.
 //!
-//! Nothing of a load is in the catalogue until all of it is on disk. An interrupted load goes on from what its
+//! Only its stored splits are in the catalogue until all of a load is on disk. An interrupted load goes on from what its
 //! nodes have saved, and one whose leader died is started again by its client's next request.
 
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
 use super::cut_off::{CutOff, QUICK_SEARCH};
 use super::followers::Follower;
+use super::splits::Splits;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Membership;
@@ -24,7 +25,7 @@ use crate::origin::{Asked, Origin};
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::Ticket;
-use crate::tables::records::{BatchRecord, SnapshotRecord};
+use crate::tables::records::{BatchRecord, SnapshotRecord, SplitsRecord};
 
 /// How long a failure is remembered, for a client that is still asking.
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
@@ -56,6 +57,7 @@ pub struct Load {
     pub id: RunId,
     /// Known from its first attempt on.
     pub division: Option<Division>,
+    pub splits: Splits,
     /// What its nodes are told, once any job has been submitted to it.
     pub awaited: Option<Awaited>,
     /// The [sweeps](crate::effort) of those jobs, and whether any of them is its owner's.
@@ -141,6 +143,7 @@ impl Load {
             input,
             id,
             division: None,
+            splits: Splits::new(planned.identities),
             awaited: None,
             sweeps: 0.0,
             is_awaited_by_owner: false,
@@ -193,6 +196,7 @@ impl Load {
     /// Makes each of its text files one split from now on. Returns false if that changes nothing.
     pub fn uncut(&mut self) -> bool {
         let Some(source) = self.source.uncut() else { return false };
+        self.splits.identities = source.vertex_identities().into();
         self.source = Arc::new(source);
         self.division = None;
         true
@@ -256,7 +260,8 @@ impl Load {
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,
-            bytes: summary.shards.iter().map(|shard| shard.bytes + shard.row_bytes).sum(),
+            bytes: summary.shards.iter().map(|shard| shard.bytes + shard.row_bytes).sum::<u64>()
+                + self.splits.bytes(),
             edge_column_bytes: summary.shards.iter().map(|shard| shard.row_bytes).sum(),
             load_seconds: (now - self.asked_at).as_secs_f64(),
             loaded_at: None,
@@ -276,6 +281,8 @@ impl Load {
             id_bytes: summary.shards.iter().map(|shard| shard.id_bytes).max().unwrap_or(0),
             first_layout: None,
             placement: summary.placement.clone(),
+            splits: self.splits.iter().collect(),
+            split_identities: self.splits.stored.values().map(|&(identity, _)| identity).collect(),
         }
     }
 }
@@ -285,11 +292,13 @@ pub struct Loads {
     failed: BTreeMap<LoadKey, FailedLoad>,
     /// This leader's term, for as long as clients may still ask it for the loads that the last one took with it.
     pub new_term: Option<Term>,
+    /// What those loads had stored. Each split is held.
+    pub left_splits: Vec<SplitsRecord>,
 }
 
 impl Loads {
-    pub fn new(term: Term) -> Self {
-        Self { open: BTreeMap::new(), failed: BTreeMap::new(), new_term: Some(term) }
+    pub fn new(term: Term, left_splits: Vec<SplitsRecord>) -> Self {
+        Self { open: BTreeMap::new(), failed: BTreeMap::new(), new_term: Some(term), left_splits }
     }
 
     /// Whether the load with this id was an earlier leader's, and its client may yet ask for it again.

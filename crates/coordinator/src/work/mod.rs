@@ -11,6 +11,7 @@ mod followers;
 mod loads;
 mod parsed;
 mod passes;
+mod splits;
 
 pub use self::dependants::Dependants;
 pub use self::exports::{Export, Exports};

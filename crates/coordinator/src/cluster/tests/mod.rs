@@ -48,6 +48,7 @@ mod setbacks;
 mod silence;
 mod slow;
 mod sources;
+mod splits;
 mod tally;
 mod turns;
 mod upgrades;

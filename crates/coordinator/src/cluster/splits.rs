@@ -1,0 +1,145 @@
+//! What loads and snapshots share of their vertex tables: the life of a [`StoredSplit`].
+//!
+//! A load holds a split from the moment that a node reports it stored, and soon has it written in the catalogue. Each attempt
+//! begins with those that its load holds, that the last leader's load left, and that the snapshot of `--like` has of the
+//! same files. Their replicas make sure of their copies before the attempt ends. A split is deleted when nothing holds it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use phantom_protocol::{RunId, StoredSplit};
+use phantom_storage::Want;
+use phantom_transport::Address;
+
+use super::Cluster;
+use crate::ids::{LoadKey, NodeId};
+use crate::like;
+use crate::runs::Work;
+use crate::tables::records::{Record, SplitsRecord};
+
+impl Cluster {
+    /// A report of an attempt that has been stopped does not count, since its objects may have been swept.
+    pub(super) fn note_stored_split(&mut self, run: RunId, split: StoredSplit, holders: &[Address]) {
+        let Some(Work::Load(key)) = self.runs.get(run).map(|attempt| &attempt.work) else { return };
+        let splits = &mut self.loads.get_mut(key).splits;
+        let identity = splits.identities.get(split.split as usize).copied().flatten();
+        let replaced = splits.stored.insert(split.split, (identity, split));
+        splits.unrecorded.extend(identity.zip(Some(split)));
+        let holders = Vec::from_iter(holders.iter().flat_map(|address| self.members.roster().at(address)));
+        self.replication.hold(&split);
+        self.replication.add_copies(&split, &holders);
+        self.release_splits(replaced.map(|(_, split)| split));
+    }
+
+    /// Writes down the splits that loads have stored since the last call.
+    pub(super) fn record_splits(&mut self) {
+        let loads = self.loads.iter().filter(|load| !load.splits.unrecorded.is_empty());
+        for key in Vec::from_iter(loads.map(|load| load.key.clone())) {
+            let load = self.loads.get_mut(&key);
+            let splits = std::mem::take(&mut load.splits.unrecorded);
+            if !self.tables.room.is_exhausted {
+                let record = SplitsRecord { id: self.cx.fresh_run(), input: load.input.clone(), splits };
+                self.cx.write(record.put());
+                load.splits.records.push(record);
+            }
+        }
+    }
+
+    /// Settles which splits an attempt by these `nodes` need not store. Returns the copies of them that each node must have.
+    pub(super) fn inherit_splits(&mut self, key: &LoadKey, nodes: &[NodeId]) -> BTreeMap<NodeId, Vec<Want>> {
+        self.adopt_splits(key);
+        let Self { replication, members, loads, .. } = self;
+        let nodes = BTreeSet::from_iter(nodes);
+        let replicas = |split: &StoredSplit| replication.split_replicas(split.object(), members).concat();
+        let sources = |split: &StoredSplit| {
+            let mut holders = replication.split_holders(split);
+            holders.retain(|holder| nodes.contains(holder) && !members.roster().is_hung(*holder));
+            members.roster().addresses(&holders)
+        };
+        let splits = &mut loads.get_mut(key).splits;
+        let useless = splits.take_useless(|split| {
+            !sources(split).is_empty() && replicas(split).iter().all(|node| nodes.contains(node))
+        });
+        splits.inherited = splits.iter().map(|split| (split, replicas(&split))).collect();
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for (split, replicas) in &splits.inherited {
+            let want =
+                Want { object: split.object(), shard: 0, pieces: split.pieces, holders: sources(split) };
+            replicas.iter().for_each(|&node| copies.entry(node).or_default().push(want.clone()));
+        }
+        self.release_splits(useless);
+        copies
+    }
+
+    /// Has a load hold what the last leader's load of the same input left, and what its earlier snapshot has of its files.
+    fn adopt_splits(&mut self, key: &LoadKey) {
+        let input = self.loads[key].input.clone();
+        let records = Vec::from_iter(self.loads.left_splits.extract_if(.., |record| record.input == input));
+        let left = Vec::from_iter(records.iter().flat_map(|record| record.splits.iter().copied()));
+        let mut offered = like::splits(self.view(), &self.loads[key]);
+        offered.extend(left.iter().copied());
+        let splits = &mut self.loads.get_mut(key).splits;
+        splits.records.extend(records);
+        splits.adopt(&offered).iter().for_each(|split| self.replication.hold(split));
+        self.release_splits(left.into_iter().map(|(_, split)| split));
+    }
+
+    /// Credits the copies that a complete attempt has made of the splits that it inherited.
+    pub(super) fn note_inherited_copies(&mut self, key: &LoadKey) {
+        for (split, replicas) in &self.loads[key].splits.inherited {
+            self.replication.add_copies(split, replicas);
+        }
+    }
+
+    /// Has a load forget its splits, and returns them. They are still held.
+    pub(super) fn take_splits_of_load(&mut self, key: &LoadKey) -> Vec<StoredSplit> {
+        let splits = &mut self.loads.get_mut(key).splits;
+        splits.records.drain(..).for_each(|record| self.cx.write(record.delete()));
+        splits.unrecorded.clear();
+        splits.inherited.clear();
+        std::mem::take(&mut splits.stored).into_values().map(|(_, split)| split).collect()
+    }
+
+    pub(super) fn release_splits_of_load(&mut self, key: &LoadKey) {
+        let splits = self.take_splits_of_load(key);
+        self.release_splits(splits);
+    }
+
+    /// Notes that one snapshot or load fewer lists each of these, and deletes those that none does.
+    pub(super) fn release_splits(&mut self, splits: impl IntoIterator<Item = StoredSplit>) {
+        for split in splits {
+            if !self.replication.release(&split) {
+                continue;
+            }
+            if self.tables.may_be_unlisted(split.object()) {
+                // A snapshot that is set aside, or that only a newer backup has, may list it too.
+                self.replication.unlist(split.object());
+            } else {
+                self.replication.discard(split.object(), self.members.roster(), &mut self.cx);
+            }
+        }
+    }
+
+    /// Gives up what the last leader's loads left, once no client will ask for those again. Whatever is lost of a load that is
+    /// not running goes at once, since nobody should wait for its repair.
+    pub(super) fn release_idle_splits(&mut self) {
+        if !self.members.is_assembled() {
+            return;
+        }
+        let waiting = self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_none());
+        let waiting = Vec::from_iter(waiting.map(|load| load.key.clone()));
+        let Self { replication, members, loads, cx, .. } = self;
+        let is_lost = |split: &StoredSplit| replication.is_lost(split.object(), members);
+        let mut idle = Vec::new();
+        for key in waiting {
+            idle.extend(loads.get_mut(&key).splits.take_useless(|split| !is_lost(split)));
+        }
+        let is_too_late = loads.new_term.is_none();
+        for record in &mut loads.left_splits {
+            let given_up = record.splits.extract_if(.., |(_, split)| is_too_late || is_lost(split));
+            idle.extend(given_up.map(|(_, split)| split));
+        }
+        let emptied = loads.left_splits.extract_if(.., |record| record.splits.is_empty());
+        emptied.for_each(|record| cx.write(record.delete()));
+        self.release_splits(idle);
+    }
+}

@@ -1,0 +1,162 @@
+//! The splits of vertex tables, which attempts, leaders and snapshots share.
+
+use phantom_protocol::StoredSplit;
+
+use super::*;
+
+/// The load has one split of vertices, and node 0 reads it.
+fn request(name: &str, like: Option<&str>) -> Request {
+    Request::new(LoadRequest { like: like.map(String::from), ..load_request(name, name, 1000, None).load })
+}
+
+impl Rig {
+    /// Begins a load whose node stores its split, and then hangs.
+    fn store_split(&mut self, name: &str) -> Object {
+        self.loads_hang = true;
+        self.begin(&request(name, None)).unwrap();
+        let (run, orders) = self.latest_attempt();
+        let split = StoredSplit { pieces: 2, bytes: 500, ..StoredSplit::empty(run, 0) };
+        let route = Route { shard: 0, ..orders[&0].routes[0].clone() };
+        self.store(split.object(), 0b11, std::slice::from_ref(&route));
+        self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas)));
+        self.wait(1);
+        split.object()
+    }
+
+    fn latest_attempt(&self) -> (RunId, BTreeMap<usize, Load>) {
+        self.loads.last_key_value().map(|(&run, orders)| (run, orders.clone())).unwrap()
+    }
+
+    /// Ends the latest attempt, and says whether it was spared storing its split.
+    fn end_attempt(&mut self) -> bool {
+        let (run, orders) = self.latest_attempt();
+        for (&node, order) in &orders {
+            for want in &order.copies {
+                assert!(self.nodes_with(want.object).iter().any(|&it| want.holders.contains(&address(it))));
+                self.disks[node].insert((want.object, 0), 0b11);
+            }
+            let report = self.finish_load(run, order);
+            self.tell(node, report);
+        }
+        orders.values().any(|order| order.stored_splits == [0])
+    }
+
+    fn nodes_with(&self, object: Object) -> Vec<usize> {
+        (0..self.disks.len()).filter(|&node| self.disks[node].contains_key(&(object, 0))).collect()
+    }
+
+    fn destroy(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            self.kill(node);
+            self.disks[node].clear();
+        }
+    }
+
+    fn listed_graph(&self, name: &str) -> api::Graph {
+        let graphs = crate::queries::snapshots::graphs(self.cluster.view(), None);
+        graphs.into_iter().find(|graph| graph.name == name).unwrap()
+    }
+
+    fn remove_and_sweep(&mut self, name: &str) {
+        self.act(|cluster| cluster.remove_graph(name, None)).unwrap();
+        self.wait(30);
+    }
+
+    fn has_records_of_splits(&self) -> bool {
+        self.catalogue.keys().any(|name| name.starts_with("splits/"))
+    }
+}
+
+#[test]
+fn a_split_that_two_snapshots_share_is_repaired_and_goes_with_the_last_of_them() {
+    for [first, last] in [["monday", "tuesday"], ["tuesday", "monday"]] {
+        let mut rig = Rig::new(4, None);
+        let object = rig.store_split("monday");
+        rig.end_attempt();
+        rig.begin(&request("tuesday", Some("monday"))).unwrap();
+        assert!(rig.end_attempt());
+        assert_eq!(rig.listed_graph("tuesday").bytes, 500);
+        rig.hand_over();
+        rig.remove_and_sweep(first);
+        rig.destroy(&[0]);
+        rig.wait(60);
+        assert_eq!(rig.nodes_with(object).len(), 2);
+        rig.remove_and_sweep(last);
+        assert_eq!(rig.nodes_with(object), [0; 0]);
+    }
+}
+
+#[test]
+fn a_load_keeps_the_split_of_a_snapshot_that_is_removed_under_it() {
+    let mut rig = Rig::new(4, None);
+    let object = rig.store_split("monday");
+    rig.end_attempt();
+    rig.begin(&request("tuesday", Some("monday"))).unwrap();
+    rig.remove_and_sweep("monday");
+    assert!(rig.end_attempt());
+    assert_eq!(rig.nodes_with(object).len(), 2);
+}
+
+#[test]
+fn a_snapshot_is_lost_with_both_copies_of_a_split_and_lends_it_to_no_load() {
+    let mut rig = Rig::new(4, None);
+    let object = rig.store_split("monday");
+    rig.end_attempt();
+    rig.disks.iter_mut().for_each(|disk| _ = disk.remove(&(object, 0)));
+    rig.wait(30);
+    assert!(rig.listed_graph("monday").lost);
+    rig.begin(&request("tuesday", Some("monday"))).unwrap();
+    assert!(!rig.end_attempt());
+    assert!(!rig.listed_graph("tuesday").lost);
+}
+
+#[test]
+fn a_load_that_cannot_read_a_shared_split_stores_its_own() {
+    let mut rig = Rig::new(4, None);
+    rig.store_split("monday");
+    rig.end_attempt();
+    rig.begin(&request("tuesday", Some("monday"))).unwrap();
+    rig.tell(0, Report::Run(rig.latest_attempt().0, Event::Failed(Fault::Unreadable("rotten".into()))));
+    rig.wait(5);
+    assert!(!rig.end_attempt());
+}
+
+#[test]
+fn the_next_attempt_keeps_a_split_unless_both_of_its_nodes_are_gone() {
+    for lost in [1, 2] {
+        let mut rig = Rig::new(6, None);
+        let object = rig.store_split("h");
+        rig.destroy(&rig.nodes_with(object)[..lost]);
+        rig.held_repairs = Some(Vec::new());
+        rig.wait(60);
+        assert_eq!(rig.end_attempt(), lost == 1);
+        assert_eq!(rig.nodes_with(object).len(), if lost == 1 { 2 } else { 0 });
+        assert!(!rig.listed_graph("h").lost);
+    }
+}
+
+#[test]
+fn the_next_leader_keeps_a_split_for_as_long_as_its_load_may_be_asked_for_again() {
+    for is_asked_again in [true, false] {
+        let mut rig = Rig::new(4, None);
+        let object = rig.store_split("h");
+        rig.hand_over();
+        rig.wait(60);
+        if is_asked_again {
+            rig.begin(&request("h", None)).unwrap();
+            assert!(rig.end_attempt());
+        }
+        rig.wait(300);
+        assert_eq!(rig.nodes_with(object).len(), if is_asked_again { 2 } else { 0 });
+        assert!(!rig.has_records_of_splits());
+    }
+}
+
+#[test]
+fn a_cancelled_load_leaves_no_split() {
+    let mut rig = Rig::new(4, None);
+    let object = rig.store_split("h");
+    rig.act(|cluster| cluster.remove_graph("h", None)).unwrap();
+    assert_eq!(rig.nodes_with(object), [0; 0]);
+    assert!(!rig.has_records_of_splits());
+}

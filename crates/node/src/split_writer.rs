@@ -1,0 +1,113 @@
+//! Stores the splits of a vertex table, each as an object of its own, and reports each as soon as it is durable. The leader
+//! then keeps it, whatever becomes of the attempt.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_protocol::{Event, Fault, Load, StoredSplit};
+use phantom_storage::{Failure, Upload};
+use phantom_transport::Address;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+
+use crate::run::Run;
+
+/// How many splits may wait for their disks while the load goes on.
+const MOST_SYNCING: usize = 8;
+
+pub struct SplitWriter {
+    run: Run,
+    /// All splits share its window.
+    upload: Upload,
+    /// The replicas of the node's shards. Splits go to those in turn, so no further pair of machines comes to share data.
+    replicas: Vec<Arc<[Address]>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    open: BTreeMap<usize, OpenSplit>,
+    begun: usize,
+    syncing: JoinSet<Result<(), Failure>>,
+}
+
+struct OpenSplit {
+    stored: StoredSplit,
+    upload: Upload,
+    replicas: Arc<[Address]>,
+}
+
+impl SplitWriter {
+    pub fn new(run: &Run, order: &Load, upload: Upload) -> Self {
+        let replicas = order.routes.iter().map(|route| route.replicas[..].into()).collect();
+        Self { run: run.clone(), upload, replicas, state: Mutex::default() }
+    }
+
+    pub async fn add(&self, split: usize, piece: u64, bytes: Bytes) -> Result<(), Fault> {
+        let State { open, begun, .. } = &mut *self.state.lock().await;
+        let OpenSplit { stored, upload, replicas } = open.entry(split).or_insert_with(|| {
+            *begun += 1;
+            OpenSplit {
+                stored: StoredSplit::empty(self.run.id, split as u32),
+                upload: self.upload.another(),
+                replicas: self.replicas[*begun % self.replicas.len()].clone(),
+            }
+        });
+        stored.pieces += 1;
+        stored.bytes += bytes.len() as u64;
+        Ok(upload.add(stored.blob(piece), bytes, replicas).await?)
+    }
+
+    /// Begins to sync a split, all of whose pieces have been added.
+    pub async fn end(&self, split: usize) -> Result<(), Fault> {
+        let mut state = self.state.lock().await;
+        let OpenSplit { stored, upload, replicas } = state.open.remove(&split).expect("a split has a piece");
+        let run = self.run.clone();
+        state.syncing.spawn(async move {
+            upload.finish().await?;
+            run.report(Event::SplitStored(stored, replicas.to_vec()));
+            Ok(())
+        });
+        state.await_syncs(MOST_SYNCING).await
+    }
+
+    /// Succeeds once every split that has ended is durable, and has been reported.
+    pub async fn finish(&self) -> Result<(), Fault> {
+        self.state.lock().await.await_syncs(0).await
+    }
+}
+
+impl State {
+    /// Waits until no more than so many splits are `left` to be synced.
+    async fn await_syncs(&mut self, left: usize) -> Result<(), Fault> {
+        while self.syncing.len() > left {
+            let outcome = self.syncing.join_next().await.expect("there is one");
+            outcome.map_err(|error| Fault::Network(None, error.to_string()))??;
+        }
+        Ok(())
+    }
+}
+
+/// Makes this node's copies whole of the splits that were stored before this attempt.
+pub async fn complete_copies(run: &Run, order: &Load) -> Result<(), Fault> {
+    let store = &run.node.store;
+    // What is older than the load may have rotted unseen, and a new snapshot must not begin with that damage.
+    for want in order.copies.iter().filter(|want| want.object.run < order.load.0) {
+        for piece in store.pieces(want.object, want.shard).await.unwrap_or_default() {
+            // A piece that fails is withheld, and so is fetched below.
+            let _ = store.check(want.object.blob(want.shard, piece)).await;
+        }
+    }
+    let mut lacking = Vec::new();
+    // Repair may be at the same work, from the other end.
+    for want in order.copies.iter().rev() {
+        let here = store.pieces(want.object, want.shard).await.map_or(0, |pieces| pieces.len());
+        lacking.extend((here < want.pieces as usize).then(|| want.clone()));
+    }
+    // Each few are synced by themselves, so that they outlast this attempt.
+    for wants in lacking.chunks(MOST_SYNCING) {
+        run.repair(wants).await?;
+    }
+    Ok(())
+}
