@@ -104,11 +104,19 @@ def rust_test(package: Path, target: dict[str, str], executable: str) -> Stage:
     is_root = package == Path.cwd()
     name = f"rust {'phantom' if is_root else package.name} {target['kind'][0]} {target['name']}"
     if package.name in COMPUTING_PACKAGES and not is_root:
-        return Stage(name, ["nice", "-n", "19", executable], cores=0, folder=str(package))
+        command = ["nice", "-n", "19", *a_process_for_each_test(executable)]
+        return Stage(name, command, 0, [], {"RAYON_NUM_THREADS": str(min(CORES, 6))}, str(package))
     # A test on real processes starts a cluster of its own, so a few at once fill the machine.
     threads = {"RUST_TEST_THREADS": os.environ.get("RUST_TEST_THREADS", str(CORES // 4 + 2))}
     cores = 8 if is_root and target["name"] == "cluster" else 2
     return Stage(name, [executable], cores, ["install"] if is_root else [], threads, str(package))
+
+
+def a_process_for_each_test(executable: str) -> list[str]:
+    """The threads of one process would wait for each other whenever they map memory."""
+    names = "\"$0\" --list --format terse | sed 's/: test$//'"
+    run = f'xargs --max-procs {CORES // 4 + 1} --max-args 1 "$0" --exact'
+    return ["bash", "-o", "pipefail", "-c", f"{names} | {run}", executable]
 
 
 def main(words: list[str]) -> int:

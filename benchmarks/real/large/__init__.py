@@ -45,6 +45,7 @@ def add_arguments(parser):
     add("--threads", help="of each node")
     add("--memory", help="of each node; leave the checker 3 GiB and 8 bytes for each vertex of its slice")
     add("--slices", type=int, default=16, help="how many machines share the check of one result")
+    add("--check-last", action="store_true", help="begin the check when the jobs end; disks must hold all")
     add("--spare-gb", type=float, default=8, help="remove checked results when a disk has less free")
 
     add("--lose-after", type=int, metavar="JOBS")

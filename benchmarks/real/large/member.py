@@ -140,6 +140,8 @@ class Member:
             self.line.sendall(line.encode() + b"\n")
 
     def check(self, jobs, night):
+        if self.args.check_last:
+            self.await_jobs(self.args.jobs, poll_seconds=5)
         team, number = divmod(self.plan.checkers.index(self.rank), self.plan.slices)
         share = night / "share.jsonl"
         share.write_text("".join(jobs[team :: self.plan.teams]))
@@ -159,13 +161,16 @@ class Member:
         seconds = usage.ru_utime + usage.ru_stime
         self.tell("checker", error=complaint if status else None, seconds=seconds, peak=usage.ru_maxrss << 10)
 
-    def after_jobs(self, count, what, fault):
+    def await_jobs(self, count: int, poll_seconds: float) -> None:
         while True:
-            time.sleep(0.5)
+            time.sleep(poll_seconds)
             with suppress(RuntimeError):
                 listed = self.plan.client.ask("jobs")
                 if listed and self.args.jobs - sum(job["state"] not in ENDED for job in listed) >= count:
-                    break
+                    return
+
+    def after_jobs(self, count, what, fault):
+        self.await_jobs(count, poll_seconds=0.5)
         fault()
         self.tell("fault", what=what)
 
