@@ -49,7 +49,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Blocks and outputs on disk](stored-formats.md), and [blobs in packs](storage.md)
 
 **Failures**
-- [Checkpoints by replay](checkpoints-by-replay.md)
+- [Checkpoints by replay](checkpoints-by-replay.md), and [what faults cost a night](faulty-night.md)
 - [Sessions, epochs, and no recovery code](recovery.md)
 - [A job is committed when it ends](early-commits.md)
 - [Pieces that are added up once, and passes that move](pieces-and-moves.md)
