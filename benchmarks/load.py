@@ -3,7 +3,8 @@
 
     benchmarks/load.py DATA... --binary PATH [--binary PATH] [--nodes 1] [--threads 8] [--memory SIZE]
 
-Each DATA has the folders edges/ and vertices/. A phase ends with a line of the first node's log.
+Each DATA has the folders edges/ and vertices/, or is MODEL:EDGES:PAD_BYTES for a graph that the cluster
+generates. A phase ends with a line of the first node's log.
 Its bytes are all that crossed the loopback interface meanwhile, so give this a network namespace:
 
     unshare --net sh -c 'ip link set lo up && benchmarks/load.py ...'
@@ -22,7 +23,7 @@ from datetime import datetime
 from pathlib import Path
 
 from comparison.meter import loopback_bytes
-from placement import core_seconds, peak_mib
+from placement import JOB, core_seconds, peak_mib
 
 SAMPLE_SECONDS = 0.01
 PHASE = re.compile(r"(\S+)Z DEBUG phantom_(?:ingest|node::load)\S*: (.*)")
@@ -47,6 +48,13 @@ def print_phases(log, samples):
         before = after
 
 
+def input_flags(data: str) -> list[str]:
+    if Path(data).exists():
+        return [f"--{table}={Path(data, table).resolve()}" for table in ["edges", "vertices"]]
+    model, edges, pad_bytes = data.split(":")
+    return [f"--model={model}", f"--edges={edges}", f"--pad-bytes={pad_bytes}"]
+
+
 def measure(options, binary, data, folder):
     def run(*words):
         environment = {**os.environ, "PHANTOM_CLUSTER": folder, "PHANTOM_LOG": "debug"}
@@ -67,7 +75,7 @@ def measure(options, binary, data, folder):
         watcher = threading.Thread(target=watch)
         watcher.start()
         try:
-            graph = run("load", "g", "--edges", data / "edges", "--vertices", data / "vertices")
+            graph = run("load", "g", *input_flags(data), *options.flag)
         finally:
             has_ended.set()
             watcher.join()
@@ -76,14 +84,22 @@ def measure(options, binary, data, folder):
             print_phases(Path(folder, "logs", "node-0.log"), samples)
         peak = sum(map(peak_mib, processes))
         summary = f"peak {peak:.0f} MiB, stored {graph['bytes'] / 1e6:.0f} MB, placed {graph['by_community']}"
-        print_row(f"{Path(binary).name} {data.name}: {summary}", samples[0], samples[-1])
+        if options.slots:
+            jobs = Path(folder, "jobs.jsonl")
+            jobs.write_text(json.dumps(JOB))
+            run("submit", "g", jobs, "--wait", "--groups", 1)
+            report = run("report")
+            summary += f", {report['mirrors'] + report['phantoms']} message slots"
+        print_row(f"{Path(binary).name} {Path(data).name}: {summary}", samples[0], samples[-1])
     finally:
         run("down", "--dir", folder)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("data", nargs="+", type=lambda path: Path(path).resolve())
+    parser.add_argument("data", nargs="+")
+    parser.add_argument("--flag", action="append", default=[], help="is passed on to `phantom load`")
+    parser.add_argument("--slots", action="store_true", help="count the message slots afterwards")
     parser.add_argument("--binary", action="append", required=True)
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=8)

@@ -54,8 +54,18 @@ impl Frame {
         numbers: impl ExactSizeIterator<Item = impl Copy + Ord + Into<i64>> + Clone,
     ) -> Self {
         let (least, width) = packed::frame_of_reference(numbers.clone());
+        self.packed(numbers.map(Into::into), least, width)
+    }
+
+    /// As [`numbers`](Self::numbers), for integers that are known to have no more than so many `bits`.
+    pub(crate) fn numbers_below(self, numbers: impl ExactSizeIterator<Item = i64>, bits: u32) -> Self {
+        self.packed(numbers, 0, packed::width_for(bits))
+    }
+
+    #[inline]
+    fn packed(self, numbers: impl ExactSizeIterator<Item = i64>, least: i64, width: u8) -> Self {
         let mut frame = self.value((numbers.len(), least, width));
-        packed::append(&mut frame.0, numbers.map(Into::into), least, width);
+        packed::append(&mut frame.0, numbers, least, width);
         frame
     }
 
@@ -158,7 +168,7 @@ impl<'a> FrameReader<'a> {
         decode(&mut self.0).map_err(|_| Error::malformed())
     }
 
-    fn packed_numbers(&mut self) -> Result<Packed<'a>> {
+    pub(crate) fn packed_numbers(&mut self) -> Result<Packed<'a>> {
         let (count, least, width): (usize, i64, u8) = self.value()?;
         let length = packed::length(count, width).ok_or_else(Error::malformed)?;
         Ok(Packed { bytes: self.take(length)?, count, least, width })

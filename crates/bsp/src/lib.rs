@@ -8,8 +8,9 @@
 //! - A [`Round`] sends [`Frame`]s of any size, need not know how many, and may fail. [`Rounds`] runs it on the same
 //!   loop, and makes all nodes agree on a failure. The loader and its placement are written this way.
 //!
-//! Rounds that move much data have two more tools. A [`ShardMap`] shuffles items to the nodes that hold their shards,
+//! Rounds that move much data have three more tools. A [`ShardMap`] shuffles items to the nodes that hold their shards,
 //! once [`Buckets`] has sorted them. A [`SpillBuffer`] keeps what arrives for a later round, on disk if it must.
+//! A [`Sorter`] does both, in fewer bytes, for words that are wanted in order.
 //!
 //! This crate knows nothing of graphs, or of what the bytes mean.
 
@@ -18,17 +19,21 @@ mod error;
 mod fragments;
 mod frame;
 mod packed;
+mod radix;
 mod reduce;
 mod round;
 mod shuffle;
+mod sorter;
 mod spill;
 mod superstep;
 
 pub use buckets::Buckets;
 pub use error::{Error, Result};
 pub use frame::{Frame, FrameReader};
+pub use radix::sort_words;
 pub use reduce::{Gathered, Greatest, Reduce, Sums};
 pub use round::{Host, Outbox, Round, Rounds, Tasks};
 pub use shuffle::ShardMap;
+pub use sorter::{Sorter, SorterMemory};
 pub use spill::SpillBuffer;
 pub use superstep::{Costs, Driver, Traffic};

@@ -20,8 +20,12 @@ pub fn frame_of_reference<T: Copy + Ord + Into<i64>>(mut numbers: impl Iterator<
     let (least, most) =
         numbers.fold((first, first), |(least, most), number| (least.min(number), most.max(number)));
     let [least, most]: [i64; 2] = [least, most].map(Into::into);
-    let width = most.abs_diff(least).max(1).ilog2() as u8 + 1;
-    (least, if width > WIDEST_UNALIGNED { 64 } else { width })
+    (least, width_for(u64::BITS - most.abs_diff(least).leading_zeros()))
+}
+
+/// The width at which distances of so many `bits` are packed.
+pub fn width_for(bits: u32) -> u8 {
+    if bits > WIDEST_UNALIGNED.into() { 64 } else { bits.max(1) as u8 }
 }
 
 /// The bytes of a list, unless no list has that width.

@@ -4,10 +4,11 @@
 //! memory it is cut anywhere into small *segments*, so that it can grow without being copied.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use phantom_storage::{Extent, Scratch, Spill};
 
 use crate::error::Result;
@@ -31,8 +32,10 @@ pub struct SpillBuffer {
     memory: AtomicUsize,
     limit: usize,
     scratch: Scratch,
-    /// Created when the limit is first passed.
-    file: Mutex<Option<Arc<Spill>>>,
+    /// Created when it is first needed.
+    file: OnceLock<Spill>,
+    /// Held by the one thread that is writing.
+    next_stripe: Mutex<u64>,
 }
 
 /// Its frames are those of `on_disk`, then those of `in_memory`.
@@ -83,10 +86,17 @@ impl List {
 }
 
 impl SpillBuffer {
-    /// A buffer that moves its lists to `scratch` whenever they take more than `limit` bytes of memory.
+    /// A buffer that moves enough of its lists to `scratch` to stay within `limit` bytes of memory.
     pub fn new(limit: usize, scratch: Scratch) -> Self {
         let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
-        Self { stripes, memory: AtomicUsize::new(0), limit, scratch, file: Mutex::default() }
+        Self {
+            stripes,
+            memory: AtomicUsize::new(0),
+            limit,
+            scratch,
+            file: OnceLock::new(),
+            next_stripe: Mutex::new(0),
+        }
     }
 
     /// Appends a frame to the list called `name`.
@@ -96,7 +106,14 @@ impl SpillBuffer {
             let more = stripe.entry(name).or_default().push(frame);
             self.memory.fetch_add(more, Relaxed) + more
         };
-        if memory > self.limit { self.spill_beyond(self.limit) } else { Ok(()) }
+        // One thread begins to write near the limit. The others wait for it only beyond, which is what keeps the limit.
+        let nearly_full = self.limit - self.limit / 16;
+        if memory <= nearly_full {
+            return Ok(());
+        }
+        let turn =
+            if memory > self.limit { Some(self.next_stripe.lock()) } else { self.next_stripe.try_lock() };
+        turn.map_or(Ok(()), |turn| self.spill_beyond(nearly_full, turn))
     }
 
     /// Calls `visit` at the start of each frame of a list, in order. It must read the whole frame.
@@ -118,7 +135,7 @@ impl SpillBuffer {
 
     /// Moves every list to disk now, to make room for something else.
     pub fn spill(&self) -> Result<()> {
-        self.spill_beyond(0)
+        self.spill_beyond(0, self.next_stripe.lock())
     }
 
     /// The memory that the lists take.
@@ -128,7 +145,7 @@ impl SpillBuffer {
 
     /// The space that the buffer takes on disk. It is freed only when the buffer is dropped.
     pub fn disk_bytes(&self) -> u64 {
-        self.file.lock().as_ref().map_or(0, |file| file.size())
+        self.file.get().map_or(0, Spill::size)
     }
 
     /// Removes a list without reading it.
@@ -146,7 +163,7 @@ impl SpillBuffer {
             Ok(())
         };
         for &extent in &list.on_disk {
-            let file = self.file.lock().clone().expect("a run was written to it");
+            let file = self.file.get().expect("a run was written to it");
             visit_run(&file.read(extent)?)?;
         }
         let mut joined = Vec::new();
@@ -158,23 +175,29 @@ impl SpillBuffer {
         })
     }
 
-    /// Writes every list to disk if they take more than `limit`. Other threads that find the buffer full wait for it,
-    /// which is what keeps the limit.
-    fn spill_beyond(&self, limit: usize) -> Result<()> {
-        let mut file = self.file.lock();
-        if self.memory.load(Relaxed) <= limit {
-            return Ok(());
-        }
-        let file = match &mut *file {
-            Some(file) => file,
-            none => none.insert(self.scratch.create()?.into()),
-        };
-        for stripe in &self.stripes {
-            for list in stripe.lock().values_mut() {
+    /// Writes lists to disk, a stripe at a time, until they take no more than `target`. Going round the stripes always finds
+    /// those lists that have had the longest to grow.
+    fn spill_beyond(&self, target: usize, mut next_stripe: MutexGuard<u64>) -> Result<()> {
+        for _ in 0..STRIPES {
+            if self.memory.load(Relaxed) <= target {
+                break;
+            }
+            let file = match self.file.get() {
+                Some(file) => file,
+                None => self.scratch.create().map(|file| self.file.get_or_init(|| file))?,
+            };
+            *next_stripe += 1;
+            let mut stripe = self.stripe(*next_stripe).lock();
+            let mut after = Unbounded;
+            while let Some((&name, list)) =
+                stripe.range_mut((after, Unbounded)).find(|(_, list)| list.memory > 0)
+            {
                 for run in std::mem::take(&mut list.in_memory) {
                     list.on_disk.push(file.append(&run.segments.concat())?);
                 }
                 self.memory.fetch_sub(std::mem::take(&mut list.memory), Relaxed);
+                after = Excluded(name);
+                MutexGuard::bump(&mut stripe);
             }
         }
         Ok(())
@@ -187,6 +210,8 @@ impl SpillBuffer {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use phantom_runtime::Workers;
     use phantom_storage::MemoryDisk;
 

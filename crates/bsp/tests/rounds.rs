@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_bsp::{
-    Buckets, Error, Frame, FrameReader, Gathered, Host, Outbox, Result, Round, Rounds, ShardMap, Sums,
+    Buckets, Error, Frame, FrameReader, Gathered, Host, Outbox, Result, Round, Rounds, ShardMap, Sorter,
+    SorterMemory, SpillBuffer, Sums,
 };
 use phantom_runtime::Workers;
+use phantom_storage::{MemoryDisk, Scratch};
 use phantom_transport::Exchange;
 
 const NODES: usize = 3;
@@ -201,4 +203,58 @@ async fn a_round_that_nobody_waits_for_starts_no_further_task() {
     }
     drop(gate);
     assert_eq!(has_begun.recv().await, None);
+}
+
+#[tokio::test]
+async fn a_sorter_brings_every_word_to_its_band_once_however_little_memory_each_node_has() {
+    const SHARDS: usize = 3;
+    const BINS: usize = 2 * SHARDS;
+    const TASKS: usize = 30;
+    const WORDS_A_TASK: usize = 10_000;
+    /// The second bin of each shard has few words, mostly small, that end in zeros.
+    fn bin_and_word(number: usize) -> (u32, u64) {
+        let word = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (
+            (number % BINS) as u32,
+            if number.is_multiple_of(2) { word } else { word >> (40 + number % 23) << 40 },
+        )
+    }
+
+    let outcomes = on_all_nodes(async |exchange, workers| {
+        let rank = exchange.rank();
+        let shards = ShardMap::new(vec![0, 1, 0], rank);
+        let mut rounds = Rounds::new(exchange, workers, ());
+        let bytes = [1 << 16, 1 << 30, 0][rank];
+        let bands = SpillBuffer::new(bytes, Scratch::new(Arc::new(MemoryDisk::default())));
+        let memory = SorterMemory { gathering: bytes, sorting: bytes, bands };
+        let sorter =
+            Sorter::new(&mut rounds, &shards, 2, (TASKS * WORDS_A_TASK) as u64, memory).await.unwrap();
+        let send = |task: usize, outbox: &Outbox| {
+            let numbers = ((rank * TASKS + task) * WORDS_A_TASK..).take(WORDS_A_TASK);
+            let (bins, words): (Vec<_>, Vec<_>) = numbers.map(bin_and_word).unzip();
+            sorter.add(outbox, &bins, words.into_iter())
+        };
+        rounds.exchange(TASKS, (), send, |_, message| sorter.receive(message)).await.unwrap();
+        sorter.finish(&mut rounds).await.unwrap();
+
+        assert!(sorter.band_bits() > 0);
+        let mut received = Vec::new();
+        for (local, shard) in shards.local().iter().enumerate() {
+            for (bin, band) in
+                (0..2).flat_map(|bin| (0..1 << sorter.band_bits()).map(move |band| (bin, band)))
+            {
+                let mut words = Vec::new();
+                sorter.take(local, bin, band, &mut words, |_| {}).unwrap();
+                assert!(words.iter().all(|word| word >> (64 - sorter.band_bits()) == band as u64));
+                received.extend(words.into_iter().map(|word| ((2 * shard + bin) as u32, word)));
+            }
+        }
+        received
+    });
+
+    let mut received = outcomes.await.concat();
+    let mut expected = Vec::from_iter((0..NODES * TASKS * WORDS_A_TASK).map(bin_and_word));
+    received.sort_unstable();
+    expected.sort_unstable();
+    assert!(received == expected);
 }

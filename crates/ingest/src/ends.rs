@@ -10,7 +10,7 @@ use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
 
 /// How many ends ahead of the one in hand have their values fetched from memory.
-const LOOKAHEAD: usize = 32;
+const LOOKAHEAD: usize = 96;
 
 /// A section's values take a ninth of the memory that its dictionary took.
 const KEPT_SECTIONS: usize = 3;

@@ -128,7 +128,7 @@ impl Ghosts {
         &self,
         loader: &Loader,
         rounds: &mut Rounds,
-        values: &[Vec<u32>],
+        values: &[impl AsRef<[u32]> + Sync],
         fetched: &mut [u32],
     ) -> Result<()> {
         let write = |message: Frame, wanted: &mut Vec<u32>| message.numbers(wanted.iter().copied());
@@ -154,7 +154,7 @@ impl Ghosts {
         &self,
         loader: &Loader,
         rounds: &mut Rounds,
-        values: &[Vec<u32>],
+        values: &[impl AsRef<[u32]> + Sync],
         mut fetched: &mut [u32],
         contribution: T,
         (write, read): (
@@ -189,7 +189,7 @@ impl Ghosts {
         loader: &Loader,
         node: usize,
         local_shards: impl Iterator<Item = usize>,
-        values: &[Vec<u32>],
+        values: &[impl AsRef<[u32]> + Sync],
         write: impl Fn(Frame, &mut Vec<u32>) -> Frame,
         outbox: &Outbox,
     ) -> Result<()> {
@@ -197,7 +197,7 @@ impl Ghosts {
         let mut numbers = Vec::new();
         let mut wanted = Vec::new();
         for local in local_shards {
-            let values = &values[local][..];
+            let values = values[local].as_ref();
             let shard = loader.shards.local()[local];
             self.registered.read(list(loader, self.number, node, local), |registration| {
                 let first: usize = registration.value()?;

@@ -58,6 +58,7 @@ mod string_ids;
 mod summary;
 mod vertex_ids;
 mod vertices;
+mod words;
 
 pub use load::Load;
 pub use output::Sink;

@@ -137,7 +137,7 @@ async fn store_topology(
                 let shard = numbering.shard_at(location.into());
                 (shard as u32, numbering.index_in(shard, location.into()))
             };
-            let edges = blocks::shuffle(loader, rounds, ends, locate).await?;
+            let edges = blocks::shuffle(loader, rounds, &numbering, ends, locate).await?;
             (numbering, rows, edges)
         }
         None => {
@@ -146,7 +146,7 @@ async fn store_topology(
                 |local, ordinal| numbering.location(loader.shards.local()[local], ranks(local, ordinal));
             let rows = requests.reply(loader, rounds, location).await?;
             store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
-            let edges = shuffle_by_rank(loader, rounds, &graph, described_ends.take()).await?;
+            let edges = shuffle_by_rank(loader, rounds, &numbering, &graph, described_ends.take()).await?;
             (numbering, rows, edges)
         }
     };
@@ -211,17 +211,18 @@ async fn store_hashed_ids(
 }
 
 /// Shuffles the edges of vertices that stay in their hash shards. Placement may have fetched their ranks already.
-async fn shuffle_by_rank(
-    loader: &Loader,
+async fn shuffle_by_rank<'a>(
+    loader: &'a Loader,
     rounds: &mut Rounds,
+    numbering: &Numbering,
     graph: &HashedGraph<'_>,
     described_ends: Option<EndValues<'_>>,
-) -> Result<(blocks::Held, u64)> {
+) -> Result<(blocks::Held<'a>, u64)> {
     if let Some(ends) = described_ends {
-        return blocks::shuffle(loader, rounds, ends, |shard, end| (shard, End(end).rank())).await;
+        return blocks::shuffle(loader, rounds, numbering, ends, |shard, end| (shard, End(end).rank())).await;
     }
     let ranks = graph.end_values(&loader.workers, |_, rank| rank as u32);
-    blocks::shuffle(loader, rounds, ranks, |shard, rank| (shard, rank)).await
+    blocks::shuffle(loader, rounds, numbering, ranks, |shard, rank| (shard, rank)).await
 }
 
 /// The barrier that ends the topology. `counts` has the rows and the self-loops that this node read.

@@ -4,9 +4,10 @@
 //! lies in the holder is its *near* end, and the other is its *far* end. `shuffle` carries edges to their holders,
 //! which is the only time that they cross the network unpacked, and `pack` makes the blocks.
 //!
-//! Edge columns travel with their edges. The holder sorts those `rows` in place of bare edges, and stores them in `chunks`.
+//! Bare `edges` travel in a distributed sort. Edge columns travel with their edges. The holder sorts those `rows` in place of bare edges, and stores them in `chunks`.
 
 mod chunks;
+mod edges;
 mod pack;
 mod rows;
 mod shuffle;

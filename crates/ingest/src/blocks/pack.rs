@@ -11,15 +11,13 @@ use phantom_bsp::{Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer, 
 use phantom_format::graph::{Link, Piece, ShardId, Topology, pack_block};
 
 use super::chunks::RowChunks;
-use super::shuffle::{BlockEdges, Held, link};
+use super::edges::BlockEdges;
+use super::shuffle::Held;
 use crate::budget::Portion;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
 
 const PROGRESS: Range<f64> = 0.7..0.75;
-
-/// How many links of a block are gathered before their repeats are first merged, if memory is short.
-const FIRST_COLLAPSE: usize = 1 << 20;
 
 /// What a node has packed and stored.
 pub struct Packed {
@@ -42,7 +40,7 @@ pub async fn store(
     loader: &Loader,
     rounds: &mut Rounds,
     numbering: &Numbering,
-    held: Held,
+    held: Held<'_>,
 ) -> Result<Packed> {
     let received = loader.budget.spill_buffer(Portion::Blocks);
     let nothing = Arrivals { sizes: vec![0; loader.shards.count()], links: 0 };
@@ -50,7 +48,8 @@ pub async fn store(
         loader,
         work: match held {
             Held::Edges(edges) => {
-                Work::Edges(edges, Tasks::new(loader.shards.count() * loader.local_shards()))
+                let tasks = Tasks::new(edges.groups() * loader.local_shards());
+                Work::Edges(edges.into(), tasks)
             }
             Held::Rows(rows) => Work::Rows(RowChunks::new(loader, rows).into()),
         },
@@ -105,8 +104,8 @@ async fn store_topologies(
 }
 
 enum Work<'a> {
-    /// A task packs one block.
-    Edges(BlockEdges, Tasks),
+    /// A task packs one group of blocks.
+    Edges(Box<BlockEdges<'a>>, Tasks),
     /// A block is packed when its rows have been stored.
     Rows(Box<RowChunks<'a>>),
 }
@@ -122,27 +121,6 @@ struct PackBlocks<'a> {
 }
 
 impl PackBlocks<'_> {
-    /// The links of one block, sorted.
-    fn take_links(&self, edges: &BlockEdges, local: usize, other: usize) -> Result<Vec<Link>> {
-        let shard_order = self.loader.shards.local()[local].cmp(&other);
-        let mut links = Vec::new();
-        let affordable =
-            self.loader.budget.of(Portion::Topology) / self.loader.workers.threads() / size_of::<Link>() / 2;
-        let mut collapse_at = affordable.max(FIRST_COLLAPSE);
-        edges.take(local, other, |near_ends, far_ends| {
-            let ends = near_ends.iter().zip(far_ends);
-            links.extend(ends.map(|(&near_end, &far)| link(shard_order, near_end as u32, far as u32)));
-            // One pair may be most of the input, so memory must follow the distinct links and not the rows.
-            if links.len() > collapse_at {
-                links.sort_unstable();
-                Link::collapse(&mut links);
-                collapse_at = collapse_at.max(4 * links.len());
-            }
-        })?;
-        links.sort_unstable();
-        Ok(links)
-    }
-
     /// Packs the sorted links between `shard` and `other`, and sends them to both.
     fn send_block(&self, outbox: &Outbox, shard: usize, other: usize, mut links: Vec<Link>) -> Result<()> {
         if links.is_empty() {
@@ -178,12 +156,9 @@ impl Round for PackBlocks<'_> {
         let local = task % shards.local().len();
         let shard = shards.local()[local];
         // Each shard begins with the block within itself, which is by far its largest if vertices were placed.
-        let other = match shards.spread_over_nodes(task / shards.local().len()) {
-            other if other == shards.spread_over_nodes(0) => shard,
-            other if other == shard => shards.spread_over_nodes(0),
-            other => other,
-        };
-        self.send_block(outbox, shard, other, self.take_links(edges, local, other)?)?;
+        edges.take(local, task / shards.local().len(), |other, links| {
+            self.send_block(outbox, shard, other, links)
+        })?;
         self.loader.output.report_progress(PROGRESS, tasks.progress());
         Ok(true)
     }

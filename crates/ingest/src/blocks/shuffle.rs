@@ -1,6 +1,6 @@
-//! Carries edges to the shards that hold their blocks, where they wait in a spill buffer with one list for each block.
+//! Carries edges to the shards that hold their blocks, where they wait in a spill buffer.
 //!
-//! Edges are sorted twice, each time in batches large enough that the headers of the pieces cost little: by holder on
+//! Edges with columns are sorted twice, each time in batches large enough that the headers of the pieces cost little: by holder on
 //! the node that sends them, and by block on the node that receives them.
 
 use std::cmp::Ordering;
@@ -9,33 +9,30 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result};
 use phantom_format::columns::Column;
 use phantom_format::graph::{Link, ShardId, Way, holder};
 
+use super::edges::BlockEdges;
 use super::rows::BlockRows;
 use crate::budget::Portion;
 use crate::columns::{Batch, WriteColumns};
 use crate::edges::{Ends, batch_bytes, batch_size};
 use crate::ends::{EndValues, SectionValues};
 use crate::loader::{Loader, Rounds};
+use crate::numbering::Numbering;
 
 const PROGRESS: Range<f64> = 0.6..0.7;
 
-/// The edges that this node's shards hold. A near end is its index times two, plus one if it is the target.
-pub struct BlockEdges {
-    lists: SpillBuffer,
-    local_shards: usize,
-}
-
 /// What has reached this node's shards.
-pub enum Held {
-    Edges(BlockEdges),
+pub enum Held<'a> {
+    Edges(BlockEdges<'a>),
     /// Edges with their columns.
     Rows(BlockRows),
 }
 
-/// The near ends of some edges, the shards and indices of their far ends, and their columns.
+/// The near ends of some edges, the shards and indices of their far ends, and their columns. A near end is its
+/// index times two, plus one if it is the target.
 pub(super) struct Unsorted {
     pub near: Vec<u32>,
     pub far_shards: Vec<u32>,
@@ -68,33 +65,47 @@ pub(super) fn link(shard_order: Ordering, near_end: u32, far: u32) -> Link {
 
 /// Returns the edges that this node's shards hold, and how many of those that it read lie within one shard.
 /// `locate` gives an end's shard and index from its hash shard and its value.
-pub async fn shuffle(
-    loader: &Loader,
+pub async fn shuffle<'a>(
+    loader: &'a Loader,
     rounds: &mut Rounds,
+    numbering: &Numbering,
     mut ends: EndValues<'_>,
     locate: impl Fn(u32, u32) -> (u32, u32) + Sync,
-) -> Result<(Held, u64)> {
+) -> Result<(Held<'a>, u64)> {
     let inside = AtomicU64::new(0);
-    let edges = ends.edges;
-    let send = |batch: usize, mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
+    let locate_all = |mut ends: Ends, values: &SectionValues| {
         values.look_up(&mut ends);
         for (shard, number) in ends.shards.iter_mut().zip(&mut ends.numbers) {
             (*shard, *number) = locate(*shard, *number);
         }
         inside.fetch_add(ends.edges().filter(|[(from, _), (to, _)]| from == to).count() as u64, Relaxed);
-        send_to_holders(loader, &ends, &edges.columns(batch)?, outbox)
+        ends
     };
-    let held = match loader.source.edge_fields() {
-        [] => Held::Edges(BlockEdges {
-            lists: loader.budget.spill_buffer(Portion::Edges),
-            local_shards: loader.local_shards(),
-        }),
-        _ => Held::Rows(BlockRows::new(loader)),
+    if !loader.source.edge_fields().is_empty() {
+        let rows = shuffle_rows(loader, rounds, ends, locate_all).await?;
+        return Ok((Held::Rows(rows), inside.into_inner()));
+    }
+    let edges = BlockEdges::new(loader, rounds, numbering, ends.edges.rows()).await?;
+    let send =
+        |_, ends, values: &SectionValues, outbox: &Outbox| edges.send(outbox, &locate_all(ends, values));
+    ends.exchange(loader, rounds, PROGRESS, send, |_, message| edges.sorter.receive(message)).await?;
+    drop(ends);
+    edges.sorter.finish(rounds).await?;
+    Ok((Held::Edges(edges), inside.into_inner()))
+}
+
+async fn shuffle_rows(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    mut ends: EndValues<'_>,
+    locate_all: impl Fn(Ends, &SectionValues) -> Ends + Sync,
+) -> Result<BlockRows> {
+    let edges = ends.edges;
+    let send = |batch: usize, ends: Ends, values: &SectionValues, outbox: &Outbox| {
+        send_to_holders(loader, &locate_all(ends, values), &edges.columns(batch)?, outbox)
     };
-    let add = |local: usize, unsorted: Unsorted| match &held {
-        Held::Edges(edges) => edges.add(loader, local, &unsorted),
-        Held::Rows(rows) => rows.add(loader, local, unsorted),
-    };
+    let rows = BlockRows::new(loader);
+    let add = |local: usize, unsorted: Unsorted| rows.add(loader, local, unsorted);
     let inboxes =
         Vec::from_iter((0..loader.local_shards()).map(|_| Mutex::new(Unsorted::with_capacity(loader, 0))));
     // A growing column may take twice its size.
@@ -121,7 +132,7 @@ pub async fn shuffle(
     ends.exchange(loader, rounds, PROGRESS, send, receive).await?;
     let add_rest = |(local, inbox): (usize, Mutex<Unsorted>)| add(local, inbox.into_inner());
     loader.workers.map(inboxes.into_iter().enumerate(), add_rest).into_iter().collect::<Result<()>>()?;
-    Ok((held, inside.into_inner()))
+    Ok(rows)
 }
 
 /// The numbers of `ends` are indices.
@@ -138,51 +149,9 @@ fn send_to_holders(loader: &Loader, ends: &Ends, columns: &[Column], outbox: &Ou
             .numbers(edges.iter().map(|&[_, far_shard, _]| far_shard))
             .numbers(edges.iter().map(|&[.., far]| far))
     };
-    if columns.is_empty() {
-        return loader.shards.scatter(outbox, &edges, write_ends);
-    }
     loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), &holders, 0u32..), |frame, rows| {
         let frame = write_ends(frame, edges.get(holders[rows[0] as usize] as usize));
         let rows = rows.to_vec().into();
         columns.iter().fold(frame, |frame, column| frame.column(&column.take_rows(&rows)))
     })
-}
-
-impl BlockEdges {
-    /// Adds edges to any of one holder's blocks.
-    fn add(&self, loader: &Loader, local: usize, edges: &Unsorted) -> Result<()> {
-        let ends = edges.near.iter().copied().zip(edges.far.iter().copied());
-        let blocks = Buckets::new(loader.shards.count(), &edges.far_shards, ends);
-        let mut frame = Frame::default();
-        for other in 0..loader.shards.count() {
-            let edges = blocks.get(other);
-            if !edges.is_empty() {
-                frame.clear();
-                frame = frame
-                    .numbers(edges.iter().map(|&(near, _)| near))
-                    .numbers(edges.iter().map(|&(_, far)| far));
-                self.lists.put(self.list(local, other), &frame)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Calls `visit` with the near ends and the far indices of one block's edges, some at a time, and removes them.
-    pub(super) fn take(
-        &self,
-        local: usize,
-        other: usize,
-        mut visit: impl FnMut(&[i64], &[i64]),
-    ) -> Result<()> {
-        let mut near = Vec::new();
-        let mut far = Vec::new();
-        self.lists.take(self.list(local, other), |frame| {
-            visit(frame.numbers_in(&mut near)?, frame.numbers_in(&mut far)?);
-            Ok(())
-        })
-    }
-
-    fn list(&self, local: usize, other: usize) -> u64 {
-        (other * self.local_shards + local) as u64
-    }
 }

@@ -4,11 +4,16 @@
 //! batches, the cache misses overlap; a general hash table takes them one at a time. The cells are in huge pages,
 //! because a prefetch still waits for the TLB.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 use phantom_runtime::{Pages, Workers, prefetch, prefetch_to_write};
 
 /// How many keys ahead of the one in hand have their cells fetched from memory.
-pub(super) const LOOKAHEAD: usize = 16;
+pub(super) const LOOKAHEAD: usize = 32;
+
+/// A probe starts with a cache line, and looks at all of its cells at once.
+const CELLS_A_LINE: usize = 4;
 
 const FEWEST_CELLS: usize = 256;
 
@@ -64,7 +69,7 @@ fn vacant_cells(count: usize) -> Pages<KeyEntry> {
 impl KeyTable {
     /// So many tables, each of which need not grow until it has so many keys.
     pub fn several(tables: usize, keys: usize, workers: &Workers) -> Vec<Self> {
-        let cells = (keys * 4).div_ceil(3).max(FEWEST_CELLS);
+        let cells = (keys * 4).div_ceil(3).max(FEWEST_CELLS).next_multiple_of(CELLS_A_LINE);
         let tables = Vec::from_iter((0..tables).map(|_| Self { cells: Pages::zeroed(cells), len: 0 }));
         workers.map(&tables, |table| table.cells.make_resident(cells, &Workers::inline()));
         tables
@@ -94,14 +99,16 @@ impl KeyTable {
                 prefetch_to_write(&self.cells, self.first_cell(later));
             }
             let mut cell = self.probe(key, |known| known == key);
-            if self.cells[cell].is_vacant() {
-                if self.is_crowded() {
-                    self.grow(|key| key);
-                    cell = self.probe(key, |known| known == key);
-                }
-                self.occupy(cell, key);
+            if self.is_crowded() && self.cells[cell].is_vacant() {
+                self.grow(|key| key);
+                cell = self.probe(key, |known| known == key);
             }
-            visit(i, &mut self.cells[cell]);
+            // Whether a key is new cannot be predicted, and a wrong guess would hold up the fetching.
+            let entry = &mut self.cells[cell];
+            self.len += usize::from(entry.is_vacant());
+            entry.key = key;
+            entry.arrival = select_unpredictable(entry.is_vacant(), self.len as u32, entry.arrival);
+            visit(i, entry);
         }
     }
 
@@ -138,17 +145,32 @@ impl KeyTable {
     #[inline]
     pub(super) fn first_cell(&self, key: i64) -> usize {
         let hash = (key as u64 ^ key as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        ((u128::from(hash) * self.cells.len() as u128) >> 64) as usize
+        ((u128::from(hash) * self.cells.len() as u128) >> 64) as usize / CELLS_A_LINE * CELLS_A_LINE
     }
 
-    /// The first cell from that of `hash_key` on that is vacant, or whose key `is_sought`.
+    /// The first cell from that of `hash_key` on that is vacant, or whose key `is_sought`. That must be quick to tell.
     #[inline]
     pub(super) fn probe(&self, hash_key: i64, is_sought: impl Fn(i64) -> bool) -> usize {
-        let mut cell = self.first_cell(hash_key);
-        while !self.cells[cell].is_vacant() && !is_sought(self.cells[cell].key) {
-            cell = if cell + 1 == self.cells.len() { 0 } else { cell + 1 };
+        self.probe_from(self.first_cell(hash_key), is_sought)
+    }
+
+    /// The same from any `cell` on, which may be just past the last.
+    #[inline]
+    pub(super) fn probe_from(&self, mut cell: usize, is_sought: impl Fn(i64) -> bool) -> usize {
+        let (lines, _) = self.cells.as_chunks::<CELLS_A_LINE>();
+        loop {
+            let Some(line) = lines.get(cell / CELLS_A_LINE) else {
+                cell = 0;
+                continue;
+            };
+            let ends_probe = |entry: &KeyEntry| u32::from(entry.is_vacant() | is_sought(entry.key));
+            let ending =
+                line.iter().rfold(0, |bits, entry| bits << 1 | ends_probe(entry)) >> (cell % CELLS_A_LINE);
+            if ending != 0 {
+                return cell + ending.trailing_zeros() as usize;
+            }
+            cell = (cell + 1).next_multiple_of(CELLS_A_LINE);
         }
-        cell
     }
 
     /// Whether it must grow before it takes another key.
@@ -167,7 +189,10 @@ impl KeyTable {
     /// `hash_key` gives that of a cell from its key.
     #[cold]
     pub(super) fn grow(&mut self, hash_key: impl Fn(i64) -> i64) {
-        let larger = Self { cells: vacant_cells(self.cells.len() * 7 / 4), len: self.len };
+        let larger = Self {
+            cells: vacant_cells(self.cells.len() / CELLS_A_LINE * 7 / 4 * CELLS_A_LINE),
+            len: self.len,
+        };
         for entry in std::mem::replace(self, larger).entries() {
             let cell = self.probe(hash_key(entry.key), |_| false);
             self.cells[cell] = entry;

@@ -118,8 +118,13 @@ impl StringTable {
 
     #[inline]
     fn probe(&self, hash: i64, string: &[u8]) -> usize {
-        self.table
-            .probe(hash, |key| (key ^ hash) >> OFFSET_BITS == 0 && string_at(&self.bytes, key) == string)
+        let has_hash = |key: i64| (key ^ hash) >> OFFSET_BITS == 0;
+        let is_other = |entry: &KeyEntry| !entry.is_vacant() && string_at(&self.bytes, entry.key) != string;
+        let mut cell = self.table.probe(hash, has_hash);
+        while is_other(&self.table.cells[cell]) {
+            cell = self.table.probe_from(cell + 1, has_hash);
+        }
+        cell
     }
 
     /// Returns the string's offset.

@@ -1,23 +1,18 @@
-//! A level's arcs: how they travel to the shards of their tails, and how they are held there.
+//! How a level's arcs travel to the shards of their tails, and which of them are kept there.
 //!
 //! An *arc* is an edge as one of its ends, the *tail*, sees it. Each end keeps the arcs that matter most to it, so an
-//! arc need not have a twin that runs back from its *head*.
+//! arc need not have a twin that runs back from its *head*. An arc travels as one word of a distributed sort.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
-use phantom_runtime::{Pages, prefetch};
+use phantom_bsp::{FrameReader, Outbox, Result, Sorter, sort_words};
 
+use super::halo::IdSpace;
+use super::runs::{Run, VERTICES_A_RUN};
 use super::votes::{ArcWeight, scramble};
 use crate::budget::Portion;
-use crate::loader::Loader;
-
-/// The neighbours' values are gathered for this many vertices at a time, so that the cache misses overlap.
-const GATHERED_ROWS: usize = 128;
-
-/// How many arcs ahead of the one in hand have their memory fetched.
-const LOOKAHEAD: usize = 24;
+use crate::loader::{Loader, Rounds};
+use crate::words::{self, WordFormat, bits_for};
 
 /// How the weights of arcs with the same ends are combined.
 #[derive(Clone, Copy)]
@@ -27,51 +22,10 @@ pub enum Repeats {
     AddUp,
 }
 
-/// The arcs of one shard's vertices, in compressed sparse rows.
-pub struct Adjacency {
-    /// Where each vertex's arcs start, and then where the last one's end.
-    starts: Vec<usize>,
-    /// Ids at first, and then places in the halo.
-    pub heads: Vec<u32>,
-    weights: Vec<ArcWeight>,
-}
-
-impl Adjacency {
-    /// Calls `visit` with each vertex's rank, its neighbours' values and its arcs' weights. `fetched` is the halo's.
-    #[inline]
-    pub fn for_each_row(&self, fetched: &[u32], visit: impl FnMut(usize, &[u32], &[ArcWeight])) {
-        self.for_rows(0..self.starts.len() - 1, fetched, visit);
-    }
-
-    /// The same, for the vertices with some `ranks`.
-    #[inline]
-    pub fn for_rows(
-        &self,
-        ranks: Range<usize>,
-        fetched: &[u32],
-        mut visit: impl FnMut(usize, &[u32], &[ArcWeight]),
-    ) {
-        let mut values = Vec::new();
-        for first in ranks.clone().step_by(GATHERED_ROWS) {
-            let starts = &self.starts[first..=ranks.end.min(first + GATHERED_ROWS)];
-            let arcs = starts[0]..starts[starts.len() - 1];
-            values.clear();
-            values.extend(arcs.clone().map(|arc| {
-                prefetch(fetched, self.heads.get(arc + 2 * LOOKAHEAD).map_or(0, |&head| head as usize));
-                fetched[self.heads[arc] as usize]
-            }));
-            let weights = &self.weights[arcs.clone()];
-            for (rank, ends) in (first..).zip(starts.windows(2)) {
-                let row = ends[0] - arcs.start..ends[1] - arcs.start;
-                visit(rank, &values[row.clone()], &weights[row]);
-            }
-        }
-    }
-}
-
 /// An arc on its way to the shard of its tail.
 #[derive(Clone, Copy, Default)]
 pub struct Arc {
+    pub shard: u32,
     /// A rank.
     pub tail: u32,
     /// An id.
@@ -79,161 +33,135 @@ pub struct Arc {
     pub weight: ArcWeight,
 }
 
-/// Sends each of `arcs` to the same element of `shards`.
-pub fn scatter(loader: &Loader, outbox: &Outbox, shards: &[u32], arcs: Vec<Arc>) -> Result<()> {
-    loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), shards, arcs.into_iter()), write_arcs)
+/// The arcs of a level that is being made.
+pub struct Arcs<'a> {
+    loader: &'a Loader,
+    pub space: IdSpace,
+    sorter: Sorter<'a>,
+    /// The tail, above the head and the weight.
+    format: WordFormat,
+    tail_bits: u32,
+    weight_bits: u32,
+    heaviest: ArcWeight,
 }
 
-fn write_arcs(frame: Frame, arcs: &[Arc]) -> Frame {
-    frame
-        .numbers(arcs.iter().map(|arc| arc.tail))
-        .numbers(arcs.iter().map(|arc| arc.head))
-        .numbers(arcs.iter().map(|arc| arc.weight.0))
-}
-
-/// Arcs that are gathered for one shard.
-#[derive(Default)]
-pub struct ArcBatch(Vec<Arc>);
-
-impl ArcBatch {
-    #[inline]
-    pub fn push(&mut self, tail: u32, head: u32, weight: ArcWeight) {
-        self.0.push(Arc { tail, head, weight });
+impl<'a> Arcs<'a> {
+    /// This node is going to send about `count` arcs. None will weigh more than the `heaviest` when it arrives.
+    pub async fn new(
+        loader: &'a Loader,
+        rounds: &mut Rounds,
+        space: IdSpace,
+        count: u64,
+        heaviest: ArcWeight,
+    ) -> Result<Self> {
+        let weight_bits = bits_for(usize::from(heaviest.0) + 1);
+        let low_bits = bits_for(space.first(loader.shards.count()) as usize) + weight_bits;
+        let tail_bits = bits_for(space.first(1) as usize);
+        let parts = WordFormat::new(tail_bits, low_bits).parts();
+        let sorter = words::sorter(loader, rounds, parts, count, Portion::Blocks).await?;
+        // All arcs of one tail must fall into one band.
+        let tail_bits = tail_bits.max(parts.ilog2() + sorter.band_bits());
+        let format = WordFormat::new(tail_bits, low_bits);
+        Ok(Self { loader, space, sorter, format, tail_bits, weight_bits, heaviest })
     }
 
-    /// Whether it should be sent before it grows further.
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= 2 << 10
+    pub fn send(&self, outbox: &Outbox, arcs: &[Arc]) -> Result<()> {
+        let pack = |arc: &Arc| {
+            let low = u64::from(arc.head) << self.weight_bits | u64::from(arc.weight.min(self.heaviest).0);
+            self.format.pack(arc.tail.into(), low)
+        };
+        let bins =
+            Vec::from_iter(arcs.iter().map(|arc| arc.shard * self.format.parts() as u32 + pack(arc).0));
+        self.sorter.add(outbox, &bins, arcs.iter().map(|arc| pack(arc).1))
     }
 
-    /// Sends the arcs, if there are any, and leaves the batch empty.
-    pub fn send(&mut self, loader: &Loader, outbox: &Outbox, shard: usize) -> Result<()> {
-        if !self.0.is_empty() {
-            loader.shards.send(outbox, shard, |frame| write_arcs(frame, &self.0))?;
-            self.0.clear();
-        }
-        Ok(())
-    }
-}
-
-/// The batches of arcs that have come to this node, by local shard.
-pub struct ArcInbox(SpillBuffer);
-
-impl ArcInbox {
-    pub fn new(loader: &Loader) -> Self {
-        Self(loader.budget.spill_buffer(Portion::Blocks))
+    pub fn receive(&self, message: &mut FrameReader) -> Result<()> {
+        self.sorter.receive(message)
     }
 
-    pub fn receive(&self, loader: &Loader, message: &mut FrameReader) -> Result<()> {
-        self.0.put(loader.shards.recipient(message)? as u64, message.rest())
+    /// Ends the sending. All nodes must call this.
+    pub async fn finish(&self, rounds: &mut Rounds) -> Result<()> {
+        self.sorter.finish(rounds).await
     }
 
-    /// Sorts one shard's arcs by tail. It reads them twice, so that it needs no memory but the result's.
-    pub fn take(&self, local: usize, vertices: usize) -> Result<Unpruned> {
-        let mut tails = Vec::new();
-        let mut starts = Pages::<usize>::zeroed(vertices + 1);
-        self.0.read(local as u64, |batch| {
-            let counts = &mut starts[..vertices];
-            for &tail in batch.numbers_in(&mut tails)? {
-                *counts.get_mut(tail as usize).ok_or_else(Error::malformed)? += 1;
-            }
-            batch.skip_numbers()?;
-            batch.skip_numbers().map(drop)
-        })?;
-        // Each count becomes the end of its row, which filling the row backwards then moves to its start.
-        let mut end = 0;
-        for start in starts.iter_mut() {
-            end += *start;
-            *start = end;
-        }
-
-        let mut arcs = Pages::zeroed(end);
-        let mut heads = Vec::new();
-        let mut weights = Vec::new();
-        let mut places = Vec::new();
-        self.0.take(local as u64, |batch| {
-            // The places are found first, so that the cache misses on them can be started early.
-            let cursors = &mut starts[..];
-            places.clear();
-            places.extend(batch.numbers_in(&mut tails)?.iter().map(|&tail| {
-                cursors[tail as usize] -= 1;
-                cursors[tail as usize]
-            }));
-            let arcs = &mut arcs[..];
-            let arriving = batch.numbers_in(&mut heads)?.iter().zip(batch.numbers_in(&mut weights)?);
-            for (i, (&place, (&head, &weight))) in places.iter().zip(arriving).enumerate() {
-                prefetch(arcs, places.get(i + LOOKAHEAD).copied().unwrap_or(place));
-                arcs[place] = Unpruned::pack(head as u32, weight as u8);
-            }
-            Ok(())
-        })?;
-        Ok(Unpruned { starts, arcs })
-    }
-}
-
-/// One shard's arcs by tail, with their repeats. A head lies beside its weight, so that placing it misses the cache once.
-pub struct Unpruned {
-    starts: Pages<usize>,
-    arcs: Pages<[u8; 5]>,
-}
-
-impl Unpruned {
-    #[inline]
-    fn pack(head: u32, weight: u8) -> [u8; 5] {
-        let [a, b, c, d] = head.to_le_bytes();
-        [weight, a, b, c, d]
-    }
-
-    /// The head above the weight.
-    #[inline]
-    fn unpack(&[weight, a, b, c, d]: &[u8; 5]) -> u64 {
-        u64::from(u32::from_le_bytes([a, b, c, d])) << 8 | u64::from(weight)
-    }
-
-    /// Merges arcs with the same head, and drops all but the `most_arcs` heaviest of each vertex.
-    pub fn prune(self, repeats: Repeats, most_arcs: usize) -> Adjacency {
-        let rows = self.starts.windows(2).map(|ends| &self.arcs[ends[0]..ends[1]]);
-        let room = rows.clone().map(|row| row.len().min(most_arcs)).sum();
-        let mut starts = Vec::with_capacity(self.starts.len());
-        let mut heads = Vec::with_capacity(room);
-        let mut weights = Vec::with_capacity(room);
-        let mut arcs = Vec::new();
-        for (rank, row) in (0..).zip(rows) {
-            arcs.clear();
-            arcs.extend(row.iter().map(Self::unpack));
-            arcs.sort_unstable();
+    /// Merges arcs with the same ends, and drops all but the `most_arcs` heaviest of each vertex. `sizes` is by local shard.
+    pub fn into_runs(self, sizes: &[usize], repeats: Repeats, most_arcs: usize) -> Result<Vec<Run>> {
+        let band_bits = self.sorter.band_bits();
+        let tails_a_band = (1 << self.tail_bits) / (self.format.parts() << band_bits);
+        let bands = sizes
+            .iter()
+            .enumerate()
+            .flat_map(|(local, size)| (0..size.div_ceil(tails_a_band)).map(move |band| (local, band)));
+        let of_band = |(local, band): (usize, usize)| {
+            let part = band >> band_bits;
+            let mut words = Vec::new();
+            self.sorter.take(local, part, band % (1 << band_bits), &mut words, |_| {})?;
+            sort_words(&mut words, &mut Vec::new());
             match repeats {
-                Repeats::CountOnce => arcs.dedup(),
-                Repeats::AddUp => add_up(&mut arcs),
+                Repeats::CountOnce => words.dedup(),
+                Repeats::AddUp => self.add_up(&mut words),
             }
-            if arcs.len() > most_arcs {
-                arcs.select_nth_unstable_by_key(most_arcs, |&arc| {
-                    (Reverse(arc as u8), scramble((arc >> 8) as u32, rank))
-                });
-                arcs.truncate(most_arcs);
-            }
-            starts.push(heads.len());
-            heads.extend(arcs.iter().map(|&arc| (arc >> 8) as u32));
-            weights.extend(arcs.iter().map(|&arc| ArcWeight(arc as u8)));
-        }
-        starts.push(heads.len());
-        heads.shrink_to_fit();
-        weights.shrink_to_fit();
-        Adjacency { starts, heads, weights }
-    }
-}
 
-/// Replaces each run of [unpacked](Unpruned::unpack) arcs with the same head by one that weighs as much as all of them.
-fn add_up(sorted: &mut Vec<u64>) {
-    let mut kept = 0;
-    let mut sum = 0;
-    for i in 0..sorted.len() {
-        let head = sorted[i] >> 8;
-        sum += ArcWeight(sorted[i] as u8).value();
-        if sorted.get(i + 1).is_none_or(|next| next >> 8 != head) {
-            sorted[kept] = head << 8 | u64::from(ArcWeight::nearest(std::mem::take(&mut sum)).0);
-            kept += 1;
-        }
+            let tail = |word: u64| self.format.unpack(part, word).0 as usize;
+            let ranks = band * tails_a_band..sizes[local].min((band + 1) * tails_a_band);
+            let mut rest = &mut words[..];
+            let run = |first: usize| {
+                let mut lengths = vec![0; VERTICES_A_RUN.min(ranks.end - first)];
+                let count = rest.partition_point(|&word| tail(word) < first + lengths.len());
+                let words = rest.split_off_mut(..count).expect("they were counted");
+                words.iter().for_each(|&word| lengths[tail(word) - first] += 1);
+                self.prune(words, &mut lengths, most_arcs);
+                Run::new(local, first, &lengths, words, |word| self.head_and_weight(word))
+            };
+            Ok(Vec::from_iter(ranks.clone().step_by(VERTICES_A_RUN).map(run)))
+        };
+        let runs: Vec<_> = self.loader.workers.map(bands, of_band).into_iter().collect::<Result<_>>()?;
+        Ok(runs.into_iter().flatten().collect())
     }
-    sorted.truncate(kept);
+
+    #[inline]
+    fn head_and_weight(&self, word: u64) -> (u32, ArcWeight) {
+        let (_, low) = self.format.unpack(0, word);
+        ((low >> self.weight_bits) as u32, ArcWeight((low & ((1 << self.weight_bits) - 1)) as u8))
+    }
+
+    /// Replaces each run of arcs with the same ends by one that weighs as much as all of them.
+    fn add_up(&self, sorted: &mut Vec<u64>) {
+        let (_, weight_mask) = self.format.pack(0, (1 << self.weight_bits) - 1);
+        let mut kept = 0;
+        let mut sum = 0;
+        for i in 0..sorted.len() {
+            let ends = sorted[i] & !weight_mask;
+            sum += self.head_and_weight(sorted[i]).1.value();
+            if sorted.get(i + 1).is_none_or(|next| next & !weight_mask != ends) {
+                let weight = ArcWeight::nearest(std::mem::take(&mut sum)).min(self.heaviest);
+                sorted[kept] = ends | self.format.pack(0, weight.0.into()).1;
+                kept += 1;
+            }
+        }
+        sorted.truncate(kept);
+    }
+
+    /// Shortens the rows of these `lengths` that have too many arcs, and closes the gaps in `words`.
+    fn prune(&self, words: &mut [u64], lengths: &mut [u32], most_arcs: usize) {
+        let mut start = 0;
+        let mut dropped = 0;
+        // The words from here to `start` have yet to be moved back.
+        let mut unmoved = 0;
+        for length in lengths {
+            let end = start + *length as usize;
+            if *length as usize > most_arcs {
+                words[start..end].select_nth_unstable_by_key(most_arcs, |&word| {
+                    let (head, weight) = self.head_and_weight(word);
+                    (Reverse(weight), scramble(head, self.format.unpack(0, word).0 as u32))
+                });
+                words.copy_within(unmoved..start + most_arcs, unmoved - dropped);
+                dropped += *length as usize - most_arcs;
+                unmoved = end;
+                *length = most_arcs as u32;
+            }
+            start = end;
+        }
+        words.copy_within(unmoved.., unmoved - dropped);
+    }
 }

@@ -5,11 +5,15 @@
 //! Instead, *witnesses* are drawn in proportion to their weight, and what they do rides on the barriers. That shows
 //! every node about what the heaviest clusters weigh, and the others do not matter.
 
+use std::hint::select_unpredictable;
+
 use hashbrown::HashTable;
 use phantom_bsp::{Gathered, Result, Sums};
+use wide::f32x8;
 
-use super::level::{Level, VERTICES_A_TASK};
-use super::votes::{ArcWeight, Draw, Standing, Tally, ballots, chance, scramble};
+use super::level::Level;
+use super::runs::{self, Run, VERTICES_A_RUN};
+use super::votes::{Draw, Standing, Tally, chance, if_same, scramble, sum};
 use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
 
@@ -17,7 +21,7 @@ use crate::loader::{Loader, Rounds};
 pub type Label = u32;
 
 /// What a vertex with no arcs asks for. It admits nobody.
-const NO_CLUSTER: Label = Label::MAX;
+const NO_CLUSTER: Label = UNCHANGED - 1;
 
 /// The finest level needs the most rounds, because its arcs say the least.
 const FINEST_ROUNDS: usize = 7;
@@ -79,31 +83,12 @@ impl Weights {
     }
 }
 
-/// Some vertices of one shard, with consecutive ranks.
-struct Run<'a> {
-    local: usize,
-    first_rank: usize,
+/// What a run of vertices asks for in a round. Its lists are by place in the run.
+struct Requests<'a> {
+    run: &'a Run,
     labels: &'a mut [Label],
     /// The labels that they ask for, and then those that they are given. Otherwise [`UNCHANGED`].
     changes: &'a mut [Label],
-}
-
-impl<'a> Run<'a> {
-    /// Cuts each shard into runs. With a task for each shard, all threads would wait for the one on the slowest core.
-    fn all(labels: &'a mut [Vec<Label>], changes: &'a mut [Vec<Label>]) -> Vec<Self> {
-        let mut runs = Vec::new();
-        for (local, (labels, changes)) in labels.iter_mut().zip(changes).enumerate() {
-            let lists = labels.chunks_mut(VERTICES_A_TASK).zip(changes.chunks_mut(VERTICES_A_TASK));
-            let run = |(first_rank, (labels, changes))| Self { local, first_rank, labels, changes };
-            runs.extend((0..).step_by(VERTICES_A_TASK).zip(lists).map(run));
-        }
-        runs
-    }
-}
-
-/// What a run of vertices asks for in a round.
-struct Requests<'a> {
-    run: Run<'a>,
     /// Whether each vertex is light, and none of its neighbours is in its cluster. It is set only in the last round.
     is_stray: Vec<bool>,
     /// What the witnesses among them ask for, and their weights.
@@ -127,7 +112,7 @@ pub async fn label(
     let mut fetched = level.halo.ghosts.blank(loader);
     let ids = std::mem::take(&mut level.halo.ids);
     loader.workers.map(
-        fetched.chunks_mut(VERTICES_A_TASK).zip(ids.chunks(VERTICES_A_TASK)),
+        fetched.chunks_mut(VERTICES_A_RUN).zip(ids.chunks(VERTICES_A_RUN)),
         |(labels, ids)| {
             labels.iter_mut().zip(ids).for_each(|(label, &id)| *label = first_label(id, label_bits));
         },
@@ -155,8 +140,10 @@ pub async fn label(
             number,
             is_last: number == last_round,
         };
-        let requests =
-            loader.workers.map(Run::all(&mut labels, &mut changes), |run| round.request(run, &fetched));
+        let lists = runs::cut(&level.runs, &mut labels).into_iter().zip(runs::cut(&level.runs, &mut changes));
+        let requests = loader.workers.map(level.runs.iter().zip(lists), |(run, (labels, changes))| {
+            round.request(run, labels, changes, &fetched)
+        });
 
         let witnessed = Gathered(requests.iter().flat_map(|requests| &requests.witnessed).copied().collect());
         let enclosed = Sums(vec![requests.iter().map(|requests| requests.enclosed).sum()]);
@@ -213,42 +200,66 @@ struct Round<'a> {
 }
 
 impl Round<'_> {
-    fn request<'r>(&self, run: Run<'r>, fetched: &[Label]) -> Requests<'r> {
-        let Run { local, first_rank, .. } = run;
-        let first = self.level.first_id(self.loader, local);
-        let ranks = first_rank..first_rank + run.labels.len();
+    fn request<'r>(
+        &self,
+        run: &'r Run,
+        labels: &'r mut [Label],
+        changes: &'r mut [Label],
+        fetched: &[Label],
+    ) -> Requests<'r> {
+        let ranks = run.ranks();
+        let first_id = self.level.first_id(self.loader, run.local) + ranks.start as u32;
+        let weights = &self.level.weights[run.local][ranks.clone()];
         let mut is_stray = vec![false; ranks.len()];
         let mut enclosed = 0;
-        let mut tally = Tally::new();
-        run.changes.copy_from_slice(run.labels);
-        self.level.arcs[local].for_rows(
-            ranks.clone(),
-            fetched,
-            |rank, candidates: &[Label], weights: &[ArcWeight]| {
-                let wanted = &mut run.changes[rank - first_rank];
-                let own = *wanted;
-                let weight = u64::from(self.level.weights[local][rank]);
-                let winner = tally.elect(ballots(candidates, weights));
-                let own_votes = tally.votes(own);
-                enclosed += own_votes;
-                if self.is_last && own_votes == 0 && 4 * weight < self.limits.cluster_weight {
-                    is_stray[rank - first_rank] = true;
-                    *wanted = if candidates.is_empty() { NO_CLUSTER } else { winner.1 };
-                } else if winner.0 > own_votes && !self.waits(first + rank as u32) {
-                    // A vertex votes for its own cluster, with the weight of a mean arc.
-                    let staying = (own_votes + tally.cast() / candidates.len() as u64, own);
-                    *wanted = self.best_with_room(&tally, candidates, winner, weight).max(staying).1;
+        let mut tally = Tally::default();
+        changes.fill(UNCHANGED);
+        run.for_each_group(fetched, |group| {
+            let own = group.pick(labels);
+            let (votes, winners) = tally.elect(group.values, group.weights);
+            let mut own_votes = f32x8::ZERO;
+            for (&labels, &weights) in group.values.iter().zip(group.weights) {
+                own_votes += if_same(own, labels, weights);
+            }
+            enclosed += sum(own_votes);
+            // A vertex votes for its own cluster, with the weight of a mean arc.
+            let staying = own_votes + group.total_and_mean().1;
+            let may_be_strays = if self.is_last { own_votes.simd_eq(f32x8::ZERO) } else { f32x8::ZERO };
+            for (lane, place) in group.lanes_of(votes.simd_ge(staying) | may_be_strays) {
+                let weight = u64::from(weights[place]);
+                let winner = winners.as_array()[lane];
+                let has_arcs = votes.as_array()[lane] > 0.0;
+                if self.is_last
+                    && own_votes.as_array()[lane] == 0.0
+                    && 4 * weight < self.limits.cluster_weight
+                {
+                    is_stray[place] = true;
+                    changes[place] = if has_arcs { winner } else { NO_CLUSTER };
+                } else if has_arcs && !self.waits(first_id + place as u32) {
+                    let staying = Standing::new(staying.as_array()[lane], labels[place]);
+                    let winner = Standing::new(votes.as_array()[lane], winner);
+                    let has_room =
+                        |it: &Standing| self.held.of(it.candidate()) + weight <= self.limits.cluster_weight;
+                    // Few clusters are full, so room is not looked up for the others unless the winner is one.
+                    let best = match has_room(&winner) {
+                        true => winner.max(staying),
+                        false => {
+                            tally.standings(group.values, lane).filter(has_room).fold(staying, Standing::max)
+                        }
+                    };
+                    changes[place] = select_unpredictable(best == staying, UNCHANGED, best.candidate());
                 }
-            },
-        );
-
-        let before =
-            |rank| self.witnesses.partition_point(|witness| (witness.local, witness.rank) < (local, rank));
-        let witnessed = self.witnesses[before(ranks.start)..before(ranks.end)].iter().filter_map(|witness| {
-            let wanted = run.changes[witness.rank - first_rank];
-            (wanted != run.labels[witness.rank - first_rank]).then_some((wanted, witness.weight))
+            }
         });
-        Requests { witnessed: witnessed.collect(), run, is_stray, enclosed }
+
+        let before = |rank| {
+            self.witnesses.partition_point(|witness| (witness.local, witness.rank) < (run.local, rank))
+        };
+        let witnessed = self.witnesses[before(ranks.start)..before(ranks.end)].iter().filter_map(|witness| {
+            let wanted = changes[witness.rank - ranks.start];
+            (wanted != UNCHANGED).then_some((wanted, witness.weight))
+        });
+        Requests { witnessed: witnessed.collect(), run, labels, changes, is_stray, enclosed }
     }
 
     #[inline]
@@ -256,34 +267,22 @@ impl Round<'_> {
         self.depth > 0 && chance(id, Draw::WaitsToJoin.seed(self.depth, self.number)) < WAITING
     }
 
-    /// The cluster with the most votes among those that have room for `weight`.
-    #[inline]
-    fn best_with_room(&self, tally: &Tally, candidates: &[Label], winner: Standing, weight: u64) -> Standing {
-        let has_room = |label: Label| self.held.of(label) + weight <= self.limits.cluster_weight;
-        // Few clusters are full, so room is not looked up for the others unless the winner is one.
-        if has_room(winner.1) {
-            return winner;
-        }
-        let with_room = candidates.iter().copied().filter(|&label| has_room(label));
-        with_room.map(|label| (tally.votes(label), label)).max().unwrap_or_default()
-    }
-
     /// Strays that a cluster turns away form clusters among themselves (two-hop clustering: LaSalle and others, 2015).
     /// Without that, a level with large stars or many small components would not shrink.
-    fn admit(&self, Requests { run, is_stray, .. }: Requests, asking: &Weights) {
-        let ids = self.level.first_id(self.loader, run.local) + run.first_rank as u32..;
-        for (((id, label), change), is_stray) in ids.zip(run.labels).zip(run.changes).zip(is_stray) {
-            let wanted = std::mem::replace(change, UNCHANGED);
-            if wanted == *label {
-                continue;
-            }
+    fn admit(&self, Requests { run, labels, changes, is_stray, .. }: Requests, asking: &Weights) {
+        let ids = self.level.first_id(self.loader, run.local) + run.ranks().start as u32..;
+        for (((id, label), change), is_stray) in ids.zip(labels).zip(changes).zip(is_stray) {
+            let wanted = *change;
             let room = self.limits.cluster_weight.saturating_sub(self.held.of(wanted));
             let asking = asking.of(wanted);
-            let draw = chance(id, Draw::Joins.seed(self.depth, self.number));
-            if wanted != NO_CLUSTER && draw * (asking as f32) < room as f32 {
-                *label = wanted;
-                *change = wanted;
-            } else if is_stray {
+            let is_drawn =
+                || chance(id, Draw::Joins.seed(self.depth, self.number)) * (asking as f32) < room as f32;
+            if wanted != NO_CLUSTER && (asking < room || is_drawn()) {
+                *label = select_unpredictable(wanted == UNCHANGED, *label, wanted);
+                continue;
+            }
+            *change = UNCHANGED;
+            if is_stray {
                 // This is the last round, so no neighbour will hear of it.
                 let overflows = (2 * asking).div_ceil(self.limits.cluster_weight).max(1) as u32;
                 *label = scramble(wanted, scramble(id, Draw::Overflows.seed(self.depth, 0)) % overflows);

@@ -26,10 +26,14 @@ type Row = (u32, u32, Vec<(u32, u64)>);
 /// Returns a position for each vertex, by shard and rank. `loader` has all the shards.
 pub fn arrange(loader: &Loader, level: &Level, line: &Line) -> Result<Vec<Vec<u32>>> {
     let mut rows: Vec<Row> = Vec::new();
-    for (shard, adjacency) in level.arcs.iter().enumerate() {
-        adjacency.for_each_row(&level.halo.ids, |rank, heads, weights| {
-            let arcs = heads.iter().zip(weights).map(|(&head, weight)| (head, weight.value()));
-            rows.push((level.space.first(shard) + rank as u32, level.weights[shard][rank], arcs.collect()));
+    for run in &level.runs {
+        let first_row = rows.len();
+        let row = |rank: usize| {
+            (level.space.first(run.local) + rank as u32, level.weights[run.local][rank], Vec::new())
+        };
+        rows.extend(run.ranks().map(row));
+        run.for_each_arc(&level.halo.ids, |rank, head, weight| {
+            rows[first_row + rank - run.ranks().start].2.push((head, weight.value()));
         });
     }
     let mut positions = order(&loader.workers, &undirected(&rows)?, line).into_iter();

@@ -4,23 +4,24 @@
 //! and hears in reply the cluster's id and how much of the cluster's weight lies in lesser shards.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Greatest, Outbox, Result};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Greatest, Outbox, Result, sort_words};
 
-use super::arcs::{ArcBatch, ArcInbox, Repeats};
+use super::arcs::{Arc, Arcs, Repeats};
 use super::cluster::Label;
 use super::halo::{Halo, IdSpace};
 use super::level::Level;
 use super::line::Line;
-use super::votes::ArcWeight;
+use super::runs::Run;
+use super::votes::{ArcWeight, scramble};
 use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
 
 /// How many arcs a vertex of a coarser level keeps.
 const MOST_ARCS: usize = 16;
 
-/// The arcs that leave the finest level's clusters are the peak of a load's memory, and a cluster keeps few of them. So
-/// a vertex with more than this many gives only half.
-const MANY_ARCS: usize = 8;
+/// A cluster of the finest level keeps few of the arcs that leave it. So each time that it doubles beyond this weight, only
+/// half as many of them are sent. An average vertex weighs 16.
+const UNTHINNED_WEIGHT: u32 = 16384;
 
 /// What is needed to go back from a coarser level to a finer one. Its lists are by the finer level's local shard and rank.
 pub struct Contraction {
@@ -32,7 +33,7 @@ pub struct Contraction {
 }
 
 /// A vertex of the finer level, as its label above its rank.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default)]
 struct Member(u64);
 
 impl Member {
@@ -47,6 +48,21 @@ impl Member {
 
 fn clusters(members: &[Member]) -> impl Iterator<Item = &[Member]> {
     members.chunk_by(|a, b| a.label() == b.label())
+}
+
+/// What one shard's vertices have heard of their clusters, by rank.
+struct Memberships {
+    /// The clusters' ids.
+    parents: Vec<u32>,
+    offsets: Vec<u32>,
+    /// How often the cluster's arcs are halved.
+    halvings: Vec<u8>,
+}
+
+impl Memberships {
+    fn new(vertices: usize) -> Self {
+        Self { parents: vec![0; vertices], offsets: vec![0; vertices], halvings: vec![0; vertices] }
+    }
 }
 
 /// The weight of one shard's members in each of some clusters.
@@ -83,28 +99,41 @@ pub async fn contract(
     let reply = |local: usize, outbox: &Outbox| {
         let shard = loader.shards.local()[local];
         let mut sums = vec![0u32; coarse_labels[local].len()];
-        for report in &reports[local] {
+        let add = |report: &Report| {
             let ranks = ranks_among(&coarse_labels[local], &report.labels);
             let before = Vec::from_iter(ranks.iter().map(|&rank| sums[rank as usize]));
             for (&rank, &weight) in ranks.iter().zip(&report.weights) {
                 sums[rank as usize] = sums[rank as usize].saturating_add(weight);
             }
-            let write =
-                |frame: Frame| frame.value(shard).numbers(ranks.into_iter()).numbers(before.into_iter());
-            loader.shards.send(outbox, report.from, write)?;
+            (report.from, ranks, before)
+        };
+        for (to, ranks, before) in Vec::from_iter(reports[local].iter().map(add)) {
+            let halvings = |&rank: &u32| {
+                if depth == 0 { (sums[rank as usize] / UNTHINNED_WEIGHT).max(1).ilog2() } else { 0 }
+            };
+            let halvings = Vec::from_iter(ranks.iter().map(halvings));
+            loader.shards.send(outbox, to, |frame: Frame| {
+                frame
+                    .value(shard)
+                    .numbers(ranks.iter().copied())
+                    .numbers(before.iter().copied())
+                    .numbers(halvings.iter().copied())
+            })?;
         }
         *weights[local].lock() = sums;
         Ok(())
     };
-    let blank = |weights: &Vec<u32>| Mutex::new((vec![0; weights.len()], vec![0; weights.len()]));
-    let parents_and_offsets = Vec::from_iter(finer.weights.iter().map(blank));
+    let memberships =
+        Vec::from_iter(finer.weights.iter().map(|weights| Mutex::new(Memberships::new(weights.len()))));
     let take_reply = |_, message: &mut FrameReader| {
         let local = loader.shards.recipient(message)?;
         let shard = loader.shards.read_shard(message)?;
-        let replies = message.numbers()?.into_iter().zip(message.numbers()?);
-        let (parents, offsets) = &mut *parents_and_offsets[local].lock();
-        for (cluster, (rank, mut weight_before)) in clusters(members[local].get(shard)).zip(replies) {
+        let replies = message.numbers()?.into_iter().zip(message.numbers()?).zip(message.numbers()?);
+        let Memberships { parents, offsets, halvings } = &mut *memberships[local].lock();
+        for (cluster, ((rank, mut weight_before), halved)) in clusters(members[local].get(shard)).zip(replies)
+        {
             for member in cluster {
+                halvings[member.rank()] = halved as u8;
                 parents[member.rank()] = space.first(shard) + rank as u32;
                 offsets[member.rank()] = line.length_of(weight_before as u64);
                 weight_before += i64::from(finer.weights[local][member.rank()]);
@@ -115,10 +144,12 @@ pub async fn contract(
     rounds.exchange(loader.local_shards(), (), reply, take_reply).await?;
     drop((reports, coarse_labels, members));
 
-    let (mut parents, offsets): (Vec<_>, _) = parents_and_offsets.into_iter().map(Mutex::into_inner).unzip();
-    let inbox = send_arcs(loader, rounds, finer, &parents, space, depth).await?;
+    let memberships = Vec::from_iter(memberships.into_iter().map(Mutex::into_inner));
+    let arcs = send_arcs(loader, rounds, finer, &memberships, space).await?;
+    let (mut parents, offsets): (Vec<_>, _) =
+        memberships.into_iter().map(|shard| (shard.parents, shard.offsets)).unzip();
     let weights = weights.into_iter().map(Mutex::into_inner).collect();
-    let coarser = Level::build(loader, rounds, space, weights, inbox, Repeats::AddUp, MOST_ARCS).await?;
+    let coarser = Level::build(loader, rounds, weights, arcs, Repeats::AddUp, MOST_ARCS).await?;
     let references = parents.iter_mut().map(|ids| &mut ids[..]).collect();
     let (halo, ()) = Halo::register(loader, rounds, space, references, ()).await?;
     Ok((Contraction { clusters: halo.ghosts, parents, offsets }, coarser))
@@ -126,11 +157,13 @@ pub async fn contract(
 
 /// One shard's vertices by their cluster's shard, and there by label.
 fn by_cluster(loader: &Loader, labels: &[Label]) -> Buckets<Member> {
-    let mut members =
-        Vec::from_iter(labels.iter().zip(0..).map(|(&label, rank)| Member(u64::from(label) << 32 | rank)));
-    members.sort_unstable();
-    let shards = Vec::from_iter(members.iter().map(|member| loader.hash_shard(member.label().into()) as u32));
-    Buckets::new(loader.shards.count(), &shards, members.into_iter())
+    let mut words =
+        Vec::from_iter(labels.iter().zip(0..).map(|(&label, rank)| u64::from(label) << 32 | rank));
+    sort_words(&mut words, &mut Vec::new());
+    let members = words.iter().map(|&word| Member(word));
+    let shards =
+        Vec::from_iter(members.clone().map(|member| loader.hash_shard(member.label().into()) as u32));
+    Buckets::new(loader.shards.count(), &shards, members)
 }
 
 /// Returns what each local shard heard of its clusters, in order of sender.
@@ -179,55 +212,47 @@ fn ranks_among(all: &[Label], some: &[Label]) -> Vec<u32> {
     some.iter().map(find).collect()
 }
 
-/// Sends each arc between two clusters to the shard of its tail's cluster. `parents` are ids in `space`.
-async fn send_arcs(
-    loader: &Loader,
+/// Sends the arcs between clusters to the shards of their tails' clusters, whose ids are in `space`.
+async fn send_arcs<'a>(
+    loader: &'a Loader,
     rounds: &mut Rounds,
     finer: &Level,
-    parents: &[Vec<u32>],
+    memberships: &[Memberships],
     space: IdSpace,
-    depth: usize,
-) -> Result<ArcInbox> {
+) -> Result<Arcs<'a>> {
     let mut fetched = finer.halo.ghosts.blank(loader);
-    finer.halo.ghosts.fetch(loader, rounds, parents, &mut fetched).await?;
-    let send = |local: usize, outbox: &Outbox| {
-        let mut batches = Vec::from_iter((0..loader.shards.count()).map(|_| ArcBatch::default()));
-        let mut leaving = Vec::new();
-        let mut outcome = Ok(());
-        finer.arcs[local].for_each_row(&fetched, |rank, heads, weights| {
-            let parent = parents[local][rank];
-            leaving.clear();
-            leaving.extend(
-                heads.iter().copied().zip(weights.iter().copied()).filter(|&(head, _)| head != parent),
-            );
-            if depth == 0 && leaving.len() > MANY_ARCS {
-                thin_out(&mut leaving, rank);
-            }
-            let (shard, tail) = space.locate(parent);
-            let batch = &mut batches[shard];
-            leaving.iter().for_each(|&(head, weight)| batch.push(tail, head, weight));
-            if batch.is_full() && outcome.is_ok() {
-                outcome = batch.send(loader, outbox, shard);
-            }
-        });
-        outcome?;
-        loader.shards.all_in_turn().try_for_each(|shard| batches[shard].send(loader, outbox, shard))
+    let parents = Vec::from_iter(memberships.iter().map(|shard| &shard.parents));
+    finer.halo.ghosts.fetch(loader, rounds, &parents, &mut fetched).await?;
+    let arcs = Arcs::new(loader, rounds, space, finer.arcs() / 4, ArcWeight::HEAVIEST).await?;
+    let send = |task: usize, outbox: &Outbox| {
+        let run = &finer.runs[task];
+        arcs.send(outbox, &leaving(run, &fetched, &memberships[run.local], space))
     };
-    let inbox = ArcInbox::new(loader);
-    let receive = |_, message: &mut FrameReader| inbox.receive(loader, message);
-    rounds.exchange(loader.local_shards(), (), send, receive).await?;
-    Ok(inbox)
+    rounds.exchange(finer.runs.len(), (), send, |_, message| arcs.receive(message)).await?;
+    arcs.finish(rounds).await?;
+    Ok(arcs)
 }
 
-/// Lets every other arc stand for two.
-#[inline]
-fn thin_out(arcs: &mut Vec<(u32, ArcWeight)>, rank: usize) {
-    let mut is_kept = rank.is_multiple_of(2);
-    arcs.retain_mut(|(_, weight)| {
-        *weight = ArcWeight::nearest(2 * weight.value());
-        is_kept = !is_kept;
-        is_kept
+/// Those of a run's arcs that leave their clusters and are not thinned out. `fetched` has the halo's clusters.
+fn leaving(run: &Run, fetched: &[u32], memberships: &Memberships, space: IdSpace) -> Vec<Arc> {
+    let mut arcs = Vec::new();
+    run.for_each_group(fetched, |group| {
+        for (lane, place) in group.lanes() {
+            let rank = run.ranks().start + place;
+            let parent = memberships.parents[rank];
+            let halvings = memberships.halvings[rank];
+            let first = scramble(rank as u32, parent) as usize % (1 << halvings);
+            for arc in (first..group.values.len()).step_by(1 << halvings) {
+                let head = group.values[arc].as_array()[lane];
+                let weight = group.bytes[arc][lane];
+                if head != parent && weight != ArcWeight::NONE {
+                    let (shard, tail) = space.locate(parent);
+                    arcs.push(Arc { shard: shard as u32, tail, head, weight: weight.doubled(halvings) });
+                }
+            }
+        }
     });
+    arcs
 }
 
 impl Contraction {

@@ -6,10 +6,11 @@
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Frame, FrameReader, Gathered, Outbox, Result};
 
-use super::arcs::{ArcBatch, ArcInbox, Repeats};
+use super::arcs::{Arc, Arcs, Repeats};
 use super::halo::IdSpace;
 use super::level::Level;
 use super::refine::Locality;
+use super::votes::{ArcWeight, LONGEST_ROW};
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
 
@@ -42,33 +43,26 @@ impl Gathering {
             let (shard, rank) = level.space.locate(id);
             self.numbering.location(shard, rank) as u32
         }));
-        let send = |local: usize, outbox: &Outbox| {
-            let first = self.numbering.location(loader.shards.local()[local], 0) as u32;
-            let mut batches = Vec::from_iter((0..SHARDS).map(|_| ArcBatch::default()));
-            level.arcs[local].for_each_row(&heads, |rank, heads, weights| {
+        let arcs = Arcs::new(&self.alone, rounds, self.space, level.arcs(), ArcWeight::HEAVIEST).await?;
+        let send = |task: usize, outbox: &Outbox| {
+            let run = &level.runs[task];
+            let first = self.numbering.location(loader.shards.local()[run.local], 0) as u32;
+            let mut renamed = Vec::new();
+            run.for_each_arc(&heads, |rank, head, weight| {
                 let (shard, tail) = self.space.locate(first + rank as u32);
-                heads
-                    .iter()
-                    .zip(weights)
-                    .for_each(|(&head, &weight)| batches[shard].push(tail, head, weight));
+                renamed.push(Arc { shard: shard as u32, tail, head, weight });
             });
-            batches
-                .iter_mut()
-                .enumerate()
-                .try_for_each(|(shard, batch)| batch.send(&self.alone, outbox, shard))
+            arcs.send(outbox, &renamed)
         };
-        let inbox = ArcInbox::new(loader);
-        let receive = |_, message: &mut FrameReader| inbox.receive(&self.alone, message);
-        rounds.exchange(loader.local_shards(), (), send, receive).await?;
+        rounds.exchange(level.runs.len(), (), send, |_, message| arcs.receive(message)).await?;
+        arcs.finish(rounds).await?;
         if loader.rank != 0 {
             return Ok(None);
         }
         drop((level, heads));
 
         rounds.set_alone(true);
-        let whole =
-            Level::build(&self.alone, rounds, self.space, weights, inbox, Repeats::CountOnce, usize::MAX)
-                .await;
+        let whole = Level::build(&self.alone, rounds, weights, arcs, Repeats::CountOnce, LONGEST_ROW).await;
         rounds.set_alone(false);
         whole.map(Some)
     }

@@ -2,11 +2,10 @@
 
 use phantom_bsp::{Result, Sums};
 
-use super::arcs::{Adjacency, ArcInbox, Repeats};
+use super::arcs::{Arcs, Repeats};
 use super::halo::{Halo, IdSpace};
+use super::runs::Run;
 use crate::loader::{Loader, Rounds};
-
-pub const VERTICES_A_TASK: usize = 1 << 14;
 
 /// Its lists are by local shard and rank.
 pub struct Level {
@@ -14,7 +13,8 @@ pub struct Level {
     /// How many vertices it has on all nodes.
     pub vertices: u64,
     pub weights: Vec<Vec<u32>>,
-    pub arcs: Vec<Adjacency>,
+    /// In order of local shard and rank.
+    pub runs: Vec<Run>,
     /// The heads of this node's arcs. Clustering uses up its ids.
     pub halo: Halo,
 }
@@ -24,21 +24,23 @@ impl Level {
     pub async fn build(
         loader: &Loader,
         rounds: &mut Rounds,
-        space: IdSpace,
         weights: Vec<Vec<u32>>,
-        inbox: ArcInbox,
+        arcs: Arcs<'_>,
         repeats: Repeats,
         most_arcs: usize,
     ) -> Result<Self> {
-        let arcs =
-            loader.map_local(|local| Ok(inbox.take(local, weights[local].len())?.prune(repeats, most_arcs)));
-        let mut arcs: Vec<Adjacency> = arcs.into_iter().collect::<Result<_>>()?;
-        drop(inbox);
+        let space = arcs.space;
+        let mut runs = arcs.into_runs(&Vec::from_iter(weights.iter().map(Vec::len)), repeats, most_arcs)?;
         loader.workers.release_memory_if_much();
-        let heads = arcs.iter_mut().map(|adjacency| &mut adjacency.heads[..]).collect();
+        let heads = runs.iter_mut().map(Run::heads_mut).collect();
         let vertices = Sums(vec![weights.iter().map(|shard| shard.len() as u64).sum()]);
         let (halo, Sums(vertices)) = Halo::register(loader, rounds, space, heads, vertices).await?;
-        Ok(Self { space, vertices: vertices.iter().sum(), weights, arcs, halo })
+        Ok(Self { space, vertices: vertices.iter().sum(), weights, runs, halo })
+    }
+
+    /// About how many arcs it has on this node.
+    pub fn arcs(&self) -> u64 {
+        self.runs.iter().map(|run| run.arcs() as u64).sum()
     }
 
     /// The id of the first vertex of a local shard.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use phantom_bsp::{Result, Sums};
+use wide::u32x8;
 
 use crate::loader::Rounds;
 
@@ -71,6 +72,11 @@ impl Line {
     #[inline]
     pub fn part_of(&self, place: u32) -> u32 {
         place >> self.cell_bits
+    }
+
+    #[inline]
+    pub fn parts_of(&self, places: u32x8) -> u32x8 {
+        places >> self.cell_bits
     }
 
     #[inline]

@@ -6,7 +6,7 @@
 //! (Sanders and Seemaier, 2023):
 //!
 //! 1. `probe` tests, for a small part of the cost of going on, whether the graph has any locality.
-//! 2. `sample` keeps a few edges of each vertex, as the `arcs` of the finest `level`.
+//! 2. `sample` keeps a few edges of each vertex, as the `arcs` of the finest `level`, which holds them in `runs`.
 //! 3. `cluster` and `contract` make ever coarser levels, until one is small. `gather` hands the last few to one node.
 //! 4. `coarsest` puts that level in order, by recursive `bisection`.
 //! 5. Going back down, each vertex takes its place within its cluster, and `refine` moves it towards its neighbours.
@@ -28,6 +28,7 @@ mod level;
 mod line;
 mod probe;
 mod refine;
+mod runs;
 mod sample;
 mod votes;
 

@@ -3,14 +3,15 @@
 //! All vertices decide at once. A part admits as large a share of those who ask as keeps it near its even weight,
 //! counting on those who are about to leave it.
 
-use std::ops::Range;
-
+use bytemuck::cast;
 use phantom_bsp::{Error, Reduce, Result, Sums};
 use serde::{Deserialize, Serialize};
+use wide::{f32x8, u32x8};
 
-use super::level::{Level, VERTICES_A_TASK};
+use super::level::Level;
 use super::line::Line;
-use super::votes::{ArcWeight, Draw, Tally, ballots, chance};
+use super::runs::Run;
+use super::votes::{Draw, LONGEST_ROW, Tally, chance, if_same, sum};
 use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
 
@@ -129,14 +130,10 @@ impl Round<'_> {
 
     /// Returns the moves by local shard, and sums that cover all arcs between them.
     fn request_all(&self, fetched: &[u32]) -> (Vec<Vec<Move>>, Vec<ArcSums>) {
-        let runs = self.places.iter().enumerate().flat_map(|(local, places)| {
-            let run = move |first: usize| (local, first..places.len().min(first + VERTICES_A_TASK));
-            (0..places.len()).step_by(VERTICES_A_TASK).map(run)
-        });
         let mut moves: Vec<Vec<Move>> = self.loader.for_each_local();
         let mut sums = Vec::new();
         for (local, of_run) in
-            self.loader.workers.map(runs, |(local, ranks)| (local, self.request(local, ranks, fetched)))
+            self.loader.workers.map(&self.level.runs, |run| (run.local, self.request(run, fetched)))
         {
             moves[local].extend(of_run.0);
             sums.push(of_run.1);
@@ -144,47 +141,51 @@ impl Round<'_> {
         (moves, sums)
     }
 
-    fn request(&self, local: usize, ranks: Range<usize>, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
-        let first = self.level.first_id(self.loader, local);
-        let part_of = |place| self.line.part_of(place);
+    fn request(&self, run: &Run, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
+        let first = self.level.first_id(self.loader, run.local);
+        let own_places = &self.places[run.local][run.ranks()];
         let mut moves = Vec::new();
         let mut sums = ArcSums::default();
-        let mut tally = Tally::new();
-        self.level.arcs[local].for_rows(ranks, fetched, |rank, places: &[u32], weights: &[ArcWeight]| {
-            let own = self.places[local][rank];
-            let mut all = 0;
-            let mut in_part = 0;
-            let mut in_cell = 0;
-            for (place, weight) in ballots(places, weights) {
-                all += weight;
-                in_part += if part_of(place) == part_of(own) { weight } else { 0 };
-                in_cell += if place == own { weight } else { 0 };
+        let mut tally = Tally::default();
+        let mut parts = [u32x8::splat(0); LONGEST_ROW];
+        let mut in_best_part = [f32x8::ZERO; LONGEST_ROW];
+        run.for_each_group(fetched, |group| {
+            let parts = &mut parts[..group.values.len()];
+            let own = group.pick(own_places);
+            let own_part = self.line.parts_of(own);
+            let (all, mean) = group.total_and_mean();
+            let mut in_part = f32x8::ZERO;
+            let mut in_cell = f32x8::ZERO;
+            for ((&place, &weight), part) in group.values.iter().zip(group.weights).zip(&mut *parts) {
+                *part = self.line.parts_of(place);
+                in_part += if_same(*part, own_part, weight);
+                in_cell += if_same(place, own, weight);
             }
-            sums.all += all;
-            sums.within_parts += in_part;
-            sums.within_cells += in_cell;
-            if chance(first + rank as u32, Draw::WaitsToMove.seed(self.depth, self.number)) < WAITING {
-                return;
-            }
+            sums.all += sum(all);
+            sums.within_parts += sum(in_part);
+            sums.within_cells += sum(in_cell);
 
-            let mut part = part_of(own);
-            if 2 * in_part < all {
-                let (votes, best) =
-                    tally.elect(ballots(places, weights).map(|(place, weight)| (part_of(place), weight)));
-                if votes > in_part {
-                    sums.gain += votes - in_part;
-                    part = best;
-                }
-            }
-            let stays_in_part = part == part_of(own);
-            if stays_in_part && (!self.may_move_within_parts() || 2 * in_cell >= all) {
+            let (for_part, best_part) = tally.elect(parts, group.weights);
+            let mut would_move = for_part.simd_gt(in_part);
+            if would_move.none() && !self.may_move_within_parts() {
                 return;
             }
-            let in_that_part = |(place, weight)| (place, if part_of(place) == part { weight } else { 0 });
-            let (votes, place) = tally.elect(ballots(places, weights).map(in_that_part));
-            // One neighbour more is too weak a reason to leave a cell.
-            if part_of(place) == part && (!stays_in_part || votes > in_cell + all / places.len() as u64) {
-                moves.push(Move { rank: rank as u32, place });
+            let best_part = cast::<_, u32x8>(would_move).select(best_part, own_part);
+            for ((&part, &weight), kept) in parts.iter().zip(group.weights).zip(&mut in_best_part) {
+                *kept = if_same(part, best_part, weight);
+            }
+            let (for_cell, best_place) = tally.elect(group.values, &in_best_part);
+            if self.may_move_within_parts() {
+                // One neighbour more is too weak a reason to leave a cell.
+                would_move |= for_cell.simd_gt(in_cell + mean);
+            }
+            let gain = for_part - in_part;
+            for (lane, place) in group.lanes_of(would_move) {
+                let rank = (run.ranks().start + place) as u32;
+                if chance(first + rank, Draw::WaitsToMove.seed(self.depth, self.number)) >= WAITING {
+                    sums.gain += gain.as_array()[lane] as u64;
+                    moves.push(Move { rank, place: best_place.as_array()[lane] });
+                }
             }
         });
         (moves, sums)

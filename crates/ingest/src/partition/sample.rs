@@ -6,12 +6,12 @@
 
 use std::ops::Range;
 
-use phantom_bsp::{FrameReader, Greatest, Outbox, Result};
+use phantom_bsp::{Greatest, Outbox, Result};
 
-use super::arcs::{self, Arc, ArcInbox, Repeats};
+use super::arcs::{Arc, Arcs, Repeats};
 use super::halo::IdSpace;
 use super::level::Level;
-use super::votes::{ArcWeight, scramble};
+use super::votes::{ArcWeight, LONGEST_ROW, scramble};
 use crate::budget::Portion;
 use crate::edges::Ends;
 use crate::ends::{EndValues, SectionValues};
@@ -21,7 +21,7 @@ use crate::placement::HashedGraph;
 const PROGRESS: Range<f64> = 0.45..0.5;
 
 /// About how many arcs a busy vertex keeps, if memory allows, and the fewest that are worth keeping.
-const MOST_ARCS: u64 = 16;
+const MOST_ARCS: u64 = LONGEST_ROW as u64 / 2;
 const FEWEST_ARCS: u64 = 6;
 
 /// Degrees, as multiples of the mean: the greatest at which edges weigh in full, and the greatest that is not a hub's.
@@ -140,15 +140,16 @@ pub async fn finest_level(
     }
 
     let sampler = Sampler::new(survey, arcs_a_vertex);
+    let kept = (arcs_a_vertex as f32 * survey.repeats / survey.mean_degree).min(1.0);
+    let count = (2.0 * kept * graph.edges.rows() as f32) as u64;
+    let arcs = Arcs::new(loader, rounds, survey.space, count, sampler.heaviest).await?;
     let send = |_, mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
         values.look_up(&mut ends);
-        let (shards, arcs) = sampler.sample(&ends);
-        arcs::scatter(loader, outbox, &shards, arcs)
+        arcs.send(outbox, &sampler.sample(&ends))
     };
-    let inbox = ArcInbox::new(loader);
-    let receive = |_, message: &mut FrameReader| inbox.receive(loader, message);
-    ends.exchange(loader, rounds, PROGRESS, send, receive).await?;
+    ends.exchange(loader, rounds, PROGRESS, send, |_, message| arcs.receive(message)).await?;
     drop(ends);
+    arcs.finish(rounds).await?;
 
     let weights = loader.map_local(|local| {
         let linked = graph.vertices.linked[loader.shards.local()[local]];
@@ -156,7 +157,7 @@ pub async fn finest_level(
         degrees.iter().map(|&degree| vertex_weight(survey, degree)).collect()
     });
     let most_arcs = 2 * arcs_a_vertex as usize;
-    Level::build(loader, rounds, survey.space, weights, inbox, Repeats::CountOnce, most_arcs).await
+    Level::build(loader, rounds, weights, arcs, Repeats::CountOnce, most_arcs).await
 }
 
 /// Other nodes do most of a hub's work.
@@ -177,6 +178,8 @@ struct Sampler {
     gain: [u8; DEGREE_BYTES],
     /// The weight of an edge whose busier end has this degree.
     weight: [ArcWeight; DEGREE_BYTES],
+    /// What a busy vertex's arcs weigh with their gain, and a little more for rounding.
+    heaviest: ArcWeight,
 }
 
 impl Sampler {
@@ -189,13 +192,15 @@ impl Sampler {
             greatest_draw: one_in.map(|one_in| (u32::MAX as f32 / one_in) as u32),
             gain: one_in.map(|one_in| times_full(one_in).0 - times_full(1.0).0),
             weight: degrees.map(|degree| times_full((ORDINARY * survey.mean_degree / degree).min(1.0))),
+            heaviest: times_full(
+                1.5 * (ORDINARY * survey.mean_degree / (arcs_a_vertex as f32 * survey.repeats)).max(1.0),
+            ),
         }
     }
 
-    /// The arcs that the ends of some edges keep, and the shard of each one's tail. The numbers of `ends` are [`End`]s.
+    /// The arcs that the ends of some edges keep. The numbers of `ends` are [`End`]s.
     /// Both ends of an edge make the same draw, and so do its repeats.
-    fn sample(&self, ends: &Ends) -> (Vec<u32>, Vec<Arc>) {
-        let mut shards = vec![0; ends.shards.len()];
+    fn sample(&self, ends: &Ends) -> Vec<Arc> {
         let mut arcs = vec![Arc::default(); ends.shards.len()];
         let mut kept = 0;
         for edge in ends.edges() {
@@ -206,8 +211,8 @@ impl Sampler {
             let weight = self.weight[source.1.degree_byte().max(target.1.degree_byte())];
             for ((shard, tail), head) in [(source, target_id), (target, source_id)] {
                 // Every arc is written, so that the compiler needs no branch, which it could not predict.
-                shards[kept] = shard;
                 arcs[kept] = Arc {
+                    shard,
                     tail: tail.rank(),
                     head,
                     weight: ArcWeight(weight.0 + self.gain[tail.degree_byte()]),
@@ -215,8 +220,7 @@ impl Sampler {
                 kept += usize::from(draw <= self.greatest_draw[tail.degree_byte()]);
             }
         }
-        shards.truncate(kept);
         arcs.truncate(kept);
-        (shards, arcs)
+        arcs
     }
 }

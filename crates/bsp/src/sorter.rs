@@ -1,0 +1,241 @@
+//! A shuffle of words that their shards want in order: a distributed sort.
+//!
+//! Each shard has a few *bins*, which are sorted apart. A node gathers the words for one bin from all of its threads, and
+//! sends thousands at once, in order of their high bits. Those bits then cost two a word (Elias, 1974; Fano, 1971), and the
+//! message falls into *bands*, which are equal ranges of words. The receiver only files each band's bytes. It later sorts a
+//! band at a time, within a core's caches.
+//!
+//! A word should spread over its highest bits. Low bits that are zero in all words cost nothing.
+
+use parking_lot::Mutex;
+
+use crate::buckets::Buckets;
+use crate::error::{Error, Result};
+use crate::frame::{Frame, FrameReader};
+use crate::reduce::{Greatest, Sums};
+use crate::round::{Host, Outbox, Rounds};
+use crate::shuffle::ShardMap;
+use crate::spill::SpillBuffer;
+
+/// How many words a message has, as memory allows. Each doubling saves a bit a word, but more would leave the caches.
+const MOST_GATHERED: usize = 64 << 10;
+const FEWEST_GATHERED: usize = 32;
+
+/// A node sends each bin at least about so many messages, so that its link works while its cores do.
+const MESSAGES_A_BIN: u64 = 4;
+/// That does not matter for fewer words than this.
+const TRIFLE: usize = 1 << 10;
+
+/// About how many words a band should have, and the fewest that it should have in each message.
+const WORDS_A_BAND: u64 = 32 << 10;
+const WORDS_A_FRAME: u64 = 128;
+
+/// One node's side of a distributed sort. Threads [`add`](Self::add) words in any rounds whose messages go to
+/// [`receive`](Self::receive). After [`finish`](Self::finish) they [`take`](Self::take) the bands.
+pub struct Sorter<'a> {
+    shards: &'a ShardMap,
+    bins_a_shard: usize,
+    band_bits: u32,
+    /// How many words make a message.
+    gathered: usize,
+    /// By shard and bin.
+    unsent: Vec<Mutex<Unsent>>,
+    /// By local shard, bin and band.
+    bands: SpillBuffer,
+}
+
+/// What a sorter may use on one node.
+pub struct SorterMemory {
+    /// The bytes of the words that wait to be sent.
+    pub gathering: usize,
+    /// The bytes in which one thread sorts an average band.
+    pub sorting: usize,
+    /// Where the words that have come wait.
+    pub bands: SpillBuffer,
+}
+
+#[repr(align(64))]
+struct Unsent {
+    words: Vec<u64>,
+    /// How many words the next message has. The first ones differ, or all bins would fill at the same moment.
+    wanted: usize,
+}
+
+impl<'a> Sorter<'a> {
+    /// A sort to which this node adds about so many `words`. All nodes must call this.
+    pub async fn new(
+        rounds: &mut Rounds<impl Host>,
+        shards: &'a ShardMap,
+        bins_a_shard: usize,
+        words: u64,
+        SorterMemory { gathering, sorting, bands }: SorterMemory,
+    ) -> Result<Self> {
+        let bins = shards.count() * bins_a_shard;
+        let affordable = (gathering / size_of::<u64>() / bins).clamp(FEWEST_GATHERED, MOST_GATHERED);
+        let gathered = affordable.min(TRIFLE.max((words / MESSAGES_A_BIN) as usize / bins));
+        let limits = (Greatest(gathered as u64), Greatest(!sorting as u64));
+        let (Sums(all), (Greatest(largest), Greatest(lacking))) =
+            rounds.reduce((Sums(vec![words]), limits)).await?;
+        let words_a_bin = all.iter().sum::<u64>() / bins as u64;
+        let fewest_bands =
+            (2 * size_of::<u64>() as u64 * words_a_bin).div_ceil((!lacking).max(1)).next_power_of_two();
+        let band_count = (words_a_bin / WORDS_A_BAND).min(fewest_bands.max(largest / WORDS_A_FRAME));
+
+        let empty = |_| Mutex::new(Unsent { words: Vec::new(), wanted: 0 });
+        let band_bits = band_count.max(1).ilog2();
+        let sorter =
+            Self { shards, bins_a_shard, band_bits, gathered, unsent: (0..bins).map(empty).collect(), bands };
+        for turn in 0..bins {
+            sorter.unsent[sorter.in_turn(turn)].lock().wanted =
+                (gathered * (turn + 1) / bins).max(TRIFLE).min(gathered);
+        }
+        Ok(sorter)
+    }
+
+    /// How many of a word's highest bits are its band. It is the same on all nodes.
+    pub fn band_bits(&self) -> u32 {
+        self.band_bits
+    }
+
+    /// Adds each of `words` to the same element of `bins`, which are numbered shard after shard.
+    pub fn add(&self, outbox: &Outbox, bins: &[u32], words: impl Iterator<Item = u64>) -> Result<()> {
+        let by_bin = Buckets::new(self.unsent.len(), bins, words);
+        // Threads that began at the same bin would queue behind each other.
+        let first = bins.first().map_or(0, |&bin| bin as usize);
+        for bin in (first..self.unsent.len()).chain(0..first) {
+            let mut words = by_bin.get(bin);
+            while !words.is_empty() {
+                let mut unsent = self.unsent[bin].lock();
+                let room = unsent.wanted - unsent.words.len();
+                let (fitting, rest) = words.split_at(room.min(words.len()));
+                unsent.words.reserve_exact(room);
+                unsent.words.extend_from_slice(fitting);
+                words = rest;
+                if fitting.len() == room {
+                    unsent.wanted = self.gathered;
+                    let full = std::mem::take(&mut unsent.words);
+                    drop(unsent);
+                    self.send(outbox, bin, full)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Files a message.
+    pub fn receive(&self, message: &mut FrameReader) -> Result<()> {
+        let local = self.shards.recipient(message)?;
+        let bin = message.value()?;
+        while !message.is_empty() {
+            let band = message.value()?;
+            let frames = message.rest();
+            message.value::<(u32, u32)>()?;
+            message.bytes()?;
+            message.skip_numbers()?;
+            self.bands.put(self.list(local, bin, band), &frames[..frames.len() - message.rest().len()])?;
+        }
+        Ok(())
+    }
+
+    /// Sends what is left, in a round of its own.
+    pub async fn finish(&self, rounds: &mut Rounds<impl Host>) -> Result<()> {
+        let send = |turn: usize, outbox: &Outbox| {
+            let bin = self.in_turn(turn);
+            let words = std::mem::take(&mut self.unsent[bin].lock().words);
+            if words.is_empty() { Ok(()) } else { self.send(outbox, bin, words) }
+        };
+        rounds.exchange(self.unsent.len(), (), send, |_, message| self.receive(message)).await
+    }
+
+    /// Moves the words of one band onto the end of `words`, in no order. It calls `tidy` after every few, which may remove some.
+    pub fn take(
+        &self,
+        local: usize,
+        bin: usize,
+        band: usize,
+        words: &mut Vec<u64>,
+        mut tidy: impl FnMut(&mut Vec<u64>),
+    ) -> Result<()> {
+        let least = (band as u64).unbounded_shl(u64::BITS - self.band_bits);
+        self.bands.take(self.list(local, bin, band), |frame| {
+            read_band(frame, least, words)?;
+            tidy(words);
+            Ok(())
+        })
+    }
+
+    fn send(&self, outbox: &Outbox, bin: usize, words: Vec<u64>) -> Result<()> {
+        let high_bits = words.len().ilog2().max(self.band_bits).max(1);
+        let low_bits = u64::BITS - high_bits;
+        let zeros = words.iter().fold(1 << low_bits, |bits, word| bits | word).trailing_zeros();
+        let highs = Vec::from_iter(words.iter().map(|word| (word >> low_bits) as u32));
+        let by_high = Buckets::new(1 << high_bits, &highs, words.into_iter());
+
+        let shard = bin / self.bins_a_shard;
+        let bytes = highs.len() * (low_bits - zeros + 4) as usize / 8;
+        let mut message = Frame::with_capacity(bytes).value(shard).value(bin % self.bins_a_shard);
+        let start = |band: usize| by_high.start(band << (high_bits - self.band_bits));
+        for band in (0..1 << self.band_bits).filter(|&band| start(band) < start(band + 1)) {
+            let least = (band as u64).unbounded_shl(u64::BITS - self.band_bits);
+            let words = &by_high.all()[start(band)..start(band + 1)];
+            message = write_band(message.value(band), words, least, low_bits, zeros);
+        }
+        outbox.send(self.shards.rank_of(shard), &message)
+    }
+
+    /// The `turn`-th bin to send to, so that all links have work.
+    fn in_turn(&self, turn: usize) -> usize {
+        self.shards.spread_over_nodes(turn / self.bins_a_shard) * self.bins_a_shard + turn % self.bins_a_shard
+    }
+
+    fn list(&self, local: usize, bin: usize, band: usize) -> u64 {
+        ((local * self.bins_a_shard + bin) << self.band_bits | band) as u64
+    }
+}
+
+/// Adds words from `least` up, which ascend but for their `low_bits`, and end in so many `zeros`. A bitmap has a bit for
+/// each, at its high bits plus its place in the list.
+fn write_band(frame: Frame, words: &[u64], least: u64, low_bits: u32, zeros: u32) -> Frame {
+    let bit_of = |place: usize| ((words[place] - least) >> low_bits) as usize + place;
+    let length = bit_of(words.len() - 1) / 8 + 1;
+    let write_bitmap = |bytes: &mut Vec<u8>| {
+        let start = bytes.len();
+        bytes.resize(start + length, 0);
+        let bitmap = &mut bytes[start..];
+        let mut current = 0;
+        let mut byte = 0;
+        for bit in (0..words.len()).map(bit_of) {
+            // Reading the byte back from memory would make each word wait for the last.
+            byte = std::hint::select_unpredictable(bit / 8 == current, byte, 0) | 1 << (bit % 8);
+            current = bit / 8;
+            bitmap[current] = byte;
+        }
+    };
+    let lows = words.iter().map(|word| ((word & ((1 << low_bits) - 1)) >> zeros) as i64);
+    frame.value((low_bits, zeros)).value(length).encoded(write_bitmap).numbers_below(lows, low_bits - zeros)
+}
+
+fn read_band(frame: &mut FrameReader, least: u64, words: &mut Vec<u64>) -> Result<()> {
+    let (low_bits, zeros): (u32, u32) = frame.value()?;
+    let bitmap = frame.bytes()?;
+    if zeros > low_bits || low_bits >= u64::BITS {
+        return Err(Error::malformed());
+    }
+    let lows = frame.packed_numbers()?;
+    let start = words.len();
+    words.resize(start + lows.count, 0);
+    let words = &mut words[start..];
+    lows.unpack(words, |low| least | (low as u64) << zeros);
+
+    let mut place = 0;
+    for (first, bytes) in (0..).step_by(64).zip(bitmap.chunks(8)) {
+        let mut bits = bytes.iter().rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
+        while bits != 0 {
+            let high = first + bits.trailing_zeros() as usize - place;
+            *words.get_mut(place).ok_or_else(Error::malformed)? |= (high as u64) << low_bits;
+            place += 1;
+            bits &= bits - 1;
+        }
+    }
+    if place == words.len() { Ok(()) } else { Err(Error::malformed()) }
+}

@@ -1,0 +1,151 @@
+//! Edges without columns, on their way to their blocks. Each is one word of a distributed sort.
+//!
+//! The word has the other shard and the link's row, above the link's column and direction. A shard's own block has bins of
+//! its own, because it has a third of the edges if vertices were placed.
+
+use std::hint::select_unpredictable;
+
+use phantom_bsp::{Error, Outbox, Result, Sorter, sort_words};
+use phantom_format::graph::{Link, ShardId, Way, holder};
+
+use crate::budget::Portion;
+use crate::edges::Ends;
+use crate::loader::{Loader, Rounds};
+use crate::numbering::Numbering;
+use crate::words::{self, WordFormat, bits_for};
+
+/// How many edges of a band are gathered before their repeats are first merged.
+const FIRST_MERGE: usize = 1 << 19;
+
+pub struct BlockEdges<'a> {
+    loader: &'a Loader,
+    pub(super) sorter: Sorter<'a>,
+    index_bits: u32,
+    /// A shard holds blocks with only one of any two shards `2 * n` and `2 * n + 1`, so `n` names it, in this many bits.
+    pair_bits: u32,
+    /// For a shard's own block, and for its others. Each has as many bins as the second has parts.
+    formats: [WordFormat; 2],
+}
+
+impl<'a> BlockEdges<'a> {
+    /// This node is going to send so many `edges`.
+    pub async fn new(
+        loader: &'a Loader,
+        rounds: &mut Rounds,
+        numbering: &Numbering,
+        edges: u64,
+    ) -> Result<Self> {
+        let shards = loader.shards.count();
+        let index_bits = bits_for((0..shards).map(|shard| numbering.size(shard)).max().unwrap_or(0));
+        let pair_bits = bits_for(shards.div_ceil(2));
+        let formats = [0, pair_bits].map(|bits| WordFormat::new(bits + index_bits, index_bits + 1));
+        let sorter = words::sorter(loader, rounds, 2 * formats[1].parts(), edges, Portion::Edges).await?;
+        Ok(Self { loader, sorter, index_bits, pair_bits, formats })
+    }
+
+    /// Sends edges to their holders. The numbers of `ends` are indices.
+    pub(super) fn send(&self, outbox: &Outbox, ends: &Ends) -> Result<()> {
+        let parts = self.formats[1].parts() as u32;
+        let mut bins = vec![0; ends.edges().len()];
+        let words =
+            Vec::from_iter(ends.edges().zip(&mut bins).map(|([(from, source), (to, target)], bin)| {
+                // A link's row is its end in the lesser shard or, within one shard, its lesser index.
+                let is_own = from == to;
+                let is_out = (from < to) | (is_own & (source < target));
+                let row = select_unpredictable(is_out, source, target);
+                let column = source ^ target ^ row;
+                let holder = holder(ShardId(from), ShardId(to)).0;
+                let pair = select_unpredictable(is_own, 0, (from ^ to ^ holder) / 2);
+                let high = u64::from(pair) << self.index_bits | u64::from(row);
+                let (part, word) =
+                    self.formats[usize::from(!is_own)].pack(high, (2 * column + u32::from(!is_out)).into());
+                *bin = (2 * holder + u32::from(!is_own)) * parts + part;
+                word
+            }));
+        self.sorter.add(outbox, &bins, words.into_iter())
+    }
+
+    /// Into how many groups a shard's blocks fall. The first is its own block.
+    pub(super) fn groups(&self) -> usize {
+        1 + self.bands(1).min(1 << self.pair_bits)
+    }
+
+    /// Removes one group's edges, and calls `finished` with the other shard and the sorted links of each of its blocks.
+    pub(super) fn take(
+        &self,
+        local: usize,
+        group: usize,
+        mut finished: impl FnMut(usize, Vec<Link>) -> Result<()>,
+    ) -> Result<()> {
+        let shard = ShardId(self.loader.shards.local()[local] as u32);
+        let kind = usize::from(group > 0);
+        let each = self.bands(1) / (self.groups() - 1);
+        let bands = if group == 0 { 0..self.bands(0) } else { (group - 1) * each..group * each };
+        let mut finish = |pair: u32, links: &mut Vec<Link>| {
+            if links.is_empty() {
+                return Ok(());
+            }
+            let is_held = |&other: &ShardId| other != shard && holder(shard, other) == shard;
+            let other =
+                if group == 0 { Some(shard) } else { (2 * pair..2 * pair + 2).map(ShardId).find(is_held) };
+            finished(other.ok_or_else(Error::malformed)?.index(), std::mem::take(links))
+        };
+
+        let format = self.formats[kind];
+        let mut words = Vec::new();
+        let mut spare = Vec::new();
+        let mut links = Vec::new();
+        let mut open_pair = 0;
+        for band in bands {
+            let part = band >> self.sorter.band_bits();
+            let bin = kind * self.formats[1].parts() + part;
+            self.take_band(local, bin, band % (1 << self.sorter.band_bits()), &mut words, &mut spare)?;
+            let pair_of = |word: u64| (format.unpack(part, word).0 >> self.index_bits) as u32;
+            let link = |&word: &u64| {
+                let (high, low) = format.unpack(part, word);
+                let way = if low % 2 == 0 { Way::Out } else { Way::In };
+                Link::new(high as u32 & ((1 << self.index_bits) - 1), low as u32 / 2, way)
+            };
+            let mut rest = &words[..];
+            while let Some(&first) = rest.first() {
+                if pair_of(first) != open_pair {
+                    finish(std::mem::replace(&mut open_pair, pair_of(first)), &mut links)?;
+                }
+                let (same, later) = rest.split_at(rest.partition_point(|&word| pair_of(word) == open_pair));
+                links.extend(same.iter().map(link));
+                rest = later;
+            }
+        }
+        drop((words, spare));
+        finish(open_pair, &mut links)
+    }
+
+    /// How many bands there are in all bins of one of the `formats`.
+    fn bands(&self, kind: usize) -> usize {
+        self.formats[kind].parts() << self.sorter.band_bits()
+    }
+
+    /// Puts a band's distinct words in `words`, ascending.
+    fn take_band(
+        &self,
+        local: usize,
+        bin: usize,
+        band: usize,
+        words: &mut Vec<u64>,
+        spare: &mut Vec<u64>,
+    ) -> Result<()> {
+        let mut merge_at = FIRST_MERGE;
+        words.clear();
+        // One pair may be most of the input, so memory must follow the distinct edges and not the rows.
+        self.sorter.take(local, bin, band, words, |words| {
+            if words.len() > merge_at {
+                sort_words(words, spare);
+                words.dedup();
+                merge_at = merge_at.max(4 * words.len());
+            }
+        })?;
+        sort_words(words, spare);
+        words.dedup();
+        Ok(())
+    }
+}
