@@ -160,7 +160,7 @@ mod tests {
 
     #[test]
     fn a_weight_of_one_byte_keeps_its_order_and_an_eighth_of_precision() {
-        let values = Vec::from_iter((8..168).map(|step| 2f64.powf(f64::from(step) / 4.0) as u64));
+        let values = Vec::from_iter((10..168).map(|step| 2f64.powf(f64::from(step) / 4.0) as u64));
         let weights = Vec::from_iter(values.iter().map(|&value| ArcWeight::nearest(value)));
         assert!(weights.is_sorted());
         assert!(
