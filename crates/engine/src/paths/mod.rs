@@ -7,7 +7,7 @@
 //!
 //! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
 //!   meanwhile, and `persist` saves that. `narrowing` restores it in fewer lanes. Its threads share a `workspace`.
-//! - `carry` does one level: a `scan` finds its edges, and `sums` adds along them. Its `remote` half sends `letters` down
+//! - `carry` does one level: a `scan` finds its edges with a `sieve`, and `sums` adds along them. Its `remote` half sends `letters` down
 //!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
 //!   those in the forward pass's `record`.
 //! - `settle` applies the equation to a level whose sums are complete.
@@ -29,6 +29,7 @@ mod round;
 mod saved_tails;
 mod scan;
 mod settle;
+mod sieve;
 mod slots;
 mod sums;
 mod tail;

@@ -1,36 +1,26 @@
 //! Reading rows of a list, to find the entries that have a lane in common with their row.
 //!
 //! Rows are short, and which entries match is too random for a branch. So many rows are unpacked into one chunk, and
-//! the chunk is sifted in loops that know nothing of where rows end.
+//! the chunk goes through a [sieve](super::sieve).
 
 use std::convert::identity;
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_format::groups::{self, GROUP, Group};
-use phantom_layout::{Entry, Layout, Lists, Piece, Side, Sweep};
+use phantom_layout::{Entry, Layout, Lists, Piece, Side};
 
 use super::arrays::{Lanes, Link, Masks, Member, keep_busy};
+use super::sieve::{CHUNK, Sieve, Tag};
 use super::slots::Stretch;
-
-const CHUNK: usize = Sweep::CHUNK;
 
 /// Picking a row out of a list costs about as much as sweeping past this many rows or entries.
 const PICKING: usize = 48;
 
-/// A row's position among those of the chunk, above some of its lanes.
-type Tag = u32;
-
 /// What a thread reuses from scan to scan.
 pub(super) struct Chunk {
-    entries: [Entry; CHUNK + GROUP],
-    /// At the first entry of each row, its tag less that of the row before. It is zero at all others.
-    steps: [Tag; CHUNK],
+    sieve: Sieve,
     /// What the links call each row.
     names: [u32; CHUNK],
-    /// The entries that have come through the sieve so far, each with its tag.
-    masters: [u32; CHUNK + GROUP],
-    tags: [Tag; CHUNK + GROUP],
     ends: [(u32, u32); CHUNK + 1],
     chosen: Vec<Member>,
     by_row: Vec<Member>,
@@ -40,11 +30,8 @@ pub(super) struct Chunk {
 impl Default for Chunk {
     fn default() -> Self {
         Self {
-            entries: [Entry::default(); _],
-            steps: [0; _],
+            sieve: Sieve::default(),
             names: [0; _],
-            masters: [0; _],
-            tags: [0; _],
             ends: [(0, 0); _],
             chosen: Vec::new(),
             by_row: Vec::new(),
@@ -103,7 +90,7 @@ impl<'a> Scan<'a> {
         }
         lists.for_rows(members, row, identity, |i, mut entries| {
             while !entries.is_empty() {
-                let len = entries.unpack(&mut self.chunk.entries[self.filled.entries..]);
+                let len = entries.unpack(&mut self.chunk.sieve.entries[self.filled.entries..]);
                 self.end_row(named(i), len);
             }
         });
@@ -153,7 +140,7 @@ impl<'a> Scan<'a> {
     pub fn sweep(&mut self, lists: &Lists, piece: &Piece, member: impl Fn(usize) -> Member) {
         self.sift();
         let mut sweep = lists.sweep(piece);
-        while let Some((_, rows)) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
+        while let Some((_, rows)) = sweep.next_chunk(&mut self.chunk.sieve.entries, &mut self.chunk.ends) {
             let mut filled = Filled::default();
             for position in 0..rows {
                 let (row, end) = self.chunk.ends[position];
@@ -167,7 +154,7 @@ impl<'a> Scan<'a> {
     /// Reads a row that has one entry.
     #[inline]
     pub fn pair(&mut self, row: Member, entry: Entry) {
-        self.chunk.entries[self.filled.entries] = entry;
+        self.chunk.sieve.entries[self.filled.entries] = entry;
         self.end_row(row, 1);
     }
 
@@ -193,13 +180,12 @@ impl<'a> Scan<'a> {
     fn sift(&mut self) {
         let Filled { entries, last_tag, .. } = take(&mut self.filled);
         // What lies beyond the last entry is in no lane.
-        if let Some(step) = self.chunk.steps.get_mut(entries) {
+        if let Some(step) = self.chunk.sieve.steps.get_mut(entries) {
             *step = last_tag.wrapping_neg();
         }
-        let wanted = self.chunk.keep_masters(entries, self.masks.all().len(), self.lanes);
-        let matching = self.chunk.keep_matching(wanted, self.masks);
-        let Chunk { masters, tags, names, links, .. } = &mut *self.chunk;
-        links.extend(masters[..matching].iter().zip(&*tags).map(|(&master, &tag)| Link {
+        let Chunk { sieve, names, links, .. } = &mut *self.chunk;
+        let (masters, tags) = sieve.sift(entries, self.lanes, self.masks);
+        links.extend(masters.iter().zip(tags).map(|(&master, &tag)| Link {
             row: names[(tag >> Lanes::BITS) as usize % CHUNK],
             master,
             lanes: tag as Lanes,
@@ -228,57 +214,8 @@ impl Chunk {
     #[inline(always)]
     fn add_row(&mut self, filled: &mut Filled, row: Member, end: usize) {
         let tag = (filled.rows as Tag) << Lanes::BITS | Tag::from(row.lanes);
-        self.steps[filled.entries % CHUNK] = tag.wrapping_sub(filled.last_tag);
+        self.sieve.steps[filled.entries % CHUNK] = tag.wrapping_sub(filled.last_tag);
         self.names[filled.rows % CHUNK] = row.number;
         *filled = Filled { entries: end, rows: filled.rows + 1, last_tag: tag };
     }
-
-    /// Keeps those of the first entries that are no mirrors, and whose row has any of some lanes. Says how many.
-    #[inline(always)]
-    fn keep_masters(&mut self, entries: usize, masters: usize, lanes: Lanes) -> usize {
-        let mut tags = Group::default();
-        let mut len = 0;
-        let steps = self.steps.as_chunks_mut().0.iter_mut().take(entries / GROUP + 1);
-        for (steps, entries) in steps.zip(self.entries.as_chunks::<GROUP>().0) {
-            tags = groups::running_sums(take(steps), 0, tags);
-            let numbers = entries.map(|entry| entry.number() as u32);
-            let beyond = numbers.map(|number| (number + 1).saturating_sub(masters as u32));
-            let tags = tags.map(|tag| tag & !Tag::from(!lanes));
-            len = keep(&mut self.masters, &mut self.tags, len, numbers, tags, !groups::nonzero(beyond));
-        }
-        len
-    }
-
-    /// Of so many masters, keeps those whose mask has any lane of their tag, with just those lanes. Says how many.
-    #[inline(always)]
-    fn keep_matching(&mut self, wanted: usize, masks: &Masks) -> usize {
-        let Self { masters, tags, .. } = self;
-        tags[wanted..wanted + GROUP].fill(0);
-        masters[wanted..wanted + GROUP].fill(0);
-        let mut len = 0;
-        for group in 0..wanted.div_ceil(GROUP) {
-            let numbers = masters.as_chunks().0[group];
-            let its_tags: Group = tags.as_chunks().0[group];
-            let found = masks.of_group(numbers);
-            let common = std::array::from_fn(|i| its_tags[i] & (found[i] | !Tag::from(Lanes::MAX)));
-            len = keep(masters, tags, len, numbers, common, u8::MAX);
-        }
-        len
-    }
-}
-
-/// Adds those of a group that are `allowed` and have a lane to two lists of length `len`, and gives their new length.
-#[inline(always)]
-fn keep(
-    masters: &mut [u32],
-    tags: &mut [Tag],
-    len: usize,
-    group: Group,
-    its_tags: Group,
-    allowed: u8,
-) -> usize {
-    let kept = allowed & groups::nonzero(its_tags.map(|tag| tag << Lanes::BITS));
-    masters[len..len + GROUP].copy_from_slice(&groups::keep(group, kept));
-    tags[len..len + GROUP].copy_from_slice(&groups::keep(its_tags, kept));
-    len + kept.count_ones() as usize
 }
