@@ -123,6 +123,7 @@ pub async fn start(
             () = work => {}
             () = upkeep::run(&node.store) => {}
             () = upkeep::measure_free_space(&node) => {}
+            () = memory::release_unwanted_pages(&node) => {}
             () = watchdog::run(&node) => {}
         }
     };

@@ -1,7 +1,7 @@
 //! Keeps a node's runs within its memory limit.
 //!
 //! The coordinator plans so that all runs fit, by their estimates. Two things make that plan hold. A run starts only
-//! once the memory of earlier runs is back with the operating system, but for a few MiB, and one that takes more than was planned is
+//! once the memory of earlier runs is free for it to use, but for a few MiB, and one that takes more than was planned is
 //! stopped at the limit by [`phantom_runtime::memory`], after the caches have been emptied.
 
 use std::sync::Arc;
@@ -16,6 +16,9 @@ use tokio::time::sleep;
 use crate::context::Context;
 
 const ROOM_POLL: Duration = Duration::from_millis(20);
+/// How long the pages of a freed array are held for the next one.
+const HELD_WHILE_IDLE: Duration = Duration::from_secs(1);
+const HELD_WHILE_COMPUTING: Duration = Duration::from_secs(120);
 
 /// Has the node's caches emptied before any work is stopped for lack of memory.
 pub fn shed_caches_under_pressure(node: &Arc<Context>) {
@@ -27,6 +30,15 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
             node.open_loads.shed();
         }
     });
+}
+
+/// Gives the pages of freed arrays back to the operating system once no work is likely to want them.
+pub async fn release_unwanted_pages(node: &Context) {
+    loop {
+        sleep(HELD_WHILE_IDLE).await;
+        let age = if node.computing_runs.any() { HELD_WHILE_COMPUTING } else { HELD_WHILE_IDLE };
+        node.workers.release_freed(age).await;
+    }
 }
 
 /// As many of the node's compute threads as its memory has buffers for.

@@ -275,6 +275,13 @@ impl Workers {
         }
     }
 
+    /// Gives back the pages of the large arrays that were freed at least so long ago, and that no new array has wanted.
+    pub async fn release_freed(&self, age: std::time::Duration) {
+        if !self.is_simulated() && memory::freed::bytes() > 0 {
+            self.blocking(move || memory::freed::release_older(age)).await;
+        }
+    }
+
     /// Runs a call that blocks on a disk.
     pub async fn blocking<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
         if self.is_simulated() {

@@ -26,7 +26,7 @@ pub(super) struct Levels {
 impl Levels {
     pub fn new(masters: usize, width: usize) -> Self {
         let members =
-            Pages::zeroed(masters * width + (masters * size_of::<Aside>()).div_ceil(size_of::<Member>()));
+            Pages::unreached(masters * width + (masters * size_of::<Aside>()).div_ceil(size_of::<Member>()));
         Self { members, bounds: vec![0], waiting: Vec::new(), top_lanes: 0, waiting_lanes: 0 }
     }
 

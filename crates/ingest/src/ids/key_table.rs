@@ -65,7 +65,7 @@ impl KeyTable {
     /// So many tables, each of which need not grow until it has so many keys.
     pub fn several(tables: usize, keys: usize, workers: &Workers) -> Vec<Self> {
         let cells = (keys * 4).div_ceil(3).max(FEWEST_CELLS);
-        let tables = Vec::from_iter((0..tables).map(|_| Self { cells: Pages::zeroed(cells), len: 0 }));
+        let tables = Vec::from_iter((0..tables).map(|_| Self { cells: Pages::unreached(cells), len: 0 }));
         workers.map(&tables, |table| table.cells.make_resident(cells, &Workers::inline()));
         tables
     }

@@ -199,7 +199,7 @@ fn write_in_steps(
         Write(Writing<'a>),
     }
     let size = sizes.iter().sum::<usize>();
-    let mut bytes = Pages::zeroed(size + WINDOW);
+    let mut bytes = Pages::unreached(size + WINDOW);
     let shares_a_step = shares.len().div_ceil((size / LEAST_STEP).clamp(1, STEPS)).max(1);
     let mut headers = divide(headers, shares.iter().map(Share::frames));
     let mut start = 0;

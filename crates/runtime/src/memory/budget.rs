@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{code, count, heap};
+use super::{code, count, freed, heap};
 
 const MIB: u64 = 1 << 20;
 /// The least growth after which the kernel is asked again.
@@ -37,6 +37,8 @@ const CODE_GUARD_INTERVAL: Duration = Duration::from_millis(50);
 /// So much may be left free on the heap for the next piece of work, or one part in so many of what is allocated.
 const WORTH_TRIMMING: i64 = 4 << 20;
 const WORTH_TRIMMING_ONE_IN: i64 = 16;
+/// Nothing is held merely to save time within this distance of the limit, and a sixteenth of that.
+const LEAST_HEADROOM: u64 = 128 * MIB;
 /// Two absurd sizes must not add up to a small one.
 const LARGEST_RESERVATION: u64 = 1 << 52;
 
@@ -127,6 +129,9 @@ pub fn set_limit(limit: u64) {
         code_shed_at: Mutex::new(Instant::now()),
         shedders: Mutex::default(),
     };
+    if budget.roomy() > 0 {
+        freed::begin();
+    }
     assert!(BUDGET.set(budget).is_ok(), "a process has one memory limit");
     // Starting runs much code once, and passes no safe point.
     code::shed();
@@ -172,7 +177,7 @@ pub(crate) fn trim_if_worthwhile() {
     static AFTER_LAST_TRIM: AtomicI64 = AtomicI64::new(0);
     let uncounted = || {
         let resident = Resident::read(BUDGET.get()?.statm.as_ref()?)?;
-        Some((resident.total - resident.files) as i64 - count::allocated() as i64)
+        Some((resident.total - resident.files) as i64 - (count::allocated() + freed::bytes()) as i64)
     };
     let much = WORTH_TRIMMING.max(count::allocated() as i64 / WORTH_TRIMMING_ONE_IN);
     if uncounted().is_none_or(|bytes| (bytes - AFTER_LAST_TRIM.load(Relaxed)).abs() >= much) {
@@ -181,11 +186,23 @@ pub(crate) fn trim_if_worthwhile() {
     }
 }
 
+/// Frees a large array, whose pages are [held](freed) if the process is far enough from its limit.
+pub(super) fn retire(memory: freed::Memory) {
+    if BUDGET.get().is_some_and(|budget| budget.roomy() > 0 && budget.needed() <= budget.roomy()) {
+        freed::hold(memory);
+    }
+}
+
+/// Whether the process would be far from its limit even if it touched all that it has allocated.
+pub(super) fn is_roomy() -> bool {
+    BUDGET.get().is_some_and(|budget| count::allocated() + budget.overhead <= budget.roomy())
+}
+
 /// Makes what room it can for an allocation that cannot be refused. The allocator calls it with any lock held, so it
-/// takes none, and leaves the registered caches to the next safe point.
+/// leaves the registered caches to the next safe point.
 pub(super) fn relieve(bytes: usize) {
     let Some(budget) = BUDGET.get() else { return };
-    if budget.is_time_to_look(bytes as u64) && budget.needed() + bytes as u64 > budget.ceiling() {
+    if budget.is_time_to_look(bytes as u64) && budget.needed_beside(bytes as u64) > budget.ceiling() {
         heap::trim();
         budget.shed_code_if_much();
         budget.next_look.store(0, Relaxed);
@@ -257,13 +274,14 @@ impl Budget {
         let looked_at = self.now();
         let growth = count::growth();
         let ceiling = self.ceiling();
-        let mut needed = self.needed();
+        let mut needed = self.needed_beside(0);
         if needed > ceiling {
             heap::trim();
             needed = self.needed();
         }
         if needed > ceiling {
             self.shedders.lock().iter().for_each(|shed| shed());
+            freed::release(usize::MAX);
             heap::trim();
             self.shed_code_if_much();
             needed = self.needed();
@@ -275,7 +293,7 @@ impl Budget {
         if needed + CODE_GUARD > ceiling {
             self.shed_code_if_due();
         }
-        let if_all_touched = needed.max(count::allocated() + self.overhead);
+        let if_all_touched = needed.max(count::allocated() + freed::bytes() + self.overhead);
         let room = ceiling.saturating_sub(if_all_touched);
         let watch_interval =
             ((ceiling - needed) / FASTEST_TOUCHING).min(LONGEST_WATCH_INTERVAL.as_nanos() as u64);
@@ -314,6 +332,21 @@ impl Budget {
 
     fn ceiling(&self) -> u64 {
         self.limit.saturating_sub(margin(self.limit))
+    }
+
+    /// Up to here, memory may be resident merely to save time.
+    fn roomy(&self) -> u64 {
+        self.limit.saturating_sub(LEAST_HEADROOM + self.limit / 16)
+    }
+
+    /// What is needed with so many bytes more, once freed arrays have made way for them.
+    fn needed_beside(&self, bytes: u64) -> u64 {
+        let needed = self.needed() + bytes;
+        if needed <= self.roomy() || freed::bytes() == 0 {
+            return needed;
+        }
+        freed::release((needed - self.roomy()) as usize);
+        self.needed() + bytes
     }
 
     fn needed(&self) -> u64 {

@@ -26,6 +26,21 @@ pub fn tune_heap(threads: usize, limit: u64) {
     }
 }
 
+/// Lets a large allocation have huge pages, which are many times quicker to fault in and to give back.
+pub(super) fn ask_for_huge_pages(pointer: *mut u8) {
+    // The advice covers all of its mapping, which could not be resized if it were split.
+    let header = pointer as usize % super::code::page_size();
+    #[cfg(target_os = "linux")]
+    // SAFETY: the allocator passes what the C library has just given it, and the advice leaves the contents of the pages alone.
+    unsafe {
+        libc::madvise(
+            pointer.wrapping_sub(header).cast(),
+            header + libc::malloc_usable_size(pointer.cast()),
+            libc::MADV_HUGEPAGE,
+        );
+    }
+}
+
 pub(crate) fn trim() {
     #[cfg(target_env = "gnu")]
     // SAFETY: the call takes no pointer, locks each arena, and touches only memory that is free.

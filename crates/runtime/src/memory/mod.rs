@@ -7,6 +7,7 @@
 //! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
 //!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
 //! - `spare` lists the work that was promised no memory, which is stopped before any that was.
+//! - `freed` holds the pages of large arrays until new ones want them, while there is room to spare.
 //! - `heap` keeps the C library from holding on to freed memory, and `code` lets go of unused pages of the program.
 //!
 //! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
@@ -16,6 +17,7 @@ mod allocator;
 mod budget;
 mod code;
 mod count;
+pub(crate) mod freed;
 mod heap;
 mod pages;
 pub(crate) mod spare;

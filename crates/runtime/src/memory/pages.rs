@@ -1,15 +1,15 @@
 //! Large arrays, taken straight from the operating system and counted against the budget.
 
 use std::marker::PhantomData;
+use std::mem::ManuallyDrop;
 use std::ops::{Deref, DerefMut};
 
 use bytemuck::Pod;
 use memmap2::MmapMut;
 
-use super::{count, stop};
+use super::freed::{self, HUGE_PAGE, Memory};
+use super::{budget, count, stop};
 use crate::Workers;
-
-const HUGE_PAGE: usize = 2 << 20;
 
 /// Miri has no `madvise`.
 const TAKES_ADVICE: bool = !cfg!(miri);
@@ -17,12 +17,12 @@ const TAKES_ADVICE: bool = !cfg!(miri);
 /// The bytes of small pages that one thread makes resident at a time.
 const SMALL_PAGES_TOGETHER: usize = 256 << 10;
 
-/// A zeroed array that costs memory only where it is touched, and gives all of it back when dropped.
+/// A zeroed array that costs memory only where it is touched. Once it is dropped, any new array can have its pages.
 ///
 /// Graph work reads at random, so it asks for huge pages: with small ones most reads also miss the TLB.
 /// Making one is a safe point, at which work that has reached the memory limit is stopped.
 pub struct Pages<T> {
-    map: MmapMut,
+    map: ManuallyDrop<MmapMut>,
     len: usize,
     /// The bytes that [`reach`](Self::reach) has made resident.
     reached: usize,
@@ -35,6 +35,13 @@ impl<T: Pod> Pages<T> {
     /// # Panics
     /// If its size does not fit in the address space.
     pub fn zeroed(len: usize) -> Self {
+        let pages = Self::mapped(len, true);
+        pages.make_way_for(size_of_val(&*pages));
+        pages
+    }
+
+    /// As [`zeroed`](Self::zeroed), for an array that is touched only as far as it has been made [resident](Self::reach).
+    pub fn unreached(len: usize) -> Self {
         Self::mapped(len, true)
     }
 
@@ -62,7 +69,7 @@ impl<T: Pod> Pages<T> {
             let _ = map.advise_range(advice, 0, whole);
         }
         count::add(bytes as i64);
-        let pages = Self { map, len, reached: 0, item: PhantomData };
+        let pages = Self { map: ManuallyDrop::new(map), len, reached: 0, item: PhantomData };
         stop::safe_point();
         pages
     }
@@ -72,7 +79,7 @@ impl<T: Pod> Pages<T> {
     /// Leaving that to the threads that use them costs far more. Threads that first touch one huge page together
     /// each clear a page of their own, and writing to a page that was first read interrupts every other thread.
     pub fn resident(len: usize, used: usize, workers: &Workers) -> Self {
-        let pages = Self::zeroed(len);
+        let pages = Self::unreached(len);
         pages.make_resident(used, workers);
         pages
     }
@@ -99,8 +106,16 @@ impl<T: Pod> Pages<T> {
         self.reached
     }
 
+    /// Gives the kernel the pages that so many of its bytes are about to take.
+    fn make_way_for(&self, bytes: usize) {
+        if self.map.len() >= HUGE_PAGE {
+            freed::release(bytes);
+        }
+    }
+
     /// Makes the bytes from `first`, at which a huge page starts, to `bytes` resident.
     fn populate(&self, first: usize, bytes: usize, workers: &Workers) {
+        self.make_way_for(bytes - first);
         // An array that cannot fit is refused before any of it is touched.
         stop::reserve(bytes - first);
         #[cfg(target_os = "linux")]
@@ -127,6 +142,11 @@ impl<T: Pod> Pages<T> {
 impl<T> Drop for Pages<T> {
     fn drop(&mut self) {
         count::add(-((self.len * size_of::<T>()) as i64));
+        // SAFETY: the field is not used again.
+        let map = unsafe { ManuallyDrop::take(&mut self.map) };
+        if map.len() >= HUGE_PAGE {
+            budget::retire(Memory::Mapped(map));
+        }
     }
 }
 
