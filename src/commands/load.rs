@@ -61,8 +61,12 @@ pub fn describe(graph: &Graph) -> String {
         [] => format!("Collapsed {} repeated edges", count(graph.repeated_edges)),
         columns => format!("Kept {} rows with {},", count(graph.rows), list_columns(columns)),
     };
+    let skipped = match graph.reused.input_bytes {
+        0 => String::new(),
+        unread => format!(" Did not read {} of unchanged files again.", size(unread)),
+    };
     format!(
-        "Loaded {} in {}: {} vertices and {} edges. {rows} and dropped {} self-loops.{}",
+        "Loaded {} in {}: {} vertices and {} edges. {rows} and dropped {} self-loops.{}{skipped}",
         graph.name,
         time(graph.load_seconds),
         count(graph.vertices),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, READERS_VERSION, TextOptions};
+use phantom_tables::{Input, Origin, READERS_VERSION, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
@@ -39,6 +39,7 @@ pub struct Planned {
     pub asked: Asked,
     /// By split of the vertex table.
     pub identities: Arc<[Option<Identity>]>,
+    pub origins: Arc<[Origin]>,
 }
 
 impl Planned {
@@ -57,7 +58,8 @@ impl Planned {
             other => (Fingerprint::of(other), Fingerprint::of(other)),
         };
         let identities = source.vertex_identities().into();
-        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities }
+        let origins = source.origins().into();
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities, origins }
     }
 }
 

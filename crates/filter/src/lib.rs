@@ -36,6 +36,7 @@ mod operand;
 mod outcomes;
 mod parse;
 mod quantity;
+mod residual;
 mod scalar;
 mod text_dates;
 mod tokens;

@@ -54,7 +54,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             may_read: true,
             address: format!("node{}:1", exchange.rank()).into(),
             backups: vec![Some((exchange.rank() + 1) % nodes); shards.div_ceil(nodes)],
-            earlier: None,
+            earlier: None, origins: Default::default(),
             saved: Saved::default(),
             exchange: exchange.clone(),
             workers,

@@ -23,22 +23,26 @@ pub struct EndValues<'a> {
     /// The values of this node's own vertices, by local shard and ordinal.
     own: Vec<Vec<u32>>,
     /// Those of the first sections, which are fetched only once.
-    kept: Vec<SectionValues>,
+    kept: Vec<SectionValues<'a>>,
 }
 
 /// The values of one section's ghosts.
-pub struct SectionValues {
+pub struct SectionValues<'a> {
     /// By hash shard, where its ghosts begin in `values`.
     starts: Vec<u32>,
     values: Pages<u32>,
+    /// Those of carried ends, which a batch does not list.
+    hash_shards: Option<&'a [u32]>,
 }
 
-impl SectionValues {
+impl SectionValues<'_> {
     /// Puts each ghost's value in the place of its number.
     pub fn look_up(&self, Ends { shards, numbers }: &mut Ends) {
         let values = &self.values[..];
-        for (number, &shard) in numbers.iter_mut().zip(&*shards) {
-            *number += self.starts[shard as usize];
+        let ends = numbers.iter_mut().zip(shards);
+        match self.hash_shards {
+            None => ends.for_each(|(number, shard)| *number += self.starts[*shard as usize]),
+            Some(hash_shards) => ends.for_each(|(number, shard)| *shard = hash_shards[*number as usize]),
         }
         for i in 0..numbers.len() {
             prefetch(values, numbers.get(i + LOOKAHEAD).map_or(0, |&place| place as usize));
@@ -83,7 +87,7 @@ impl<'a> EndValues<'a> {
         Ok(())
     }
 
-    async fn fetch(&self, loader: &Loader, rounds: &mut Rounds, section: usize) -> Result<SectionValues> {
+    async fn fetch(&self, loader: &Loader, rounds: &mut Rounds, section: usize) -> Result<SectionValues<'a>> {
         let ghosts = &self.ghosts[section];
         let mut values = ghosts.blank(loader);
         ghosts.fetch(loader, rounds, &self.own, &mut values).await?;
@@ -91,6 +95,12 @@ impl<'a> EndValues<'a> {
             .counts
             .iter()
             .scan(0, |start, &count| Some(std::mem::replace(start, *start + count as u32)));
-        Ok(SectionValues { starts: starts.collect(), values })
+        let starts = Vec::from_iter(starts);
+        let Some(relay) = self.edges.relay(section) else {
+            return Ok(SectionValues { starts, values, hash_shards: None });
+        };
+        let value = |shard: u32, number: u32| values[(starts[shard as usize] + number) as usize];
+        let values = relay.pass_on(loader, rounds, value).await?;
+        Ok(SectionValues { starts, values, hash_shards: Some(&relay.hash_shards) })
     }
 }

@@ -4,7 +4,8 @@
 //! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
 //! 1. The nodes' `copies` of the files are compared.
-//! 2. `edges`: each node reads its edges, and keeps them.
+//! 2. `edges`: each node reads its edges, and keeps them with their `origins`. Those of unchanged files are `carried` over from an
+//!    earlier snapshot instead.
 //! 3. `ghosts`: it tells the hash shards of their distinct ends how many of its edges name them.
 //! 4. `vertex_ids`: the ids of the vertex table go to their hash shards too, which then rank their `vertices`. If there are
 //!    `string_ids`, they are sorted to give each an integer key.
@@ -37,6 +38,7 @@
 
 mod blocks;
 mod budget;
+mod carried;
 mod columns;
 mod copies;
 mod edges;
@@ -46,6 +48,7 @@ mod ids;
 mod load;
 mod loader;
 mod numbering;
+mod origins;
 mod output;
 mod partition;
 mod pipeline;
@@ -59,7 +62,9 @@ mod summary;
 mod vertex_ids;
 mod vertices;
 
+pub use carried::{Carry, EARLIER_IS_UNREADABLE};
 pub use load::Load;
+pub use origins::{OriginRecord, Origins, Tally};
 pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use phantom_tables::Identity;

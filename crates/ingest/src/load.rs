@@ -11,6 +11,7 @@ use phantom_transport::{Address, Exchange};
 
 use crate::budget::{Budget, Portion};
 use crate::loader::Loader;
+use crate::origins::Origins;
 use crate::output::{Output, Sink};
 use crate::placement::kept::Earlier;
 use crate::saved::Saved;
@@ -32,6 +33,8 @@ pub struct Load {
     pub backups: Vec<Option<usize>>,
     /// The snapshot whose placement may be kept. The sink supplies its ids.
     pub earlier: Option<Earlier>,
+    /// Where its edges come from. The sink supplies those that are carried.
+    pub origins: Arc<Origins>,
     /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
     pub saved: Saved,
     /// For the topology.
@@ -71,6 +74,7 @@ impl Loader {
             ranks,
             backups,
             earlier: _,
+            origins,
             saved,
             exchange,
             workers,
@@ -96,6 +100,7 @@ impl Loader {
             may_read,
             address,
             notes: saved.notes,
+            origins,
             workers,
             input: input.clone(),
             rank: exchange.rank(),

@@ -10,6 +10,7 @@ use phantom_tables::Notes;
 use phantom_transport::Address;
 
 use crate::budget::Budget;
+use crate::origins::Origins;
 use crate::output::Output;
 use crate::source::{Source, Table};
 
@@ -23,6 +24,7 @@ pub struct Loader {
     pub may_read: bool,
     pub address: Address,
     pub notes: Notes,
+    pub origins: Arc<Origins>,
     pub workers: Workers,
     pub input: Reader,
     pub rank: usize,
@@ -45,6 +47,7 @@ impl Loader {
             may_read: false,
             address: self.address.clone(),
             notes: self.notes.clone(),
+            origins: Arc::default(),
             workers: self.workers.clone(),
             input: self.input.clone(),
             rank: 0,

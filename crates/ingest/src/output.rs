@@ -60,8 +60,8 @@ pub trait Sink: Send + Sync + 'static {
     /// Is told how many rows of edges this node has read so far, with repeats and self-loops. Calls may overtake each other.
     fn note_edges(&self, _rows: u64) {}
 
-    /// The stored keys of one shard of the [earlier](crate::Load::earlier) snapshot, or its string ids if it has those.
-    fn earlier_ids(&self, _shard: ShardId) -> impl Future<Output = Option<Bytes>> + Send {
+    /// One piece of the earlier snapshot, if it can be read.
+    fn earlier_piece(&self, _shard: ShardId, _piece: Piece) -> impl Future<Output = Option<Bytes>> + Send {
         std::future::ready(None)
     }
 
@@ -79,7 +79,7 @@ trait AnySink: Send + Sync {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
     fn store_split(&self, split: usize, piece: SplitPiece) -> BoxFuture<'_, Result<(), String>>;
     fn has_split(&self, split: usize) -> bool;
-    fn earlier_ids(&self, shard: ShardId) -> BoxFuture<'_, Option<Bytes>>;
+    fn earlier_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>>;
     fn progress(&self, fraction: f64);
     fn note_edges(&self, rows: u64);
     fn has_little_work(&self) -> bool;
@@ -101,8 +101,8 @@ impl<S: Sink> AnySink for S {
         Sink::has_split(self, split)
     }
 
-    fn earlier_ids(&self, shard: ShardId) -> BoxFuture<'_, Option<Bytes>> {
-        Box::pin(Sink::earlier_ids(self, shard))
+    fn earlier_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(Sink::earlier_piece(self, shard, piece))
     }
 
     fn progress(&self, fraction: f64) {
@@ -128,6 +128,9 @@ pub struct Stored {
     /// The edge columns are counted apart from the rest.
     pub row_pieces: u64,
     pub row_bytes: u64,
+    /// And so are the origins.
+    pub origin_pieces: u64,
+    pub origin_bytes: u64,
 }
 
 pub struct Output {
@@ -193,9 +196,9 @@ impl Output {
         self.sink.progress(phase.start + fraction * (phase.end - phase.start));
     }
 
-    /// See [`Sink::earlier_ids`].
-    pub async fn earlier_ids(&self, shard: usize) -> Option<Bytes> {
-        self.sink.earlier_ids(ShardId(shard as u32)).await
+    /// See [`Sink::earlier_piece`].
+    pub async fn earlier_piece(&self, shard: usize, piece: Piece) -> Option<Bytes> {
+        self.sink.earlier_piece(ShardId(shard as u32), piece).await
     }
 
     /// See [`Sink::note_edges`].
@@ -215,6 +218,11 @@ impl Output {
         if let (Series::Rows, _) = piece.place() {
             stored.row_pieces += 1;
             stored.row_bytes += bytes as u64;
+            return;
+        }
+        if let (Series::Origins, _) = piece.place() {
+            stored.origin_pieces += 1;
+            stored.origin_bytes += bytes as u64;
             return;
         }
         stored.pieces += 1;

@@ -9,6 +9,7 @@ use crate::ends::EndValues;
 use crate::load::Load;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::{self, Numbering};
+use crate::origins::{OriginPieces, Tally};
 use crate::output::Sink;
 use crate::partition::{self, End};
 use crate::placement::backup::Backup;
@@ -23,7 +24,7 @@ use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
 use crate::vertex_ids;
 use crate::vertices::VertexTables;
-use crate::{blocks, copies, ghosts};
+use crate::{blocks, carried, copies, ghosts};
 
 /// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the edges
 /// have been shuffled, it gives `numbered` the rest of the load, which may run beside this or after it.
@@ -83,6 +84,10 @@ async fn store_topology(
     debug!("the edges are read");
     // A node that has read none is now sent those of the others.
     loader.input.note_rows();
+    if let Some(carry) = &loader.origins.carry {
+        carried::carry(loader, rounds, carry, edges).await?;
+        debug!("the rows of unchanged files are carried over");
+    }
     let counts = [edges.rows(), edges.self_loops()];
 
     let tables = VertexTables::new(loader);
@@ -162,8 +167,12 @@ async fn store_topology(
     // want them any more, if the load is being stopped.
     let _ = numbered.send(NumberedRows::new(loader, numbering.clone(), rows));
 
-    let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
-    let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;
+    let origins = OriginPieces::new(loader);
+    let packed = blocks::store(loader, rounds, &numbering, block_edges, &origins).await?;
+    origins.finish(&edges.findings).await?;
+    let tallies = edges.findings.add_up(loader, rounds).await?;
+    edges.forget_carried();
+    let summary = summarise(loader, rounds, &numbering, counts, tallies, &packed).await?;
     debug!("the blocks are packed");
     let placement = weights.filter(|_| by_community).map(|weights| match kept_from {
         Some(record) => weights.kept(record),
@@ -230,6 +239,7 @@ async fn summarise(
     rounds: &mut Rounds,
     numbering: &Numbering,
     counts: [u64; 2],
+    tallies: Vec<Tally>,
     packed: &blocks::Packed,
 ) -> Result<Summary> {
     let local_shards = loader.shards.local().iter().zip(&packed.links).map(|(&shard, &links)| {
@@ -245,13 +255,20 @@ async fn summarise(
                 id_bytes: stored.id_bytes,
                 row_pieces: stored.row_pieces,
                 row_bytes: stored.row_bytes,
+                origin_pieces: stored.origin_pieces,
+                origin_bytes: stored.origin_bytes,
             },
         )
     });
     let gathered = Gathered(local_shards.collect());
     let contribution = (gathered, Sums([&counts[..], &[packed.distinct_edges]].concat()));
     let (Gathered(mut shards), Sums(sums)) = rounds.reduce(contribution).await?;
-    let [rows, self_loops, edges] = sums.try_into().map_err(|_| Error::malformed())?;
+    let [mut rows, mut self_loops, edges] = sums.try_into().map_err(|_| Error::malformed())?;
+    // Only the tallies count the repeats and self-loops of files that were not read.
+    if !tallies.is_empty() {
+        rows = tallies.iter().map(|tally| tally.rows).sum();
+        self_loops = tallies.iter().map(|tally| tally.self_loops).sum();
+    }
     shards.sort_unstable_by_key(|&(shard, _)| shard);
     Ok(Summary {
         vertices: numbering.vertices() as u64,
@@ -261,6 +278,7 @@ async fn summarise(
         by_community: false,
         placement: None,
         not_kept: None,
+        tallies,
         shards: shards.into_iter().map(|(_, summary)| summary).collect(),
     })
 }

@@ -47,6 +47,7 @@ impl Saved {
     /// Moves most of it to disk, unless an attempt is using it. It blocks.
     pub fn spill(&self) {
         if let Some(mut work) = self.work.try_lock() {
+            work.iter_mut().for_each(|work| work.edges.forget_carried());
             work.take_if(|work| work.edges.spill().is_err());
         }
     }
@@ -61,6 +62,7 @@ impl Saved {
             placement: Backup::default(),
             split_count,
         });
+        work.edges.forget_carried();
         if !work.edges.has_shards_of(loader) {
             work.placement = Backup::default();
         }

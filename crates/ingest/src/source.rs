@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_tables::{Checks, Chunks, IdKind, Identity, Notes, Original, Plan};
+use phantom_tables::{Checks, Chunks, IdKind, Identity, Notes, Origin, Original, Plan};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -98,6 +98,16 @@ impl Source {
         }
     }
 
+    /// The origins of its edges. Their splits are numbered as here.
+    pub fn origins(&self) -> Vec<Origin> {
+        let Self::Files(plan) = self else { return Vec::new() };
+        let mut origins = plan.origins();
+        for Origin { splits, .. } in &mut origins {
+            *splits = plan.vertices.len() + splits.start..plan.vertices.len() + splits.end;
+        }
+        origins
+    }
+
     /// How many splits both tables have.
     pub fn split_count(&self) -> usize {
         self.splits(Table::Both).len()
@@ -121,11 +131,6 @@ impl Source {
     pub fn bytes(&self) -> u64 {
         let row_bytes = 16 + 8 * self.edge_fields().iter().filter(|field| field.is_visible()).count() as u64;
         with_plan!(self, plan => plan.edge_rows.saturating_mul(row_bytes).saturating_add(plan.property_bytes))
-    }
-
-    /// The size of the files that it reads.
-    pub fn file_bytes(&self) -> u64 {
-        if let Self::Files(plan) = self { plan.file_bytes() } else { 0 }
     }
 
     /// The vertices' properties.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::origins::Tally;
 use crate::placement::kept::NotKept;
 use crate::placement::record::Record;
 
@@ -22,6 +23,8 @@ pub struct Summary {
     pub placement: Option<Record>,
     /// Why that of an earlier snapshot was not kept, if there was one to keep.
     pub not_kept: Option<NotKept>,
+    /// One for each origin.
+    pub tallies: Vec<Tally>,
     /// One for each shard, in order.
     pub shards: Vec<ShardSummary>,
 }
@@ -43,4 +46,8 @@ pub struct ShardSummary {
     pub row_pieces: u64,
     /// The size of those.
     pub row_bytes: u64,
+    /// How many pieces its origins have.
+    pub origin_pieces: u64,
+    /// The size of those.
+    pub origin_bytes: u64,
 }

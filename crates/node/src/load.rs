@@ -147,7 +147,8 @@ impl Attempt<'_> {
             address: run.node.config.address.clone(),
             ranks: peers.ranks.to_vec(),
             backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
-            earlier: order.like.as_ref().map(|like| like.earlier.clone()),
+            earlier: order.like.as_ref().and_then(|like| like.earlier.clone()),
+            origins: order.origins.clone(),
             saved,
             exchange: run.exchange(peers, Channel::Work),
             workers: run.node.workers.clone(),
@@ -355,8 +356,7 @@ struct ShardWriter {
     open: Arc<OpenLoad>,
     has_ample_memory: bool,
     routes: Vec<Route>,
-    /// The earlier snapshot, and the piece that has its ids.
-    like: Option<(Like, Piece)>,
+    like: Option<Like>,
     /// The pieces that a layout is built from, the ids, and the edge columns.
     topology: Upload,
     properties: Upload,
@@ -394,11 +394,7 @@ impl ShardWriter {
             open,
             has_ample_memory: order.has_ample_memory,
             routes: order.routes.clone(),
-            like: order.like.clone().zip(Some(if order.source.has_text_ids() {
-                Piece::IDS
-            } else {
-                Piece::KEYS
-            })),
+            like: order.like.clone(),
             topology: upload(),
             splits: SplitWriter::new(run, order, properties.another()),
             stored_splits: order.stored_splits.clone(),
@@ -427,7 +423,7 @@ impl ShardWriter {
         let route = self.routes.iter().find(|route| route.shard == shard);
         let replicas = &route.expect("a node builds only its own shards").replicas;
         self.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        if piece > Piece::TOPOLOGY {
+        if (Piece::ORDER..Piece::origins(0)).contains(&piece) {
             self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
         }
         self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
@@ -477,15 +473,15 @@ impl Sink for SharedWriter {
         self.0.stored_splits.binary_search(&split).is_ok()
     }
 
-    async fn earlier_ids(&self, ShardId(shard): ShardId) -> Option<Bytes> {
-        let (like, piece) = self.0.like.as_ref()?;
+    async fn earlier_piece(&self, ShardId(shard): ShardId, piece: Piece) -> Option<Bytes> {
+        let like = self.0.like.as_ref()?;
         let route = like.routes.iter().find(|route| route.shard == shard)?;
-        // It may have been removed since, and the load needs nothing of it.
+        // It may have been removed since, which only costs time.
         self.0
             .run
             .node
             .replicas
-            .fetch(Snapshot::blob(like.snapshot, shard, *piece), &route.sources)
+            .fetch(Snapshot::blob(like.snapshot, shard, piece), &route.sources)
             .await
             .ok()
     }

@@ -22,7 +22,7 @@ pub struct Allowance {
     pub bytes: u64,
     /// For the edges that it reads, by the same quota.
     pub edge_bytes: u64,
-    /// For its scratch files, by the same quota.
+    /// For its scratch files and that one copy together, by the same quota.
     pub scratch_bytes: u64,
     /// For its properties, and for the edges that it reads, by the quota `load_bytes`.
     pub load_bytes: u64,
@@ -62,13 +62,14 @@ impl Allowance {
             ("load_bytes", usage.property_bytes.max(edge_bytes), self.load_bytes),
             ("stored_bytes", usage.bytes, self.bytes),
             ("stored_bytes", edge_bytes, self.edge_bytes),
-            ("stored_bytes", usage.scratch_bytes, self.scratch_bytes),
+            ("stored_bytes", usage.bytes + usage.scratch_bytes, self.scratch_bytes),
         ];
         let Some((quota, _, limit)) = limits.into_iter().find(|(_, taken, limit)| taken > limit) else {
             return Ok(());
         };
+        let scratch = if usage.scratch_bytes > 0 { " and with its scratch files" } else { "" };
         Err(Fault::OverQuota(format!(
-            "unpacked, the input takes more than the {limit} bytes that the quota {quota} leaves this load; \
+            "unpacked{scratch}, the input takes more than the {limit} bytes that the quota {quota} leaves this load; \
              load less, or ask the operator to raise the quota"
         )))
     }

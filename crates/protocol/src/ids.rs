@@ -73,6 +73,11 @@ impl RunId {
         self.series(Series::Rows)
     }
 
+    /// The origins of the rows of the snapshot that this run loaded, if that was from files.
+    pub fn origins(self) -> Object {
+        self.series(Series::Origins)
+    }
+
     /// The output of one lane of this pass: one piece for each shard.
     pub fn output(self, lane: usize) -> Object {
         Object { kind: Kind::Output, run: self.0, number: lane as u64 }

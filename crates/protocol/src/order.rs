@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
-use phantom_ingest::{Earlier, Source};
+use phantom_ingest::{Earlier, Origins, Source};
 use phantom_layout::{Census, Mirroring};
 use phantom_storage::{Note, Object, Want};
 use phantom_transport::{Address, Epoch};
@@ -124,7 +124,9 @@ pub struct Load {
     pub memory: Option<u64>,
     /// What its user's quotas leave it, unless it is the operator's.
     pub allowance: Option<Allowance>,
-    /// The snapshot whose placement it may keep.
+    /// Where its edges come from.
+    pub origins: Arc<Origins>,
+    /// The snapshot whose placement it may keep, or whose rows it carries over.
     pub like: Option<Like>,
     /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
     pub stored_splits: Vec<usize>,
@@ -137,9 +139,9 @@ pub struct Load {
 pub struct Like {
     /// The run that loaded it.
     pub snapshot: RunId,
-    /// Its placement.
-    pub earlier: Earlier,
-    /// Where its ids are, for each shard that the node builds.
+    /// Its placement, if that may be kept.
+    pub earlier: Option<Earlier>,
+    /// Where those of its shards are that the node reads.
     pub routes: Vec<Route>,
 }
 

@@ -62,6 +62,8 @@ impl Snapshot {
             Series::Ids => vec![Self::ID_PIECES; self.shards.len()],
             Series::Body => self.shards.iter().map(|ShardSize(_, pieces)| pieces - Self::ID_PIECES).collect(),
             Series::Rows => self.row_pieces.clone(),
+            // Only the leader needs to know of those.
+            Series::Origins => Vec::new(),
         };
         let all = Series::ALL.map(|series| (self.id.series(series), pieces(series)));
         all.into_iter().filter(|(_, pieces)| !pieces.is_empty())

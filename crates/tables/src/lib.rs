@@ -14,6 +14,7 @@
 mod ambiguities;
 mod csv;
 mod edge_columns;
+mod extents;
 mod globs;
 mod identity;
 mod lake;
@@ -21,6 +22,7 @@ mod listing;
 mod memory;
 mod notes;
 mod original;
+mod origins;
 mod packed;
 mod parquet;
 mod partitions;
@@ -38,7 +40,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
 pub use globs::fixed_part;
+pub use extents::Extents;
 pub use identity::Identity;
+pub use origins::{MOST_ORIGINS, Origin};
 pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::{Digest, Error, Original};
+use crate::{Digest, Error, Extents, Original};
 use phantom_store::file::File;
 use phantom_store::stamp::Stamp;
 
@@ -19,6 +19,8 @@ struct Noted {
     stamps: BTreeMap<String, Stamp>,
     /// By path, for the files that have been hashed whole.
     digests: BTreeMap<String, Digest>,
+    /// By path, for the rows that a filter has been given.
+    extents: BTreeMap<String, Extents>,
 }
 
 impl Notes {
@@ -30,6 +32,15 @@ impl Notes {
     /// Keeps the `digest` of all blocks of a `file`. It stays true, since no other version is read with these notes.
     pub fn keep_digest(&self, file: &Original, digest: Digest) {
         self.0.lock().digests.insert(file.to_string(), digest);
+    }
+
+    /// Those of all rows that this process has read of the file at `path`, whether the filter kept them or not.
+    pub fn extents_of(&self, path: &str) -> Extents {
+        self.0.lock().extents.get(path).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn widen_extents(&self, path: &str, extents: Extents) {
+        self.0.lock().extents.entry(path.to_owned()).or_default().widen(extents);
     }
 
     /// `file`, with the stamp that it had when this process first read it. The plan's may be of another machine.

@@ -66,13 +66,14 @@ impl Partitions {
     }
 
     /// Surveys those of the `files` of which `filter` may keep a row, or the first if it can keep none, since the table still
-    /// needs its columns. The folders' columns are added to the surveys. It also says whether any file was ruled out.
+    /// needs its columns. The folders' columns are added to the surveys. It also says whether any file was ruled out, and
+    /// which columns only the folders have.
     pub fn survey(
         &self,
         Listed { files, emptied }: &Listed,
         filter: Option<&Filter>,
         mut survey: impl FnMut(&[File]) -> Result<Vec<Survey>, Error>,
-    ) -> Result<(Vec<Survey>, bool), Error> {
+    ) -> Result<(Vec<Survey>, (bool, BTreeSet<String>)), Error> {
         let mut only_in_folders = self.0.clone();
         let mut kept = candidates(files, filter, &only_in_folders);
         loop {
@@ -81,11 +82,12 @@ impl Partitions {
             only_in_folders.retain(|field| found(&surveys, &field.name).next().is_none());
             let more = candidates(files, filter, &only_in_folders);
             if more.len() <= kept.len() {
+                let names = only_in_folders.iter().map(|field| field.name.clone()).collect();
                 if let Some(first) = surveys.first_mut() {
                     let column = |Field { name, kind, .. }| Found { name, kind: Evidence::Declared(kind) };
                     first.columns.extend(only_in_folders.into_iter().map(column));
                 }
-                return Ok((surveys, kept.len() < files.len()));
+                return Ok((surveys, (kept.len() < files.len(), names)));
             }
             kept = more;
         }
@@ -164,7 +166,7 @@ pub fn text_of<'p>(path: &'p str, key: &str) -> Option<Cow<'p, str>> {
 }
 
 /// That value as a column, if the file has such a folder.
-fn constant(path: &str, field: &Field) -> Result<Option<Column>, Error> {
+pub fn constant(path: &str, field: &Field) -> Result<Option<Column>, Error> {
     let Field { name, kind, .. } = field;
     let Some(text) = text_of(path, name) else { return Ok(None) };
     let value =

@@ -53,23 +53,24 @@ impl Input {
                 |ids| Reading { ids, missing_header, text, marks, has_no_headers, is_undirected: undirected };
             let mut room = MOST_COLUMN_BYTES;
             let is_filtered = |name: &str| filtered.contains(&name);
-            let (edges, is_pruned) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
+            let (edges, of_folders) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
                 room = MOST_COLUMN_BYTES;
                 survey_table(files, &reading(&ends), is_filtered, (&needed, &edge_folders.keys()), &mut room)
             })?;
             let survey = |files: &[File]| {
                 survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room)
             };
-            Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, is_pruned))
+            Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, of_folders))
         };
-        let (mut edges, mut vertices, mut is_pruned) = survey_both(false)?;
+        let (mut edges, mut vertices, mut of_folders) = survey_both(false)?;
         let lacks_header =
             |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
         if self.text.header == Some(false) && !edges.iter().chain(&vertices).any(lacks_header) {
             // The flag is for no other file, so it is for those whose first lines name the ids.
             drop((edges, vertices));
-            (edges, vertices, is_pruned) = survey_both(true)?;
+            (edges, vertices, of_folders) = survey_both(true)?;
         }
+        let (is_pruned, in_folders) = of_folders;
         crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
@@ -131,6 +132,7 @@ impl Input {
                 nulls: self.text.nulls.clone(),
                 doubts_points,
                 partitions: if ids == 1 { vertex_folders.keys() } else { edge_folders.keys() },
+                in_folders: if ids == 1 { BTreeSet::new() } else { in_folders.clone() },
                 edge_rows: EdgeRows::default(),
             }
         };

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::edge_columns::EdgeRows;
 use crate::partitions::Filled;
-use crate::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
+use crate::{Chunk, Chunks, Error, Extents, Ids, Notes, Plan, csv, parquet};
 use phantom_filter::{Filter, Predicate};
 use phantom_store::file::File;
 
@@ -50,6 +50,8 @@ pub(crate) struct Table {
     pub doubts_points: bool,
     /// The columns that a file which lacks them takes from the names of its folders.
     pub partitions: BTreeSet<String>,
+    /// Those of them that no file of the edge table has.
+    pub in_folders: BTreeSet<String>,
 }
 
 /// Rows of one file, as one column for each of a [`Table`]'s fields.
@@ -83,9 +85,17 @@ impl Split {
         };
         let table = self.table.clone();
         let file = self.file.clone();
+        let notes = notes.clone();
+        let filtered = table.filtered_fields();
         let chunks = Box::new(std::iter::from_fn(move || {
             let (batches, filter) = reading.as_mut()?;
-            let keep = |columns| table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why));
+            let keep = |columns: Vec<Column>| {
+                if !filtered.is_empty() && !columns[0].is_empty() {
+                    let named = filtered.iter().map(|&field| (&*table.fields[field].name, &columns[field]));
+                    notes.widen_extents(&file.path, Extents::of(named));
+                }
+                table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why))
+            };
             let chunk = batches.next_batch().transpose()?.and_then(keep);
             if chunk.is_err() {
                 reading = None;
@@ -152,7 +162,15 @@ impl Table {
             doubts_points: *doubts_points,
             edge_rows: self.edge_rows,
             partitions: self.partitions.clone(),
+            in_folders: self.in_folders.clone(),
         }
+    }
+
+    /// The numbers of the fields that the filter names.
+    fn filtered_fields(&self) -> Vec<usize> {
+        let filter = self.filter.as_deref().and_then(|text| Filter::parse(text).ok());
+        let named = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        (0..self.fields.len()).filter(|&field| named.contains(&&*self.fields[field].name)).collect()
     }
 
     /// The advice that ends the error for a row with no id in the column `name`.

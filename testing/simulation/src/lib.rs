@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `racks`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -26,6 +26,7 @@ mod keepers;
 mod links;
 mod loading;
 mod network;
+mod nights;
 mod operator;
 mod oracle;
 mod racks;
@@ -54,6 +55,7 @@ pub use history::{
 pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
+pub use nights::night_storm;
 pub use racks::{rack_lost_for_good, rack_storm};
 pub use resets::{Resets, changes_of_leader};
 pub use scenario::{

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
+    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, night_storm,
     rack_lost_for_good, rack_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
@@ -48,6 +48,9 @@ struct Args {
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
+    /// Loads night after night of a sliding window, each like the last, and removes the last.
+    #[arg(long)]
+    nights: bool,
     /// Gives the machines racks, some of which are away at a time, and adds spot machines.
     #[arg(long)]
     racks: bool,
@@ -70,6 +73,7 @@ fn main() -> ExitCode {
         sick,
         cramped,
         loading,
+        nights,
         racks,
         rack_lost,
     } = Args::parse();
@@ -82,6 +86,7 @@ fn main() -> ExitCode {
         _ if sick => sick_storm,
         _ if racks => rack_storm,
         _ if rack_lost => rack_lost_for_good,
+        _ if nights => night_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

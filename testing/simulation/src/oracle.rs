@@ -33,6 +33,11 @@ impl Oracle {
         Self { graph, usable, results: BTreeMap::new(), blobs: BTreeMap::new() }
     }
 
+    /// The results that are first read from now on are of this graph.
+    pub fn go_on_with(&mut self, graph: Graph) {
+        self.graph = graph;
+    }
+
     pub fn acknowledged(&self) -> Vec<JobId> {
         self.results.keys().copied().collect()
     }

@@ -42,6 +42,8 @@ macro_rules! call {
 pub struct Workload {
     pub client: Client,
     oracle: Oracle,
+    /// The name of the snapshot that batches run on.
+    graph: String,
     /// Until the load has ended, its request and the vertices and edges that it must find.
     loading: Option<(LoadRequest, (u64, u64))>,
     pub loaded_at: Duration,
@@ -69,12 +71,18 @@ impl Workload {
     pub fn new(client: Client, spec: Spec, mirroring: &str, jobs: &[Job]) -> Result<Self> {
         let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(&spec)?)?);
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
-        let size = (graph.ids().len() as u64, graph.edge_count() as u64);
         let mirroring = Some(mirroring.into());
         let request =
             LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, like: None, user: None };
+        Ok(Self::loading(client, request, graph, jobs))
+    }
+
+    /// As [`new`](Self::new), for a load that must find this `graph`.
+    pub fn loading(client: Client, request: LoadRequest, graph: Graph, jobs: &[Job]) -> Self {
+        let size = vertices_and_edges(&graph);
         let oracle = Oracle::new(graph, jobs);
-        Ok(Self {
+        Self {
+            graph: request.name.clone(),
             checkpoints: None,
             client,
             oracle,
@@ -84,7 +92,22 @@ impl Workload {
             jobs: BTreeMap::new(),
             disk_victims: BTreeSet::new(),
             requests: 1,
-        })
+        }
+    }
+
+    /// Goes on to another snapshot, whose load must find this `graph`. The caller removes the last one.
+    pub fn load_next(&mut self, request: LoadRequest, graph: Graph) {
+        self.graph = request.name.clone();
+        self.loading = Some((LoadRequest { key: self.key(), ..request }, vertices_and_edges(&graph)));
+        self.oracle.go_on_with(graph);
+    }
+
+    pub fn remove_graph(&mut self, name: String) -> Result<()> {
+        let remove = |service: Coordinator| {
+            let name = name.clone();
+            async move { service.remove_graph(&name, None).await }
+        };
+        Ok(gone(self.client.call(remove)?)?)
     }
 
     /// Asks for the load, unless it is known to have ended.
@@ -93,6 +116,7 @@ impl Workload {
         match call!(self.load(request; patience)).context("loading")? {
             Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
                 self.client.world.tally.add("graphs placed by community", graph.by_community.into());
+                self.client.world.tally.add("nights that carried rows over", (graph.reused.input_bytes > 0).into());
                 self.loading = None;
                 self.loaded_at = self.client.world.now();
             }
@@ -142,7 +166,7 @@ impl Workload {
         let request = Submission {
             user: None,
             key: self.key(),
-            graph: GRAPH.into(),
+            graph: self.graph.clone(),
             loaded_by: None,
             loaded_within: None,
             jobs: lines,
@@ -355,14 +379,10 @@ impl Workload {
 
     /// Removes all jobs and the snapshot, and waits until no checkpoint or part of a failed attempt is left.
     fn remove_everything(&mut self) -> Result<()> {
-        let gone = |outcome: api::Result<()>| {
-            outcome.or_else(|e| (e.kind == ErrorKind::NotFound).then_some(()).ok_or(e))
-        };
         for id in std::mem::take(&mut self.jobs).into_keys() {
             gone(call!(self.remove_job(id))?)?;
         }
-        let name = GRAPH;
-        gone(call!(self.remove_graph(name; None))?)?;
+        self.remove_graph(self.graph.clone())?;
         loop {
             let world = &mut self.client.world;
             world.hosts().for_each(|host| world.start(host));
@@ -380,4 +400,13 @@ impl Workload {
         self.requests += 1;
         self.requests.to_string()
     }
+}
+
+fn vertices_and_edges(graph: &Graph) -> (u64, u64) {
+    (graph.ids().len() as u64, graph.edge_count() as u64)
+}
+
+/// A removal that is repeated finds nothing to remove.
+fn gone(outcome: api::Result<()>) -> api::Result<()> {
+    outcome.or_else(|e| (e.kind == ErrorKind::NotFound).then_some(()).ok_or(e))
 }

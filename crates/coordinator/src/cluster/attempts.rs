@@ -13,7 +13,7 @@ use crate::effort::Demand;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::like;
 use crate::placement::ByShard;
-use crate::queries::{results, users};
+use crate::queries::users;
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
 use crate::scheduler::{Decision, Grant, NewPass};
 use crate::sizing;
@@ -103,18 +103,12 @@ impl Cluster {
         let group = Arc::new(Group::new(&assignment, &self.members));
         let nodes_by_rank = group.nodes().to_vec();
         let nodes = nodes_by_rank.len();
-        let like = like::earlier(self.view(), &self.loads[&key]).map(|earlier| {
-            let (snapshot, earlier) = earlier?;
-            let routes = results::routes(self.view(), &[snapshot.ids()]);
-            if routes.len() == replicas.len() {
-                Ok((snapshot, earlier, routes))
-            } else {
-                Err("the load began without it")
-            }
-        });
+        let (offer, offered) = like::Offer::new(self.view(), &self.loads[&key], replicas.len());
         let copies = self.inherit_splits(&key, &nodes_by_rank);
+        let room = users::room(self.view());
         let load = self.loads.get_mut(&key);
-        load.why_unlike = like.as_ref().and_then(|like| like.as_ref().err().copied());
+        load.offered = offered;
+        load.room_at_start = load.room_at_start.or(room);
         let splits = load.divide(replicas.len(), &load.cut_off.usable(group.nodes(), &self.members));
         let has_ample_memory =
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
@@ -122,11 +116,7 @@ impl Cluster {
         let load = &self.loads[&key];
         let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, load));
         let order = |run, peers: protocol::Peers, routes: Vec<protocol::Route>| {
-            let like = like.iter().flatten().next().map(|(snapshot, earlier, all)| protocol::Like {
-                snapshot: *snapshot,
-                earlier: earlier.clone(),
-                routes: routes.iter().map(|route| all[route.shard as usize].clone()).collect(),
-            });
+            let like = offer.to_node(&peers);
             let splits = splits.get(&nodes_by_rank[peers.rank]);
             let may_read = splits.is_some();
             let splits = splits.cloned().unwrap_or_default();
@@ -148,6 +138,7 @@ impl Cluster {
                     routes,
                     memory,
                     allowance,
+                    origins: offer.origins.clone(),
                     like,
                     stored_splits,
                     copies,

@@ -24,6 +24,10 @@ impl Cluster {
                     self.give_up(work, fault);
                 }
             }
+            (Work::Load(key), _) if self.loads.get_mut(key).offered.give_up_rows(fault) => {
+                warn!(%run, %fault, "a load is tried again, and reads all its files");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
             (Work::Load(key), Fault::Input(reason)) if self.loads.get_mut(key).uncut() => {
                 warn!(%run, reason, "a load is tried again with each text file in one piece, in case one was cut inside quotes");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);

@@ -73,27 +73,26 @@ pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
 }
 
 /// What an attempt at a load may really take. The load was accepted on the estimate of its source, and counts at that.
-pub fn allowance(view: View, user: &str, Load { source, splits, .. }: &Load) -> Allowance {
+pub fn allowance(view: View, user: &str, Load { source, splits, room_at_start, .. }: &Load) -> Allowance {
     /// No estimate counts the few bytes that every shard and column has.
     const LEAST: u64 = 1 << 20;
     /// The rows of a text file are estimated from a sample, and may be so many times more.
     const ROWS_FACTOR: u64 = 2;
-    /// A load that is as large as it seemed may need so many times its estimate and its files for scratch.
-    const SCRATCH_FACTOR: u64 = 4;
 
     let quotas = view.tables.jobs.quotas();
     let others = stored_bytes(view, user).saturating_sub(source.bytes());
-    let left = storage_limit(view, Some(user)).saturating_sub(others);
-    // The default limit falls by as much as the load stores, so the two meet half way.
     let follows_room = quotas.chosen_limit(Some(user), Resource::StoredBytes).is_none();
+    // What earlier attempts have left on the disks counts as taken, and must not lower the limit as well.
+    let limit = storage_limit(view, Some(user)).max(room_at_start.filter(|_| follows_room).unwrap_or(0));
+    let left = limit.saturating_sub(others);
+    // The default limit falls by as much as the load stores, so the two meet half way.
     let on_disk = if follows_room { left / 2 } else { left };
     let accepted = source.bytes().max(LEAST);
     Allowance {
         bytes: on_disk.max(accepted).saturating_sub(splits.bytes()),
         // So many edges would have been accepted in a file that showed them all.
         edge_bytes: left.max(accepted.saturating_mul(ROWS_FACTOR)),
-        scratch_bytes: on_disk
-            .max(accepted.saturating_add(source.file_bytes()).saturating_mul(SCRATCH_FACTOR)),
+        scratch_bytes: left.max(accepted).saturating_sub(splits.bytes()),
         load_bytes: quotas.limit(user, Resource::LoadBytes).max(accepted),
     }
 }
@@ -117,9 +116,13 @@ pub fn allow_storage(view: View, user: &str, bytes: u64) -> Result<()> {
 /// Unless the operator has chosen a limit, a user may store as much as the disks still have room for. One user can
 /// thus fill half of them, and each further one half of the rest. This is the dynamic threshold of Choudhury and Hahne.
 fn storage_limit(view: View, user: Option<&str>) -> u64 {
-    let room = || Some(view.members.roster().free_disk_bytes()? / view.members.copies() as u64);
     let chosen = view.tables.jobs.quotas().chosen_limit(user, Resource::StoredBytes);
-    chosen.or_else(room).unwrap_or(Resource::StoredBytes.default_limit())
+    chosen.or_else(|| room(view)).unwrap_or(Resource::StoredBytes.default_limit())
+}
+
+/// How much more the disks can take in as many copies as are kept, if that is known.
+pub fn room(view: View) -> Option<u64> {
+    Some(view.members.roster().free_disk_bytes()? / view.members.copies() as u64)
 }
 
 fn stored_bytes(view: View, user: &str) -> u64 {
@@ -128,7 +131,11 @@ fn stored_bytes(view: View, user: &str) -> u64 {
         Some(_) if snapshot.removed => view.tables.jobs.user_has_results_on(user, snapshot.id()),
         owner => owner.as_deref() == Some(user),
     };
-    let loaded = view.tables.snapshots.iter().filter(is_theirs).map(bytes_kept_of);
+    let mut counted = BTreeSet::new();
+    let loaded = view.tables.snapshots.iter().filter(is_theirs).map(|snapshot| {
+        let shared = snapshot.splits.iter().filter(|split| !counted.insert(split.object()));
+        bytes_kept_of(snapshot) - shared.map(|split| split.bytes).sum::<u64>()
+    });
     let loading = view.loads.of_user(user).map(|load| load.source.bytes());
     let rows = view.tables.jobs.quotas().used(user, Resource::ResultRows);
     loaded.chain(loading).fold(rows.saturating_mul(ROW_BYTES), u64::saturating_add)

@@ -184,6 +184,9 @@ impl Replication {
                 self.inventory.insert(object, id, pieces.into(), holders);
             }
         }
+        if !record.origin_pieces.is_empty() {
+            self.inventory.insert(id.origins(), id, record.origin_pieces[..].into(), holders);
+        }
         record.splits.iter().for_each(|split| self.hold(split));
         let splits = record.splits.iter().map(StoredSplit::object).collect();
         let single_pieces = vec![1; shards.len()].into();

@@ -32,7 +32,7 @@ const STEPS_TO_PLACE: usize = 4;
 /// Whether an object is a snapshot's topology and properties or its edge columns, which are far larger than anything else.
 fn is_body(object: Object) -> bool {
     let snapshot = RunId(object.run);
-    object == snapshot.body() || object == snapshot.rows() || StoredSplit::names(object)
+    [snapshot.body(), snapshot.rows(), snapshot.origins()].contains(&object) || StoredSplit::names(object)
 }
 
 /// A shard's replicas, with a shunned node that has a `whole` copy in place of one that would have to fetch it. That

@@ -48,9 +48,10 @@ impl Replication {
         placement::replicas(&holders, members.ring(), members.copies().min(members.ring().machines()))
     }
 
-    /// Every object that a snapshot may need. Those that it lacks are not listed.
+    /// Every object that the jobs on a snapshot may need. Those that it lacks are not listed.
     pub fn objects_of(&self, snapshot: RunId) -> impl Iterator<Item = Object> {
         let splits = self.snapshots.get(&snapshot).map_or(&[][..], |sharding| &sharding.splits);
-        snapshot.all_series().into_iter().chain(splits.iter().copied())
+        let series = snapshot.all_series().into_iter().filter(move |&object| object != snapshot.origins());
+        series.chain(splits.iter().copied())
     }
 }

@@ -12,7 +12,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{BatchId, BatchTimeline, Cost, Grant, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
-use phantom_ingest::Identity;
+use phantom_ingest::{Identity, OriginRecord};
 use phantom_layout::Census;
 use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, StoredSplit, Term};
 use phantom_storage::Object;
@@ -230,6 +230,11 @@ pub struct SnapshotRecord {
     /// That of each of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub split_identities: Vec<Option<Identity>>,
+    /// The origins of its rows, and by shard how many pieces say which row has which.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<OriginRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origin_pieces: Vec<u32>,
 }
 
 /// Some splits that a load has stored, so that it need not store them again under the next leader.

@@ -88,6 +88,8 @@ impl Snapshots {
         record.removed = true;
         record.graph.source = None;
         record.splits.clear();
+        record.origins.clear();
+        record.origin_pieces.clear();
         record.split_identities.clear();
         cx.write(record.put());
     }

@@ -4,7 +4,7 @@
 //! nodes have saved, and one whose leader died is started again by its client's next request.
 
 use std::collections::BTreeMap;
-use std::ops::Index;
+use std::ops::{Index, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
 use super::cut_off::{CutOff, QUICK_SEARCH};
 use super::followers::Follower;
+use super::offered::Offered;
 use super::splits::Splits;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
@@ -46,9 +47,10 @@ pub struct Load {
     pub asked: Asked,
     pub source: Arc<Source>,
     pub mirroring: Mirroring,
-    /// The name of the snapshot whose placement it may keep, and why its last attempt was not offered that.
+    pub origins: Arc<[phantom_tables::Origin]>,
+    /// The name of the snapshot that it may take from, and what its last attempt was offered of that.
     pub like: Option<String>,
-    pub why_unlike: Option<&'static str>,
+    pub offered: Offered,
     pub asked_at: Duration,
     /// Of its input, and of its user if it has one. Jobs go over to another load or snapshot only if this is the same, so
     /// nobody can take over another's jobs by loading the same files.
@@ -58,6 +60,8 @@ pub struct Load {
     /// Known from its first attempt on.
     pub division: Option<Division>,
     pub splits: Splits,
+    /// The [room](crate::queries::users::room) on the disks when its first attempt began.
+    pub room_at_start: Option<u64>,
     /// What its nodes are told, once any job has been submitted to it.
     pub awaited: Option<Awaited>,
     /// The [sweeps](crate::effort) of those jobs, and whether any of them is its owner's.
@@ -100,12 +104,16 @@ pub struct Division {
 }
 
 impl Division {
-    /// Deals the splits that none of `nodes` has to those in turn, and returns each node's.
-    fn deal(&mut self, nodes: &[NodeId]) -> Vec<Vec<usize>> {
+    /// Deals the splits that none of `nodes` has to those in turn, and returns each node's. Nobody gets the `carried` ones.
+    fn deal(&mut self, nodes: &[NodeId], carried: &[Range<usize>]) -> Vec<Vec<usize>> {
         let ranks: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
         let mut turns = (0..nodes.len()).cycle();
         let mut splits = vec![Vec::new(); nodes.len()];
         for (split, reader) in self.readers.iter_mut().enumerate() {
+            let next = carried.get(carried.partition_point(|splits| splits.end <= split));
+            if next.is_some_and(|splits| splits.contains(&split)) {
+                continue;
+            }
             let rank = reader.and_then(|node| ranks.get(&node).copied()).or_else(|| turns.next());
             let rank = rank.expect("a load has a node");
             *reader = Some(nodes[rank]);
@@ -138,11 +146,13 @@ impl Load {
             source: planned.source,
             mirroring,
             like: request.load.like.clone(),
-            why_unlike: None,
+            offered: Offered::default(),
+            origins: planned.origins,
             asked_at: now,
             input,
             id,
             division: None,
+            room_at_start: None,
             splits: Splits::new(planned.identities),
             awaited: None,
             sweeps: 0.0,
@@ -165,7 +175,7 @@ impl Load {
     pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Vec<usize>> {
         let readers =
             self.division.take().map_or_else(|| vec![None; self.source.split_count()], |last| last.readers);
-        nodes.iter().copied().zip(self.division.insert(Division { shards, readers }).deal(nodes)).collect()
+        nodes.iter().copied().zip(self.division.insert(Division { shards, readers }).deal(nodes, &self.offered.carried)).collect()
     }
 
     /// Returns whether an attempt of this `age` is to be followed by one in which the machines of the `failed` ones of its
@@ -196,6 +206,7 @@ impl Load {
     /// Makes each of its text files one split from now on. Returns false if that changes nothing.
     pub fn uncut(&mut self) -> bool {
         let Some(source) = self.source.uncut() else { return false };
+        self.origins = source.origins().into();
         self.splits.identities = source.vertex_identities().into();
         self.source = Arc::new(source);
         self.division = None;
@@ -240,10 +251,7 @@ impl Load {
     pub fn snapshot(&self, run: RunId, summary: &Summary, now: Duration) -> SnapshotRecord {
         let shape = Snapshot::loaded(run, &self.source, self.mirroring, summary);
         let property = |field: &Field| Property { name: field.name.clone(), kind: field.kind.to_string() };
-        let reason = self.why_unlike.map(str::to_owned).or(summary.not_kept.map(|reason| reason.to_string()));
-        let not_reused = self.like.as_ref().zip(reason).map(|(name, reason)| {
-            format!("nothing was taken from snapshot {name}, because {reason}; that only cost time")
-        });
+        let not_reused = self.like.as_ref().and_then(|name| self.offered.warning(name, summary));
         let has_kept_placement = summary.placement.as_ref().is_some_and(|record| record.age > 0);
         let graph = Graph {
             name: self.name.clone(),
@@ -256,11 +264,11 @@ impl Load {
             columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),
             edge_columns: shape.edge_fields.iter().filter(|field| field.is_visible()).map(property).collect(),
             warnings: self.source.warnings().iter().cloned().chain(not_reused).collect(),
-            reused: Reused { placement: has_kept_placement, input_bytes: 0 },
+            reused: Reused { placement: has_kept_placement, input_bytes: self.offered.carried_bytes },
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,
-            bytes: summary.shards.iter().map(|shard| shard.bytes + shard.row_bytes).sum::<u64>()
+            bytes: summary.shards.iter().map(|shard| shard.bytes + shard.row_bytes + shard.origin_bytes).sum::<u64>()
                 + self.splits.bytes(),
             edge_column_bytes: summary.shards.iter().map(|shard| shard.row_bytes).sum(),
             load_seconds: (now - self.asked_at).as_secs_f64(),
@@ -268,6 +276,7 @@ impl Load {
             source: Some(self.asked.source.clone()),
             lost: false,
         };
+        let origin_pieces = summary.shards.iter().map(|shard| shard.origin_pieces as u32);
         SnapshotRecord {
             shape: Arc::new(shape),
             key: self.key.0.to_string(),
@@ -282,6 +291,8 @@ impl Load {
             first_layout: None,
             placement: summary.placement.clone(),
             splits: self.splits.iter().collect(),
+            origins: self.source.record_origins(&self.origins, &summary.tallies),
+            origin_pieces: origin_pieces.filter(|_| !summary.tallies.is_empty()).collect(),
             split_identities: self.splits.stored.values().map(|&(identity, _)| identity).collect(),
         }
     }

@@ -17,6 +17,7 @@ mod codec;
 mod cursor;
 mod excerpt;
 mod keys;
+mod origins;
 mod packed;
 mod part;
 mod piece;
@@ -33,6 +34,7 @@ pub use codec::Malformed;
 pub use cursor::{LinkBatch, visit_block};
 pub use excerpt::{block_ranges, omit_blocks};
 pub use keys::{decode_keys, encode_keys};
+pub use origins::{Origins, RowOrigins};
 pub use part::{Part, PartColumn, ResultColumn, Values};
 pub use piece::{Order, Piece, Series, decode_column, read_column};
 pub use rows::{

@@ -22,11 +22,13 @@ pub enum Series {
     Body = 1,
     /// The edge columns, if any are kept.
     Rows = 2,
+    /// Which files the rows came from. No job needs that, so a snapshot is not lost with it.
+    Origins = 3,
 }
 
 impl Series {
     /// Every series.
-    pub const ALL: [Self; 3] = [Self::Ids, Self::Body, Self::Rows];
+    pub const ALL: [Self; 4] = [Self::Ids, Self::Body, Self::Rows, Self::Origins];
 }
 
 /// One blob of a shard.
@@ -45,16 +47,24 @@ impl Piece {
     const FIRST_CHUNK: u64 = 4;
     /// The [`RowIndex`](crate::graph::RowIndex).
     pub const ROW_INDEX: Self = Self(1 << 48);
+    const FIRST_ORIGINS: u64 = 1 << 49;
 
     /// Its series, and its number there.
     pub fn place(self) -> (Series, u64) {
-        if self >= Self::ROW_INDEX {
+        if self.0 >= Self::FIRST_ORIGINS {
+            (Series::Origins, self.0 - Self::FIRST_ORIGINS)
+        } else if self >= Self::ROW_INDEX {
             (Series::Rows, self.0 - Self::ROW_INDEX.0)
         } else if self >= Self::TOPOLOGY {
             (Series::Body, self.0 - Self::TOPOLOGY.0)
         } else {
             (Series::Ids, self.0)
         }
+    }
+
+    /// One piece of [`Origins`](crate::graph::Origins).
+    pub fn origins(number: usize) -> Self {
+        Self(Self::FIRST_ORIGINS + number as u64)
     }
 
     /// The [starts](crate::graph::decode_starts) of one chunk of rows, in a snapshot with so many edge `columns`.

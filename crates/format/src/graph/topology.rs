@@ -158,9 +158,15 @@ impl Topology {
 
     /// Calls `visit(index here, index in other, whether it leaves here)` for each directed edge between the two shards.
     /// Both shards see the same order, which is that of the block's stored rows.
-    pub fn edges(&self, other: ShardId, mut visit: impl FnMut(u32, u32, bool)) {
+    pub fn edges(&self, other: ShardId, visit: impl FnMut(u32, u32, bool)) {
+        self.edges_in(other, 0..self.segments(other).len(), visit);
+    }
+
+    /// The same for some of the block's [`segments`](Self::segments).
+    #[inline]
+    pub fn edges_in(&self, other: ShardId, segments: Range<usize>, mut visit: impl FnMut(u32, u32, bool)) {
         let is_row_here = self.shard <= other;
-        self.links(other, |here, there, way| {
+        let mut visit_link = |(here, there, way): (u32, u32, Way)| {
             if way == Way::Both {
                 // The edge that leaves the link's row comes first.
                 visit(here, there, is_row_here);
@@ -168,6 +174,9 @@ impl Topology {
             } else {
                 visit(here, there, way.has_out());
             }
-        });
+        };
+        for segment in &self.segments(other)[segments] {
+            segment.visit(|batch| batch.iter().for_each(&mut visit_link));
+        }
     }
 }

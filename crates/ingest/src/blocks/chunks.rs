@@ -16,6 +16,7 @@ use super::rows::{BlockRows, List, Rows};
 use crate::budget::Portion;
 use crate::columns::Batch;
 use crate::loader::Loader;
+use crate::origins::{OpenOrigins, OriginPieces};
 
 /// A chunk of wide rows ends at about this size, memory permitting.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -23,6 +24,7 @@ const CHUNK_BYTES: usize = 4 << 20;
 pub struct RowChunks<'a> {
     loader: &'a Loader,
     rows: BlockRows,
+    origins: &'a OriginPieces<'a>,
     /// One for each series. A shard's first has its own block, which is by far its largest if vertices were placed.
     tasks: Tasks,
     /// How many series share a shard's other blocks.
@@ -51,14 +53,16 @@ struct OpenChunk {
     spans: Vec<(ShardId, Range<u64>, usize)>,
     starts: Vec<bool>,
     values: Batch,
+    origins: OpenOrigins,
 }
 
 impl<'a> RowChunks<'a> {
-    pub fn new(loader: &'a Loader, rows: BlockRows) -> Self {
+    pub fn new(loader: &'a Loader, rows: BlockRows, origins: &'a OriginPieces) -> Self {
         let strides = (2 * loader.workers.threads()).div_ceil(loader.local_shards().max(1));
         Self {
             loader,
             rows,
+            origins,
             tasks: Tasks::new((1 + strides) * loader.local_shards()),
             strides,
             idle: Mutex::default(),
@@ -117,7 +121,7 @@ impl<'a> RowChunks<'a> {
         Some(Series {
             local,
             blocks: others.into_iter().rev().filter_map(open).collect(),
-            chunk: OpenChunk { spans: Vec::new(), starts: Vec::new(), values },
+            chunk: OpenChunk { spans: Vec::new(), starts: Vec::new(), values, origins: OpenOrigins::default() },
         })
     }
 
@@ -133,7 +137,11 @@ impl<'a> RowChunks<'a> {
                 count /= 2;
             }
             chunk.values.append(&slice(count));
-            chunk.add_span(block, &rows.links[first..first + count]);
+            let links = &rows.links[first..first + count];
+            let first_edge = chunk.add_span(block, links);
+            if self.loader.origins.are_tracked() {
+                chunk.origins.add_span(block.other, first_edge, links, &rows.origins[first..first + count]);
+            }
             first += count;
             if chunk.starts.len() == ROWS_A_CHUNK || 2 * chunk.values.memory() > most_bytes {
                 self.store(local, chunk);
@@ -148,6 +156,7 @@ impl<'a> RowChunks<'a> {
         }
         let shard = ShardId(self.loader.shards.local()[local] as u32);
         let number = self.indices[local].lock().push(chunk.spans.drain(..));
+        self.origins.store_beside(local, number, &mut chunk.origins);
         let columns = chunk.values.finish();
         let starts = encode_starts(&Bitmap::matching(&chunk.starts, |is_start| is_start));
         chunk.starts.clear();
@@ -160,8 +169,8 @@ impl<'a> RowChunks<'a> {
 }
 
 impl OpenChunk {
-    /// Notes which edges the next rows of a block belong to, given their `links`.
-    fn add_span(&mut self, block: &mut OpenBlock, links: &[Link]) {
+    /// Notes which edges the next rows of a block belong to, given their `links`, and returns the first.
+    fn add_span(&mut self, block: &mut OpenBlock, links: &[Link]) -> usize {
         let goes_on = block.links.last() == links.first();
         let first_edge = block.links.len() - usize::from(goes_on);
         let first_row = self.starts.len();
@@ -178,5 +187,6 @@ impl OpenChunk {
             first_edge as u64..block.links.len() as u64,
             links.len(),
         ));
+        first_edge
     }
 }

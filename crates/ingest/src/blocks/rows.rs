@@ -4,6 +4,7 @@
 //! A block that is too large to sort in memory is first divided at a sample of its links, as in a sample sort. The rows
 //! of a sampled link need no sorting and may be cut anywhere, so one pair of vertices may have any number.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -46,7 +47,7 @@ struct Size {
 }
 
 /// A list of rows of one block, in no order. Each frame has their links' rows, their links' columns with the
-/// direction in the lowest bit, and then their values.
+/// direction in the lowest bit, their origins, and then their values.
 #[derive(Clone, Copy)]
 pub struct List {
     name: u64,
@@ -58,6 +59,7 @@ pub struct List {
 /// Some rows of one block. Each has the link of its own edge, so none goes both ways.
 pub struct Rows {
     pub links: Vec<Link>,
+    pub origins: Vec<u8>,
     pub columns: Vec<Column>,
 }
 
@@ -88,16 +90,15 @@ impl BlockRows {
         let shard = loader.shards.local()[local];
         let values = rows.values.finish();
         let blocks = Buckets::new(loader.shards.count(), &rows.far_shards, 0u32..);
-        let mut links = Vec::new();
         for other in (0..loader.shards.count()).filter(|&other| !blocks.get(other).is_empty()) {
             let chosen = blocks.get(other);
             let link = |&row: &u32| link(shard.cmp(&other), rows.near[row as usize], rows.far[row as usize]);
-            links.clear();
-            links.extend(chosen.iter().map(link));
+            let links = Vec::from_iter(chosen.iter().map(link));
+            let origins = chosen.iter().map(|&row| rows.origins[row as usize] as u8).collect();
             let chosen = chosen.to_vec().into();
             let columns = Vec::from_iter(values.iter().map(|column| column.take_rows(&chosen)));
             self.sizes[local].lock()[other].add(links.len(), &columns);
-            self.blocks.put(self.name(local, other), &frame_of(&links, &columns))?;
+            self.blocks.put(self.name(local, other), &Rows { links, origins, columns }.frame())?;
         }
         Ok(())
     }
@@ -120,10 +121,9 @@ impl BlockRows {
                 lists.extend(self.divide(loader, list)?.into_iter().rev());
                 continue;
             }
-            let mut links = Vec::with_capacity(list.size.rows);
-            let mut values = Batch::new(loader.source.edge_fields());
-            self.buffer_of(list).take(list.name, |frame| read_frame(frame, &mut links, &mut values))?;
-            return Ok(Some(sorted(links, values.finish())));
+            let mut gathered = Gathered::new(loader, list.size.rows);
+            self.buffer_of(list).take(list.name, |frame| gathered.read(frame))?;
+            return Ok(Some(gathered.sorted()));
         }
         Ok(None)
     }
@@ -133,7 +133,8 @@ impl BlockRows {
         let splitters = self.choose_splitters(loader, list)?;
         // The links below each splitter, the splitter itself, and at the end those above the last.
         let mut ranges = vec![Vec::new(); 2 * splitters.len() + 1];
-        let mut distribute = |Rows { links, columns }| {
+        let mut distribute = |rows: Rows| {
+            let links = &rows.links;
             let bounds = splitters.iter().flat_map(|&splitter| {
                 [
                     links.partition_point(|&link| link < splitter),
@@ -143,25 +144,22 @@ impl BlockRows {
             let mut start = 0;
             for (range, end) in bounds.chain([links.len()]).enumerate() {
                 if start < end {
-                    let columns =
-                        Vec::from_iter(columns.iter().map(|column| column.slice(start, end - start)));
-                    self.add_to_range(&mut ranges[range], range % 2 == 1, &links[start..end], &columns)?;
+                    self.add_to_range(&mut ranges[range], range % 2 == 1, &rows.slice(start..end))?;
                 }
                 start = end;
             }
             Ok(())
         };
-        let mut links = Vec::new();
-        let mut values = Batch::new(loader.source.edge_fields());
+        let mut gathered = Gathered::new(loader, 0);
         self.buffer_of(list).take(list.name, |frame| {
-            read_frame(frame, &mut links, &mut values)?;
+            gathered.read(frame)?;
             // A quarter, since the frames that come of them are read again, and must not be large.
-            if BYTES_A_ROW * links.len() + COPIES_OF_VALUES * values.memory() < self.affordable / 4 {
+            if BYTES_A_ROW * gathered.links.len() + COPIES_OF_VALUES * gathered.values.memory() < self.affordable / 4 {
                 return Ok(());
             }
-            distribute(sorted(std::mem::take(&mut links), values.finish()))
+            distribute(gathered.sorted())
         })?;
-        distribute(sorted(links, values.finish()))?;
+        distribute(gathered.sorted())?;
         Ok(ranges.concat())
     }
 
@@ -170,16 +168,15 @@ impl BlockRows {
         &self,
         lists: &mut Vec<List>,
         has_one_link: bool,
-        links: &[Link],
-        columns: &[Column],
+        rows: &Rows,
     ) -> Result<()> {
         if lists.last().is_none_or(|last| has_one_link && last.size.bytes > self.affordable / 2) {
             let name = self.part_count.fetch_add(1, Relaxed);
             lists.push(List { name, size: Size::default(), is_part: true, has_one_link });
         }
         let last = lists.last_mut().expect("there is one now");
-        last.size.add(links.len(), columns);
-        self.parts.put(last.name, &frame_of(links, columns))
+        last.size.add(rows.links.len(), &rows.columns);
+        self.parts.put(last.name, &rows.frame())
     }
 
     /// Some of a list's own links, ascending. There is at least one, so dividing always makes progress.
@@ -188,8 +185,9 @@ impl BlockRows {
         let mut sample = Vec::new();
         let mut seen = 0usize;
         self.buffer_of(list).read(list.name, |frame| {
-            let mut links = Vec::new();
-            read_frame(frame, &mut links, &mut Batch::new(loader.source.edge_fields()))?;
+            let mut gathered = Gathered::new(loader, 0);
+            gathered.read(frame)?;
+            let links = gathered.links;
             sample.extend(links.iter().skip(seen.next_multiple_of(step) - seen).step_by(step));
             seen += links.len();
             Ok(())
@@ -210,26 +208,53 @@ impl BlockRows {
     }
 }
 
-fn frame_of(links: &[Link], columns: &[Column]) -> Frame {
-    Frame::default()
-        .numbers(links.iter().map(|link| link.row()))
-        .numbers(links.iter().map(|link| 2 * link.column() + u32::from(link.way().has_in())))
-        .columns(columns)
+impl Rows {
+    fn slice(&self, rows: Range<usize>) -> Self {
+        let columns = self.columns.iter().map(|column| column.slice(rows.start, rows.len())).collect();
+        Self { links: self.links[rows.clone()].to_vec(), origins: self.origins[rows].to_vec(), columns }
+    }
+
+    fn frame(&self) -> Frame {
+        Frame::default()
+            .numbers(self.links.iter().map(|link| link.row()))
+            .numbers(self.links.iter().map(|link| 2 * link.column() + u32::from(link.way().has_in())))
+            .numbers(self.origins.iter().copied())
+            .columns(&self.columns)
+    }
 }
 
-fn read_frame(frame: &mut FrameReader, links: &mut Vec<Link>, values: &mut Batch) -> Result<()> {
-    let rows = frame.numbers()?;
-    let link = |(&row, column): (&i64, i64)| {
-        Link::new(row as u32, column as u32 / 2, if column % 2 == 0 { Way::Out } else { Way::In })
-    };
-    links.extend(rows.iter().zip(frame.numbers()?).map(link));
-    values.read(frame, rows.len())
+/// The rows of some frames.
+struct Gathered {
+    links: Vec<Link>,
+    origins: Vec<u8>,
+    values: Batch,
 }
 
-fn sorted(links: Vec<Link>, columns: Vec<Column>) -> Rows {
-    let mut numbered: Vec<(Link, u32)> = links.into_iter().zip(0..).collect();
-    numbered.sort_unstable_by_key(|&(link, _)| link);
-    let (links, order): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
-    let order = order.into();
-    Rows { links, columns: columns.into_iter().map(|column| column.take_rows(&order)).collect() }
+impl Gathered {
+    fn new(loader: &Loader, rows: usize) -> Self {
+        let values = Batch::new(loader.source.edge_fields());
+        Self { links: Vec::with_capacity(rows), origins: Vec::with_capacity(rows), values }
+    }
+
+    fn read(&mut self, frame: &mut FrameReader) -> Result<()> {
+        let rows = frame.numbers()?;
+        let link = |(&row, column): (&i64, i64)| {
+            Link::new(row as u32, column as u32 / 2, if column % 2 == 0 { Way::Out } else { Way::In })
+        };
+        self.links.extend(rows.iter().zip(frame.numbers()?).map(link));
+        self.origins.extend(frame.numbers()?.into_iter().map(|origin| origin as u8));
+        self.values.read(frame, rows.len())
+    }
+
+    /// Takes all the rows out, in order.
+    fn sorted(&mut self) -> Rows {
+        let mut numbered: Vec<(Link, u32)> = std::mem::take(&mut self.links).into_iter().zip(0..).collect();
+        numbered.sort_unstable_by_key(|&(link, _)| link);
+        let (links, order): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
+        let origins = order.iter().map(|&row| self.origins[row as usize]).collect();
+        self.origins.clear();
+        let order = order.into();
+        let columns = self.values.finish().into_iter().map(|column| column.take_rows(&order)).collect();
+        Rows { links, origins, columns }
+    }
 }

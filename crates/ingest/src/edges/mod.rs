@@ -6,6 +6,7 @@
 //!
 //! None of this depends on which nodes take part, so it outlasts an attempt at the load: see [`saved`](crate::saved).
 
+mod carrying;
 mod dictionary;
 mod read;
 
@@ -13,13 +14,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use phantom_bsp::{Error, FrameReader, Result, SpillBuffer};
+use phantom_bsp::{Error, Frame, FrameReader, Result, SpillBuffer};
 use phantom_format::columns::Column;
 
+use self::carrying::Carried;
+pub use self::carrying::Relay;
 use self::dictionary::Dictionary;
 use crate::budget::Portion;
 use crate::columns::ReadColumns;
+use crate::ids::IdList;
 use crate::loader::Loader;
+use crate::origins::Findings;
 use crate::reader::SplitReader;
 use crate::source::Table;
 
@@ -29,6 +34,9 @@ const SMALLEST_BATCH: usize = 32 << 10;
 
 /// Edges are kept on a disk that has this many times their size free. Two copies of a shard take about as much as they do.
 const FREE_DISK_FACTOR: u64 = 2;
+
+/// What is added to the number of a batch to name the list of its origins.
+const ORIGINS: u64 = 1 << 48;
 
 /// How many edges are worth sorting by shard at once.
 pub fn batch_size(loader: &Loader) -> usize {
@@ -57,6 +65,8 @@ pub struct Edges {
     reader: SplitReader,
     rows: AtomicU64,
     self_loops: AtomicU64,
+    pub findings: Findings,
+    carried: Option<Carried>,
     /// How many steps have begun and not succeeded. One that failed may have lost some edges.
     unfinished_steps: AtomicUsize,
 }
@@ -103,6 +113,8 @@ impl Edges {
             reader: SplitReader::new([]),
             rows: AtomicU64::new(0),
             self_loops: AtomicU64::new(0),
+            findings: Findings::new(loader),
+            carried: None,
             unfinished_steps: AtomicUsize::new(0),
         }
     }
@@ -120,9 +132,9 @@ impl Edges {
             && self.splits.is_subset(&loader.splits(Table::Edges).collect())
     }
 
-    /// How many rows have been read, with repeats and self-loops.
+    /// How many rows have been read or carried, with repeats and self-loops.
     pub fn rows(&self) -> u64 {
-        self.rows.load(Relaxed)
+        self.rows.load(Relaxed) + self.carried.as_ref().map_or(0, |carried| carried.rows.load(Relaxed))
     }
 
     /// How many of those were dropped as self-loops.
@@ -139,6 +151,18 @@ impl Edges {
         };
         self.step(|| self.lists.read(batch as u64, read))?;
         if ends.shards.is_empty() { Err(Error::malformed()) } else { Ok(ends) }
+    }
+
+    /// The origins of one batch, in the order of its [`ends`](Self::ends), if track is kept of those.
+    pub fn origins(&self, batch: usize) -> Result<Vec<u32>> {
+        let mut origins = Vec::new();
+        self.step(|| self.lists.read(ORIGINS + batch as u64, |frame| frame.numbers_onto(&mut origins).map(drop)))?;
+        Ok(origins)
+    }
+
+    /// See [`Findings::keep_loops`].
+    pub fn keep_loops(&self, loops: Vec<(u32, usize)>, ids: &IdList) -> Result<()> {
+        self.step(|| self.findings.keep_loops(loops, ids))
     }
 
     /// The edge columns of one batch, in the order of its [`ends`](Self::ends).
@@ -185,13 +209,22 @@ impl Edges {
         self.ghosts = None;
     }
 
-    /// Frees everything, once the edges have been shuffled.
+    /// Frees everything but the findings, once the edges have been shuffled.
     pub fn forget(&mut self, loader: &Loader) {
-        *self = Self { ghosts: None, ..Self::new(loader) };
+        self.findings = std::mem::replace(self, Self { ghosts: None, ..Self::new(loader) }).findings;
+    }
+
+    fn put_batch(&self, Ends { shards, numbers }: &Ends, origins: &[u32], columns: &[Column]) -> Result<()> {
+        let batch = self.batches.fetch_add(1, Relaxed) as u64;
+        self.lists.put(batch, &Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied()))?;
+        if !origins.is_empty() {
+            self.lists.put(ORIGINS + batch, &Frame::default().numbers(origins.iter().copied()))?;
+        }
+        self.columns.iter().try_for_each(|lists| lists.put(batch, &Frame::default().columns(columns)))
     }
 
     fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {
-        std::iter::once(&self.lists).chain(&self.columns).chain(&self.ghosts)
+        [&self.lists, self.findings.buffer()].into_iter().chain(&self.columns).chain(&self.ghosts)
     }
 
     fn ghosts(&self) -> &SpillBuffer {

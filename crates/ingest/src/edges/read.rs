@@ -10,7 +10,7 @@ use phantom_format::columns::Column;
 use phantom_tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
-use super::{Edges, Ends, Section, batch_bytes, batch_size};
+use super::{Edges, Section, batch_bytes, batch_size};
 use crate::columns::{Batch, WriteColumns};
 use crate::ids::{IdList, IdTable};
 use crate::loader::{Loader, Rounds};
@@ -24,6 +24,11 @@ const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 const GHOSTS_A_FRAME: usize = 2560;
 /// And so many bytes of strings do.
 const BYTES_A_FRAME: usize = 20 << 10;
+
+/// How many ghosts one frame lists, if so many `ids` have strings of these `bytes`.
+pub(super) fn ghosts_a_frame(bytes: usize, ids: usize) -> usize {
+    (BYTES_A_FRAME / (bytes / ids.max(1)).max(1)).clamp(1, GHOSTS_A_FRAME)
+}
 
 impl Edges {
     /// Reads those of this node's splits that it has not read yet.
@@ -57,8 +62,7 @@ impl Edges {
 
     /// Lists the open section's ghosts in one shard, and returns how many there are.
     fn put_ghosts(&self, shard: usize, table: IdTable) -> Result<usize> {
-        let id_bytes = table.string_bytes() / table.len().max(1);
-        let at_once = (BYTES_A_FRAME / id_bytes.max(1)).clamp(1, GHOSTS_A_FRAME);
+        let at_once = ghosts_a_frame(table.string_bytes(), table.len());
         let (ids, counts) = table.into_lists();
         let list = self.ghost_list(self.sections.len(), shard);
         for (first, counts) in (0usize..).step_by(at_once).zip(counts.chunks(at_once)) {
@@ -80,11 +84,16 @@ struct ReadSection<'a> {
 }
 
 impl ReadSection<'_> {
-    /// The sources of some edges, their targets, and their columns.
-    fn next_chunk(&self) -> Result<Option<(IdList, IdList, Vec<Column>)>> {
+    /// The sources of some edges, their targets, and their columns. It adds to their `origins`, if track is kept of those.
+    fn next_chunk(&self, origins: &mut Vec<u32>) -> Result<Option<(IdList, IdList, Vec<Column>)>> {
         match self.edges.reader.next(|split| reader::open(self.loader, split, Columns::Ids))? {
             None => Ok(None),
             Some((chunk, Chunk::Edges { src, dst, columns })) => {
+                if self.loader.origins.are_tracked() {
+                    let origin = self.loader.origins.of_split(chunk.split);
+                    self.edges.findings.count_rows(origin, src.len());
+                    origins.resize(origins.len() + src.len(), origin);
+                }
                 let list = |ids| IdList::of_split(self.loader, chunk.split, ids);
                 Ok(Some((list(src)?, list(dst)?, columns)))
             }
@@ -98,9 +107,10 @@ impl ReadSection<'_> {
         let mut sources = Vec::new();
         let mut targets = Vec::new();
         let mut values = Batch::new(loader.source.edge_fields());
+        let mut origins = Vec::new();
         let mut rows = 0;
         let mut string_bytes = 0;
-        while let Some((more_sources, more_targets, columns)) = self.next_chunk()? {
+        while let Some((more_sources, more_targets, columns)) = self.next_chunk(&mut origins)? {
             rows += more_sources.len();
             string_bytes += more_sources.string_bytes() + more_targets.string_bytes();
             sources.push(more_sources);
@@ -122,21 +132,22 @@ impl ReadSection<'_> {
         let mut ends = Borrowed::of(&sources, 2 * rows);
         let mut targets = Borrowed::of(&targets, rows);
         let mut columns = values.finish();
-        let looped = remove_self_loops(&mut ends, &mut targets, &mut columns);
+        let (looped, looped_origins) = remove_self_loops(&mut ends, &mut targets, &mut origins, &mut columns);
         if !looped.keys.is_empty() {
             self.edges.self_loops.fetch_add(looped.keys.len() as u64, Relaxed);
             self.dictionary.encode(loader, &looped.keys, &looped.strings, 0)?;
         }
+        if !looped_origins.is_empty() {
+            self.edges.findings.count_loops(&looped_origins);
+            let strings = loader.source.has_text_ids().then(|| looped.strings.into_iter().collect());
+            let ids = IdList { hash_keys: looped.keys, strings };
+            self.edges.keep_loops(looped_origins.into_iter().zip(0..).collect(), &ids)?;
+        }
         ends.keys.extend(targets.keys);
         ends.strings.extend(targets.strings);
         if !ends.keys.is_empty() {
-            let Ends { shards, numbers } = self.dictionary.encode(loader, &ends.keys, &ends.strings, 1)?;
-            let frame = Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied());
-            let batch = self.edges.batches.fetch_add(1, Relaxed);
-            self.edges.lists.put(batch as u64, &frame)?;
-            if let Some(lists) = &self.edges.columns {
-                lists.put(batch as u64, &Frame::default().columns(&columns))?;
-            }
+            let ends = self.dictionary.encode(loader, &ends.keys, &ends.strings, 1)?;
+            self.edges.put_batch(&ends, &origins, &columns)?;
         }
         Ok(true)
     }
@@ -164,15 +175,17 @@ impl<'a> Borrowed<'a> {
     }
 }
 
-/// Returns the ids of the self-loops.
+/// Returns the ids of the self-loops, and their origins.
 fn remove_self_loops<'a>(
     sources: &mut Borrowed<'a>,
     targets: &mut Borrowed,
+    origins: &mut Vec<u32>,
     columns: &mut [Column],
-) -> Borrowed<'a> {
+) -> (Borrowed<'a>, Vec<u32>) {
     // Which row of the columns each edge has.
     let mut rows = Vec::from_iter(0..columns.first().map_or(0, Column::len) as u32);
     let mut looped = Borrowed::default();
+    let mut looped_origins = Vec::new();
     let mut from = 0;
     while let Some(offset) = sources.keys[from..].iter().zip(&targets.keys[from..]).position(|(a, b)| a == b)
     {
@@ -185,6 +198,7 @@ fn remove_self_loops<'a>(
         let (key, string) = sources.swap_remove(from);
         looped.keys.push(key);
         looped.strings.extend(string);
+        looped_origins.extend((!origins.is_empty()).then(|| origins.swap_remove(from)));
         if !columns.is_empty() {
             rows.swap_remove(from);
         }
@@ -193,7 +207,7 @@ fn remove_self_loops<'a>(
         let rows = rows.into();
         columns.iter_mut().for_each(|column| *column = column.take_rows(&rows));
     }
-    looped
+    (looped, looped_origins)
 }
 
 impl Round for ReadSection<'_> {

@@ -8,6 +8,7 @@ mod string_table;
 
 use phantom_bsp::{Frame, FrameReader, Result};
 use phantom_format::columns::Strings;
+use phantom_format::graph::{Piece, decode_column, decode_keys};
 use phantom_runtime::Workers;
 use phantom_tables::Ids;
 
@@ -37,6 +38,20 @@ impl IdList {
     pub fn of_split(loader: &Loader, split: usize, ids: Ids) -> Result<Self> {
         let is_as_planned = matches!(ids, Ids::Text(_)) == loader.source.has_text_ids();
         if is_as_planned { Ok(ids.into()) } else { Err(loader.source.changed(split)) }
+    }
+
+    /// The piece of a shard that has its ids.
+    pub fn piece(loader: &Loader) -> Piece {
+        if loader.source.has_text_ids() { Piece::IDS } else { Piece::KEYS }
+    }
+
+    /// Reads that piece.
+    pub fn decode(loader: &Loader, stored: &[u8]) -> Option<Self> {
+        let ids = match loader.source.has_text_ids() {
+            true => Ids::Text(decode_column(stored).ok()?.to_strings()?),
+            false => Ids::Int(decode_keys(stored).ok()?),
+        };
+        Some(ids.into())
     }
 
     /// Reads what [`write`](Self::write) added.

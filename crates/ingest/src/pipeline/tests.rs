@@ -51,7 +51,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
             may_read: true,
             address: format!("node{}:1", exchange.rank()).into(),
             backups: vec![None; SHARDS as usize / NODES],
-            earlier: None,
+            earlier: None, origins: Default::default(),
             saved: Saved::default(),
             ranks: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
             exchange: exchange.clone(),

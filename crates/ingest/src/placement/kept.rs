@@ -4,11 +4,8 @@
 //! [`vote`](super::vote). The same pass over the edges shows whether the placement is still about as good as when it was
 //! searched for. Answers never depend on it, so whatever is missing or in doubt leads to a fresh search.
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
-use phantom_format::graph::{decode_column, decode_keys};
-use phantom_tables::Ids;
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
@@ -80,7 +77,7 @@ pub async fn recall(
     if rounds.sum([(!has_room).into()]).await? != [0] {
         return Ok(Err(NotKept::NoRoom));
     }
-    let fetches = shards.local().iter().map(|&shard| loader.output.earlier_ids(shard));
+    let fetches = shards.local().iter().map(|&shard| loader.output.earlier_piece(shard, IdList::piece(loader)));
     let stored = Vec::from_iter(futures::future::join_all(fetches).await.into_iter().map(Mutex::new));
 
     let is_unreadable = Mutex::new(false);
@@ -88,7 +85,7 @@ pub async fn recall(
         let shard = shards.local()[local];
         let linked = earlier.record.linked[shard] as usize;
         let stored = stored[local].lock().take();
-        let Some(ids) = stored.and_then(|bytes| decode(loader, &bytes)).filter(|ids| ids.len() >= linked)
+        let Some(ids) = stored.and_then(|bytes| IdList::decode(loader, &bytes)).filter(|ids| ids.len() >= linked)
         else {
             *is_unreadable.lock() = true;
             return Ok(());
@@ -125,14 +122,6 @@ pub async fn recall(
         [0] => Ok(OldPlaces(places.into_iter().map(Mutex::into_inner).collect())),
         _ => Err(NotKept::Unreadable),
     })
-}
-
-fn decode(loader: &Loader, stored: &Bytes) -> Option<IdList> {
-    let ids = match loader.source.has_text_ids() {
-        true => Ids::Text(decode_column(stored).ok()?.to_strings()?),
-        false => Ids::Int(decode_keys(stored).ok()?),
-    };
-    Some(ids.into())
 }
 
 /// The earlier placement with the new vertices added, if it is still good. All nodes make the same choice.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Earlier, Error, Load, NumberedRows, Saved, Sink, Source, Summary, load_topology};
+use phantom_ingest::{Carry, Earlier, Error, Load, NumberedRows, OriginRecord, Origins, Saved, Sink, Source, Summary, load_topology};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
 use phantom_tables::Input;
@@ -48,7 +48,7 @@ type FirstColumns = (Vec<usize>, BTreeSet<(ShardId, Piece)>);
 
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
-    earlier_ids: BTreeMap<ShardId, Bytes>,
+    earlier_pieces: Pieces,
     refuses: Option<Piece>,
     has_little_work: bool,
 }
@@ -59,8 +59,8 @@ impl Sink for Collect {
         if self.refuses == Some(piece) { Err("the disk is full".into()) } else { Ok(()) }
     }
 
-    async fn earlier_ids(&self, shard: ShardId) -> Option<Bytes> {
-        self.earlier_ids.get(&shard).cloned()
+    async fn earlier_piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
+        self.earlier_pieces.get(&(shard, piece)).cloned()
     }
 
     fn progress(&self, fraction: f64) {
@@ -111,6 +111,9 @@ impl Disk for ScratchDisk {
 pub struct Snapshot {
     pub summary: Summary,
     pub pieces: Pieces,
+    origins: Vec<OriginRecord>,
+    /// How many of those were carried over.
+    pub carried: usize,
     pub first: Option<FirstColumns>,
     columns: usize,
 }
@@ -132,7 +135,7 @@ impl Cluster {
         self.run(source, parts, None).await
     }
 
-    async fn run(
+    pub async fn run(
         self,
         source: &Source,
         parts: &[(Vec<usize>, Saved)],
@@ -141,8 +144,15 @@ impl Cluster {
         let id_piece = if source.has_text_ids() { Piece::IDS } else { Piece::KEYS };
         let stored =
             earlier.iter().flat_map(|earlier| &earlier.pieces).filter(|((_, piece), _)| *piece == id_piece);
-        let earlier_ids = BTreeMap::from_iter(stored.map(|(&(shard, _), bytes)| (shard, bytes.clone())));
-        let id_bytes = earlier_ids.values().map(|bytes| bytes.len() as u64).max().unwrap_or(0);
+        let earlier_pieces = earlier.map(|earlier| earlier.pieces.clone()).unwrap_or_default();
+        let own_origins = source.origins();
+        let carry = earlier.and_then(|earlier| earlier.lend(source));
+        let carried = carry.iter().flat_map(|carry| &carry.origins).flatten();
+        let carried = Vec::from_iter(carried.map(|&(origin, _)| own_origins[origin as usize].splits.clone()));
+        // Only here may a node lack a shard in which to store self-loops.
+        let tracked = own_origins.iter().filter(|_| self.nodes <= self.shards as usize);
+        let origins = Arc::new(Origins { first_splits: tracked.map(|it| it.splits.start).collect(), carry });
+        let id_bytes = stored.map(|(_, bytes)| bytes.len() as u64).max().unwrap_or(0);
         let record = earlier.and_then(|earlier| earlier.summary.placement.clone());
         let earlier = record.map(|record| Earlier { record, id_bytes });
         let folder = tempfile::tempdir().unwrap();
@@ -158,11 +168,12 @@ impl Cluster {
                 let refuses =
                     self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
                 let has_little_work = exchange.rank() < self.hurried;
-                let (splits, saved) = parts[exchange.rank()].clone();
+                let (mut splits, saved) = parts[exchange.rank()].clone();
+splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
                 let part = Load {
                     source: Arc::new(source.clone()).share(&splits),
                     splits,
-                    earlier: earlier.clone(),
+                    earlier: earlier.clone(), origins: origins.clone(),
                     saved,
                     may_read: true,
                     address: format!("node{}:1", exchange.rank()).into(),
@@ -176,7 +187,7 @@ impl Cluster {
                 };
                 let sink = Collect {
                     pieces: Arc::clone(&pieces),
-                    earlier_ids: earlier_ids.clone(),
+                    earlier_pieces: earlier_pieces.clone(),
                     refuses,
                     has_little_work,
                 };
@@ -201,6 +212,8 @@ impl Cluster {
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
         let pieces = std::mem::take(&mut *pieces.lock());
         outcomes.remove(0).map(|(summary, first)| Snapshot {
+            origins: source.record_origins(&own_origins, &summary.tallies),
+            carried: carried.len(),
             summary,
             pieces,
             first,
@@ -210,6 +223,13 @@ impl Cluster {
 }
 
 impl Snapshot {
+    /// What a load of `source` can carry over from it.
+    fn lend(&self, source: &Source) -> Option<Carry> {
+        let origins = source.match_origins(&source.origins(), &self.origins);
+        let shards = self.summary.shards.iter().map(|it| (it.vertices, it.origin_pieces as u32)).collect();
+        origins.iter().any(Option::is_some).then_some(Carry { origins, shards })
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         (0..self.summary.shards.len() as u32).map(ShardId)
     }

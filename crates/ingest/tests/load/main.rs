@@ -1,5 +1,6 @@
 //! A distributed load builds exactly the shards that one machine would.
 
+mod carrying;
 mod checks;
 mod columns;
 mod common;

@@ -7,7 +7,7 @@ use phantom_simulation::{
     Ailment, Crash, Tally, accepts_a_batch_that_no_node_has, bases_are_cut_short,
     cluster_goes_on_without_a_restore, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, every_keeper_hangs,
-    failover_beside_a_hung_keeper, grouped_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give,
+    failover_beside_a_hung_keeper, grouped_storm, night_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give,
     keepers_boot_last, keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks,
     loss_when_cramped, minority_boots_first, most_are_lost_during_a_write,
     node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
@@ -436,6 +436,15 @@ fn the_power_may_fail_at_every_step_of_committing_pieces_and_their_sums() {
         let tally = at_every_step(node, crash_during_split_jobs);
         assert!(tally.get("answers checked that were added up from pieces") > 0, "{tally}");
     });
+}
+
+#[test]
+fn nights_that_share_their_rows_and_their_vertex_tables_survive_storms_and_each_others_removal() {
+    let run = |seed| night_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --nights: {error:#}"));
+    let tally = (0..60).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for event in ["nights that carried rows over", "nights whose last night was removed while they loaded"] {
+        assert!(tally.get(event) >= 20, "{tally}");
+    }
 }
 
 #[test]

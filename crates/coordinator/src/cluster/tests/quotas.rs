@@ -259,14 +259,17 @@ fn by_default_a_packed_file_may_hold_as_many_edges_as_are_accepted_unpacked() {
     }
 }
 
-/// An open bug: see `journal/bugs/scratch-passes-a-tight-quota.md`.
 #[test]
-#[should_panic = "scratch may pass the quota"]
 fn a_load_whose_estimate_is_near_its_quota_keeps_its_scratch_within_it() {
     let mut rig = Rig::new(2, None);
     rig.limit(None, Resource::StoredBytes, Some(64 << 20));
-    let allowance = begin_endless_load(&mut rig, 3 << 20, Some("eve")).2.unwrap();
-    assert!(allowance.scratch_bytes <= 64 << 20, "scratch may pass the quota");
+    let (request, run, allowance) = begin_endless_load(&mut rig, 3 << 20, Some("eve"));
+    assert!(allowance.unwrap().scratch_bytes <= 64 << 20, "scratch may pass the quota");
+    for (scratch_bytes, is_allowed) in [(24 << 20, true), (25 << 20, false)] {
+        let usage = Usage { bytes: 40 << 20, scratch_bytes, ..Usage::default() };
+        rig.tell(0, Report::Run(run, Event::Used(usage)));
+        assert_eq!(rig.cluster.load_status(&request).is_ok(), is_allowed);
+    }
 }
 
 #[test]

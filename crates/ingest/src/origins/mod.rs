@@ -1,0 +1,141 @@
+//! Keeps track of the *origin* of every row of edges, which is the run of files that it came from.
+//!
+//! A later load can then [carry](crate::carried) the rows of unchanged files over from this snapshot's blocks. Origins travel in
+//! the low bits of their edges, and are stored by the blocks' holders. A generated graph has none, and pays nothing.
+
+mod record;
+mod store;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use phantom_bsp::{Frame, Reduce, Result, SpillBuffer};
+use phantom_tables::Extents;
+use serde::{Deserialize, Serialize};
+
+pub use self::record::OriginRecord;
+pub use self::store::{OpenOrigins, OriginPieces};
+use crate::budget::Portion;
+use crate::carried::Carry;
+use crate::ids::IdList;
+use crate::loader::{Loader, Rounds};
+use crate::source::Table;
+
+/// A load's origins. It is the same on all nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Origins {
+    /// The first split of each. With none, no track is kept.
+    pub first_splits: Vec<usize>,
+    /// Those whose splits no node reads, because an earlier snapshot has their rows.
+    pub carry: Option<Carry>,
+}
+
+impl Origins {
+    pub(crate) fn are_tracked(&self) -> bool {
+        !self.first_splits.is_empty()
+    }
+
+    /// How many bits an origin's number takes.
+    pub(crate) fn bits(&self) -> u32 {
+        self.first_splits.len().next_power_of_two().ilog2()
+    }
+
+    pub(crate) fn of_split(&self, split: usize) -> u32 {
+        self.first_splits.partition_point(|&first| first <= split) as u32 - 1
+    }
+}
+
+/// What was found in one origin when it was read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many rows the filter kept, with repeats and self-loops.
+    pub rows: u64,
+    /// How many of those were self-loops.
+    pub self_loops: u64,
+    /// Those of all its rows.
+    pub extents: Extents,
+}
+
+/// By origin.
+#[derive(Default, Serialize, Deserialize)]
+struct Tallies(Vec<Tally>);
+
+impl Reduce for Tallies {
+    fn merge(&mut self, other: Self) {
+        self.0.resize(self.0.len().max(other.0.len()), Tally::default());
+        for (own, other) in self.0.iter_mut().zip(other.0) {
+            own.rows += other.rows;
+            own.self_loops += other.self_loops;
+            own.extents.widen(other.extents);
+        }
+    }
+}
+
+/// What a node knows of the origins, besides those of its edges.
+pub struct Findings {
+    /// By origin, for the rows that it has read. They have no extents.
+    tallies: Mutex<Vec<Tally>>,
+    /// Numbered lists of self-loops: their origins, and their ids.
+    loops: SpillBuffer,
+    loop_lists: AtomicUsize,
+}
+
+impl Findings {
+    pub fn new(loader: &Loader) -> Self {
+        Self {
+            tallies: Mutex::new(vec![Tally::default(); loader.origins.first_splits.len()]),
+            loops: loader.budget.shared_spill_buffer(Portion::Small, 4),
+            loop_lists: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn count_rows(&self, origin: u32, rows: usize) {
+        self.tallies.lock()[origin as usize].rows += rows as u64;
+    }
+
+    pub fn count_loops(&self, origins: &[u32]) {
+        let mut tallies = self.tallies.lock();
+        origins.iter().for_each(|&origin| tallies[origin as usize].self_loops += 1);
+    }
+
+    /// Keeps some self-loops, each of which is an origin and a row of `ids`.
+    pub fn keep_loops(&self, mut loops: Vec<(u32, usize)>, ids: &IdList) -> Result<()> {
+        let key = |&(origin, row): &(u32, usize)| (origin, ids.hash_keys[row], ids.string(row));
+        loops.sort_unstable_by_key(key);
+        loops.dedup_by_key(|it| key(it));
+        let frame = Frame::default().numbers(loops.iter().map(|&(origin, _)| origin));
+        let list = self.loop_lists.fetch_add(1, Relaxed);
+        self.loops.put(list as u64, &ids.write(frame, loops.iter().map(|&(_, row)| row)))
+    }
+
+    /// How often self-loops have been kept.
+    pub fn loop_lists(&self) -> usize {
+        self.loop_lists.load(Relaxed)
+    }
+
+    /// Forgets the self-loops that were kept after there were so many `lists`.
+    pub fn forget_loops_after(&mut self, lists: usize) {
+        (lists..self.loop_lists.swap(lists, Relaxed)).for_each(|list| self.loops.remove(list as u64));
+    }
+
+    pub fn buffer(&self) -> &SpillBuffer {
+        &self.loops
+    }
+
+    /// The tallies of all nodes together, and of the origins that were carried.
+    pub async fn add_up(&self, loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Tally>> {
+        if !loader.origins.are_tracked() {
+            return Ok(Vec::new());
+        }
+        let mut own = self.tallies.lock().clone();
+        for split in loader.splits(Table::Edges) {
+            let extents = loader.notes.extents_of(loader.source.path(split).unwrap_or_default());
+            own[loader.origins.of_split(split) as usize].extents.widen(extents);
+        }
+        let Tallies(mut all) = rounds.reduce(Tallies(own)).await?;
+        for (origin, tally) in loader.origins.carry.iter().flat_map(|carry| &carry.origins).flatten() {
+            all[*origin as usize] = tally.clone();
+        }
+        Ok(all)
+    }
+}

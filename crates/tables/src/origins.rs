@@ -1,0 +1,149 @@
+//! Divides the files of an edge table into *origins*. A snapshot knows the origin of each of its rows, so a later load can take
+//! the rows of the origins that have not changed from there.
+//!
+//! Each doubling of the origins costs a bit a row. So many files share one, in runs whose bounds depend only on their paths, and
+//! mostly stay where they are as other files come and go.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use phantom_filter::Filter;
+use phantom_format::columns::{Column, Field};
+
+use crate::split::{Format, Table};
+use crate::{Extents, Identity, Plan, Split, partitions};
+
+/// The most origins that a table has.
+pub const MOST_ORIGINS: usize = 128;
+/// Too many files are divided by their folders alone, if they are in at least so many.
+const FEWEST_FOLDERS: usize = 16;
+
+/// Some consecutive files of the edge table.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    /// Their splits, among those of that table.
+    pub splits: Range<usize>,
+    /// Their size.
+    pub bytes: u64,
+    /// That of their rows before `--edge-where`. There is none if nothing would show that one of them has changed.
+    pub identity: Option<Identity>,
+    /// Those of the columns that only their folders give.
+    folders: Extents,
+}
+
+impl Plan {
+    /// The origins of the edge table, in order.
+    pub fn origins(&self) -> Vec<Origin> {
+        let Some(Split { table, .. }) = self.edges.first() else { return Vec::new() };
+        let files = Vec::from_iter(self.edges.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
+        let reading = table.identity_without_filter();
+        let mut end = 0;
+        let origin = |bounds: &[usize]| {
+            let files = &files[bounds[0]..bounds[1]];
+            let start = end;
+            end += files.iter().map(|splits| splits.len()).sum::<usize>();
+            let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
+            let describe = |Split { file, format, range: _, table: _ }: &Split| {
+                Identity::of(&(&file.path, file.len, &file.version, without_own_names(format)))
+            };
+            let identity = Identity::of(&(reading, Vec::from_iter(files.iter().copied().map(describe))));
+            Origin {
+                splits: start..end,
+                bytes: files.iter().map(|split| split.file.len).sum(),
+                identity: files.iter().all(|split| !split.file.version.is_empty()).then_some(identity),
+                folders: table.extents_of_folders(&files),
+            }
+        };
+        bounds(&Vec::from_iter(files.iter().map(|splits| splits[0].path()))).windows(2).map(origin).collect()
+    }
+
+    /// For each origin, whose rows were `measured` when they were read, the identity of what `--edge-where` asks of them. A
+    /// window that slides asks nothing of the days inside it, so that stays the same from night to night.
+    pub fn selections<'a>(&self, measured: impl Iterator<Item = (&'a Origin, &'a Extents)>) -> Vec<Identity> {
+        let Some(Split { table, .. }) = self.edges.first() else { return Vec::new() };
+        let filter = Filter::parse(table.filter.as_deref().unwrap_or("true")).expect("it has been planned");
+        let selection = |(origin, measured): (&Origin, &Extents)| {
+            let extremes = table.fields.iter().filter_map(|field| {
+                Some((field.name.as_str(), origin.folders.extremes(field).or_else(|| measured.extremes(field))?))
+            });
+            let left = filter.within(&table.fields, &BTreeMap::from_iter(extremes));
+            let named = left.columns_in(&table.fields);
+            let fields = table.fields.iter().filter(|field| named.contains(&field.name));
+            Identity::of(&(left.signature(), table.how_read(fields)))
+        };
+        measured.map(selection).collect()
+    }
+}
+
+/// The first of these files in each origin, and then their number.
+fn bounds(paths: &[&str]) -> Vec<usize> {
+    let is_inside_folder = |file: usize| Path::new(paths[file]).parent() == Path::new(paths[file - 1]).parent();
+    let mut bounds = Vec::from_iter(1..paths.len());
+    if paths.len() > MOST_ORIGINS {
+        let folders = 1 + bounds.iter().filter(|&&file| !is_inside_folder(file)).count();
+        bounds.sort_by_cached_key(|&file| (is_inside_folder(file), Identity::of(&paths[file])));
+        bounds.truncate(if folders < FEWEST_FOLDERS { MOST_ORIGINS } else { folders.min(MOST_ORIGINS) } - 1);
+    }
+    bounds.extend([0, paths.len()]);
+    bounds.sort_unstable();
+    bounds
+}
+
+/// A split lists only the names that are read, which depend on the filter. Those of a file's own header need no listing.
+fn without_own_names(format: &Format) -> Format {
+    let mut format = format.clone();
+    if let Format::Csv(dialect) = &mut format
+        && dialect.has_header
+    {
+        std::sync::Arc::make_mut(dialect).names = Default::default();
+    }
+    format
+}
+
+impl Table {
+    fn identity_without_filter(&self) -> Identity {
+        let Self { fields, ids, edge_rows, nulls, doubts_points, partitions, filter: _, chosen: _, in_folders: _ } = self;
+        let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
+        Identity::of(&(kept, edge_rows, nulls, doubts_points, partitions))
+    }
+
+    fn how_read<'a>(&self, fields: impl Iterator<Item = &'a Field>) -> Vec<(&'a Field, bool)> {
+        fields.map(|field| (field, self.chosen.contains(&field.name))).collect()
+    }
+
+    fn extents_of_folders(&self, files: &[&Split]) -> Extents {
+        let fields = Vec::from_iter(self.fields.iter().filter(|field| self.in_folders.contains(&field.name)));
+        let mut extents = Extents::default();
+        for file in files {
+            let value = |field: &&Field| {
+                let constant = partitions::constant(file.path(), field).ok().flatten();
+                constant.unwrap_or_else(|| Column::nulls(field.kind, 1))
+            };
+            let values = Vec::from_iter(fields.iter().map(value));
+            extents.widen(Extents::of(fields.iter().map(|field| field.name.as_str()).zip(&values)));
+        }
+        extents
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn most_origins_stay_as_they_are_when_a_window_slides_by_a_day() {
+        for (days, files, separator) in [(30, 1, '/'), (30, 200, '/'), (365, 3, '/'), (30, 200, '-')] {
+            let origins = |first: usize| {
+                let path = |file: usize| format!("t/day={:03}{separator}{}", file / files, file % files);
+                let paths = Vec::from_iter((first * files..(first + days) * files).map(path));
+                let bounds = bounds(&Vec::from_iter(paths.iter().map(String::as_str)));
+                BTreeSet::from_iter(bounds.windows(2).map(|ends| paths[ends[0]..ends[1]].to_vec()))
+            };
+            let kept: usize = origins(0).intersection(&origins(1)).map(Vec::len).sum();
+            assert!(origins(1).len() <= MOST_ORIGINS && kept * 100 >= days * files * 85, "{days}, {files}: {kept}");
+        }
+    }
+}
