@@ -61,6 +61,7 @@ mod string_ids;
 mod summary;
 mod vertex_ids;
 mod vertices;
+mod words;
 
 pub use carried::{Carry, EARLIER_IS_UNREADABLE};
 pub use load::Load;
