@@ -36,7 +36,8 @@ impl Offer {
         };
         let placement = earlier(view, load).map(|earlier| earlier.and_then(fitting)).transpose();
         let carry = carry(view, load);
-        let numbers = carry.iter().flat_map(|carry| &carry.origins).flatten().map(|&(number, _)| number as usize);
+        let numbers =
+            carry.iter().flat_map(|carry| &carry.origins).flatten().map(|&(number, _)| number as usize);
         let mut carried = Vec::from_iter(numbers.map(|number| &load.origins[number]));
         carried.sort_by_key(|origin| origin.splits.start);
         let offered = Offered {

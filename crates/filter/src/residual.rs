@@ -32,7 +32,11 @@ fn truth(value: bool) -> Expression {
 }
 
 fn truth_of(expression: &Expression) -> Option<bool> {
-    if let Expression::Operand(Operand::Literal(Literal::Bool(value))) = expression { Some(*value) } else { None }
+    if let Expression::Operand(Operand::Literal(Literal::Bool(value))) = expression {
+        Some(*value)
+    } else {
+        None
+    }
 }
 
 impl Known<'_> {
@@ -60,7 +64,8 @@ impl Known<'_> {
                 let compare = |operator, limit: &Expression| {
                     Expression::Operation(Operation::Compare(operator), vec![parts[0].clone(), limit.clone()])
                 };
-                let both = vec![compare(Operator::AT_LEAST, &parts[1]), compare(Operator::AT_MOST, &parts[2])];
+                let both =
+                    vec![compare(Operator::AT_LEAST, &parts[1]), compare(Operator::AT_MOST, &parts[2])];
                 self.simplify(&Expression::Operation(Operation::All, both))
             }
             _ => self.outcome(expression).map_or_else(|| expression.clone(), truth),
@@ -75,7 +80,8 @@ impl Known<'_> {
             return None;
         }
         let holds_at_both = |test| {
-            let passing = Filter(test).bind(self.fields).and_then(|it| it.select(2, |name| &self.extremes[name]));
+            let passing =
+                Filter(test).bind(self.fields).and_then(|it| it.select(2, |name| &self.extremes[name]));
             passing.is_ok_and(|rows| rows.count() == 2)
         };
         let opposite = Expression::Operation(Operation::Not, vec![test.clone()]);
@@ -109,7 +115,8 @@ mod tests {
             ("NOT (day < 3) OR amount > 0", "true"),
             ("month * 2 IN (14, 16) AND NOT (amount > 0 OR day > 5)", "NOT amount > 0"),
         ];
-        let undecided = ["day >= 4", "day <> 4", "day = 4", "day IN (3, 5)", "abs(day - 4) > 0", "day > NULL"];
+        let undecided =
+            ["day >= 4", "day <> 4", "day = 4", "day IN (3, 5)", "abs(day - 4) > 0", "day > NULL"];
         for (text, left) in cases.into_iter().chain(undecided.map(|text| (text, text))) {
             let simplified = Filter::parse(text).unwrap().within(&fields, &extremes);
             assert_eq!(simplified.signature(), Filter::parse(left).unwrap().signature(), "{text}");

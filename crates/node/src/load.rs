@@ -477,13 +477,7 @@ impl Sink for SharedWriter {
         let like = self.0.like.as_ref()?;
         let route = like.routes.iter().find(|route| route.shard == shard)?;
         // It may have been removed since, which only costs time.
-        self.0
-            .run
-            .node
-            .replicas
-            .fetch(Snapshot::blob(like.snapshot, shard, piece), &route.sources)
-            .await
-            .ok()
+        self.0.run.node.replicas.fetch(Snapshot::blob(like.snapshot, shard, piece), &route.sources).await.ok()
     }
 
     fn note_edges(&self, rows: u64) {

@@ -29,7 +29,8 @@ impl Extent {
     fn of(column: &Column) -> Self {
         fn between(kind: Kind, values: &[impl Copy + Into<i64>]) -> Extent {
             let values = values.iter().map(|&value| value.into());
-            let (least, most) = values.fold((i64::MAX, i64::MIN), |(least, most), it| (least.min(it), most.max(it)));
+            let (least, most) =
+                values.fold((i64::MAX, i64::MIN), |(least, most), it| (least.min(it), most.max(it)));
             Extent::Between(kind, least, most)
         }
         match column {
@@ -39,7 +40,11 @@ impl Extent {
             Column::Timestamp(values) => between(Kind::Timestamp, values.values()),
             Column::Text(texts) if texts.value(0).len() <= MOST_TEXT_BYTES => {
                 let first = texts.value(0);
-                if texts.iter().all(|text| text == Some(first)) { Self::Always(first.into()) } else { Self::Any }
+                if texts.iter().all(|text| text == Some(first)) {
+                    Self::Always(first.into())
+                } else {
+                    Self::Any
+                }
             }
             _ => Self::Any,
         }

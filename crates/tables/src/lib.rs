@@ -39,13 +39,13 @@ use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
-pub use globs::fixed_part;
 pub use extents::Extents;
+pub use globs::fixed_part;
 pub use identity::Identity;
-pub use origins::{MOST_ORIGINS, Origin};
 pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
+pub use origins::{MOST_ORIGINS, Origin};
 pub use phantom_store::{Digest, Error};
 pub use split::Split;
 pub use text_options::TextOptions;
@@ -181,14 +181,6 @@ impl Checks {
             return Ok(());
         };
         Err(Error::Options(reason.to_owned()))
-    }
-}
-
-impl Plan {
-    /// The size of its files, each of which counts once.
-    pub fn file_bytes(&self) -> u64 {
-        let files = self.edges.iter().chain(&self.vertices).map(|split| (&split.file.path, split.file.len));
-        BTreeMap::from_iter(files).into_values().fold(0, u64::saturating_add)
     }
 }
 

@@ -36,7 +36,8 @@ impl Plan {
     /// The origins of the edge table, in order.
     pub fn origins(&self) -> Vec<Origin> {
         let Some(Split { table, .. }) = self.edges.first() else { return Vec::new() };
-        let files = Vec::from_iter(self.edges.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
+        let files =
+            Vec::from_iter(self.edges.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
         let reading = table.identity_without_filter();
         let mut end = 0;
         let origin = |bounds: &[usize]| {
@@ -65,7 +66,10 @@ impl Plan {
         let filter = Filter::parse(table.filter.as_deref().unwrap_or("true")).expect("it has been planned");
         let selection = |(origin, measured): (&Origin, &Extents)| {
             let extremes = table.fields.iter().filter_map(|field| {
-                Some((field.name.as_str(), origin.folders.extremes(field).or_else(|| measured.extremes(field))?))
+                Some((
+                    field.name.as_str(),
+                    origin.folders.extremes(field).or_else(|| measured.extremes(field))?,
+                ))
             });
             let left = filter.within(&table.fields, &BTreeMap::from_iter(extremes));
             let named = left.columns_in(&table.fields);
@@ -78,7 +82,8 @@ impl Plan {
 
 /// The first of these files in each origin, and then their number.
 fn bounds(paths: &[&str]) -> Vec<usize> {
-    let is_inside_folder = |file: usize| Path::new(paths[file]).parent() == Path::new(paths[file - 1]).parent();
+    let is_inside_folder =
+        |file: usize| Path::new(paths[file]).parent() == Path::new(paths[file - 1]).parent();
     let mut bounds = Vec::from_iter(1..paths.len());
     if paths.len() > MOST_ORIGINS {
         let folders = 1 + bounds.iter().filter(|&&file| !is_inside_folder(file)).count();
@@ -103,7 +108,17 @@ fn without_own_names(format: &Format) -> Format {
 
 impl Table {
     fn identity_without_filter(&self) -> Identity {
-        let Self { fields, ids, edge_rows, nulls, doubts_points, partitions, filter: _, chosen: _, in_folders: _ } = self;
+        let Self {
+            fields,
+            ids,
+            edge_rows,
+            nulls,
+            doubts_points,
+            partitions,
+            filter: _,
+            chosen: _,
+            in_folders: _,
+        } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
         Identity::of(&(kept, edge_rows, nulls, doubts_points, partitions))
     }
@@ -143,7 +158,10 @@ mod tests {
                 BTreeSet::from_iter(bounds.windows(2).map(|ends| paths[ends[0]..ends[1]].to_vec()))
             };
             let kept: usize = origins(0).intersection(&origins(1)).map(Vec::len).sum();
-            assert!(origins(1).len() <= MOST_ORIGINS && kept * 100 >= days * files * 85, "{days}, {files}: {kept}");
+            assert!(
+                origins(1).len() <= MOST_ORIGINS && kept * 100 >= days * files * 85,
+                "{days}, {files}: {kept}"
+            );
         }
     }
 }

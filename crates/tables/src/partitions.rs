@@ -27,6 +27,14 @@ const MOST_KEYS: usize = 64;
 /// The columns that the folders of one table give.
 pub struct Partitions(Vec<Field>);
 
+/// What a survey has made of the folders.
+pub struct Pruning {
+    /// Whether any file was ruled out.
+    pub is_pruned: bool,
+    /// The columns that no surveyed file has itself.
+    pub in_folders: BTreeSet<String>,
+}
+
 impl Partitions {
     /// Those of the `files` that were listed for some `paths`. Folders above a path count only as far up as each is a partition,
     /// so `table/day=1` has a day and `run=7/table` has no run. A column has the kind that is in `types`, or else the first of
@@ -66,14 +74,13 @@ impl Partitions {
     }
 
     /// Surveys those of the `files` of which `filter` may keep a row, or the first if it can keep none, since the table still
-    /// needs its columns. The folders' columns are added to the surveys. It also says whether any file was ruled out, and
-    /// which columns only the folders have.
+    /// needs its columns. The folders' columns are added to the surveys.
     pub fn survey(
         &self,
         Listed { files, emptied }: &Listed,
         filter: Option<&Filter>,
         mut survey: impl FnMut(&[File]) -> Result<Vec<Survey>, Error>,
-    ) -> Result<(Vec<Survey>, (bool, BTreeSet<String>)), Error> {
+    ) -> Result<(Vec<Survey>, Pruning), Error> {
         let mut only_in_folders = self.0.clone();
         let mut kept = candidates(files, filter, &only_in_folders);
         loop {
@@ -82,12 +89,12 @@ impl Partitions {
             only_in_folders.retain(|field| found(&surveys, &field.name).next().is_none());
             let more = candidates(files, filter, &only_in_folders);
             if more.len() <= kept.len() {
-                let names = only_in_folders.iter().map(|field| field.name.clone()).collect();
+                let in_folders = only_in_folders.iter().map(|field| field.name.clone()).collect();
                 if let Some(first) = surveys.first_mut() {
                     let column = |Field { name, kind, .. }| Found { name, kind: Evidence::Declared(kind) };
                     first.columns.extend(only_in_folders.into_iter().map(column));
                 }
-                return Ok((surveys, (kept.len() < files.len(), names)));
+                return Ok((surveys, Pruning { is_pruned: kept.len() < files.len(), in_folders }));
             }
             kept = more;
         }

@@ -7,7 +7,7 @@ use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::csv::sample::{Sample, wider};
 use crate::edge_columns::{self, EdgeRows};
-use crate::partitions::Partitions;
+use crate::partitions::{Partitions, Pruning};
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::surveys::{MOST_COLUMN_BYTES, survey_table};
@@ -53,24 +53,24 @@ impl Input {
                 |ids| Reading { ids, missing_header, text, marks, has_no_headers, is_undirected: undirected };
             let mut room = MOST_COLUMN_BYTES;
             let is_filtered = |name: &str| filtered.contains(&name);
-            let (edges, of_folders) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
+            let (edges, pruning) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
                 room = MOST_COLUMN_BYTES;
                 survey_table(files, &reading(&ends), is_filtered, (&needed, &edge_folders.keys()), &mut room)
             })?;
             let survey = |files: &[File]| {
                 survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room)
             };
-            Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, of_folders))
+            Ok::<_, Error>((edges, vertex_folders.survey(&vertex_files, None, survey)?.0, pruning))
         };
-        let (mut edges, mut vertices, mut of_folders) = survey_both(false)?;
+        let (mut edges, mut vertices, mut pruning) = survey_both(false)?;
         let lacks_header =
             |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
         if self.text.header == Some(false) && !edges.iter().chain(&vertices).any(lacks_header) {
             // The flag is for no other file, so it is for those whose first lines name the ids.
             drop((edges, vertices));
-            (edges, vertices, of_folders) = survey_both(true)?;
+            (edges, vertices, pruning) = survey_both(true)?;
         }
-        let (is_pruned, in_folders) = of_folders;
+        let Pruning { is_pruned, in_folders } = pruning;
         crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)

@@ -123,7 +123,8 @@ fn write_accounts(folder: &Path, file: u64, night: u64, random: &mut SmallRng) -
 fn write(path: &Path, header: &str, rows: impl Iterator<Item = String>, day: u64) -> Result<()> {
     fs::create_dir_all(path.parent().expect("it is in a folder"))?;
     fs::write(path, format!("{header}\n{}", String::from_iter(rows)))?;
-    Ok(fs::File::open(path)?.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(86_400 * (20_000 + day)))?)
+    Ok(fs::File::open(path)?
+        .set_modified(std::time::UNIX_EPOCH + Duration::from_secs(86_400 * (20_000 + day)))?)
 }
 
 fn batch() -> Result<Vec<Job>> {

@@ -116,7 +116,10 @@ impl Workload {
         match call!(self.load(request; patience)).context("loading")? {
             Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
                 self.client.world.tally.add("graphs placed by community", graph.by_community.into());
-                self.client.world.tally.add("nights that carried rows over", (graph.reused.input_bytes > 0).into());
+                self.client
+                    .world
+                    .tally
+                    .add("nights that carried rows over", (graph.reused.input_bytes > 0).into());
                 self.loading = None;
                 self.loaded_at = self.client.world.now();
             }

@@ -175,7 +175,11 @@ impl Load {
     pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Vec<usize>> {
         let readers =
             self.division.take().map_or_else(|| vec![None; self.source.split_count()], |last| last.readers);
-        nodes.iter().copied().zip(self.division.insert(Division { shards, readers }).deal(nodes, &self.offered.carried)).collect()
+        nodes
+            .iter()
+            .copied()
+            .zip(self.division.insert(Division { shards, readers }).deal(nodes, &self.offered.carried))
+            .collect()
     }
 
     /// Returns whether an attempt of this `age` is to be followed by one in which the machines of the `failed` ones of its
@@ -268,7 +272,11 @@ impl Load {
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,
-            bytes: summary.shards.iter().map(|shard| shard.bytes + shard.row_bytes + shard.origin_bytes).sum::<u64>()
+            bytes: summary
+                .shards
+                .iter()
+                .map(|shard| shard.bytes + shard.row_bytes + shard.origin_bytes)
+                .sum::<u64>()
                 + self.splits.bytes(),
             edge_column_bytes: summary.shards.iter().map(|shard| shard.row_bytes).sum(),
             load_seconds: (now - self.asked_at).as_secs_f64(),

@@ -24,7 +24,9 @@ impl Offered {
     pub fn give_up_rows(&mut self, fault: &Fault) -> bool {
         let reason = match fault {
             _ if self.carried.is_empty() => return false,
-            Fault::Input(reason) if reason == phantom_ingest::EARLIER_IS_UNREADABLE => "they could not be read",
+            Fault::Input(reason) if reason == phantom_ingest::EARLIER_IS_UNREADABLE => {
+                "they could not be read"
+            }
             Fault::NoRoom(_) | Fault::OutOfMemory(_) => "memory was too short",
             _ => return false,
         };

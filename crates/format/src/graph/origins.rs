@@ -43,10 +43,15 @@ impl Origins {
             Self::Rows(RowOrigins { spans, repeats, .. }) => {
                 varint::put(&mut out, spans.len() as u64);
                 for &(other, first_edge, rows) in spans {
-                    [other.0.into(), first_edge, rows as u64].into_iter().for_each(|it| varint::put(&mut out, it));
+                    [other.0.into(), first_edge, rows as u64]
+                        .into_iter()
+                        .for_each(|it| varint::put(&mut out, it));
                 }
                 let before = std::iter::once(&0).chain(repeats);
-                put_list(&mut out, &Vec::from_iter(repeats.iter().zip(before).map(|(row, before)| row - before)));
+                put_list(
+                    &mut out,
+                    &Vec::from_iter(repeats.iter().zip(before).map(|(row, before)| row - before)),
+                );
             }
             Self::Loops(_, ids) => {
                 varint::put(&mut out, 0);
@@ -69,7 +74,10 @@ impl Origins {
             let ids = Column::decode(reader.rest).ok().filter(|ids| ids.len() == origins.len());
             return Ok(Self::Loops(origins, ids.ok_or(Malformed::Invalid("self-loops lack their ids"))?));
         }
-        ensure(spans.iter().map(|&(.., rows)| rows).sum::<usize>() == origins.len(), "rows lack their origins")?;
+        ensure(
+            spans.iter().map(|&(.., rows)| rows).sum::<usize>() == origins.len(),
+            "rows lack their origins",
+        )?;
         let mut repeats = read_list(&mut reader)?;
         let mut row = 0u32;
         for step in &mut repeats {

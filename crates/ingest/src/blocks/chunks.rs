@@ -121,7 +121,12 @@ impl<'a> RowChunks<'a> {
         Some(Series {
             local,
             blocks: others.into_iter().rev().filter_map(open).collect(),
-            chunk: OpenChunk { spans: Vec::new(), starts: Vec::new(), values, origins: OpenOrigins::default() },
+            chunk: OpenChunk {
+                spans: Vec::new(),
+                starts: Vec::new(),
+                values,
+                origins: OpenOrigins::default(),
+            },
         })
     }
 

@@ -1,6 +1,6 @@
 //! Edges without columns, on their way to their blocks. Each is one word of a distributed sort.
 //!
-//! The word has the other shard and the link's row, above the link's column and direction. A shard's own block has bins of
+//! The word has the other shard and the link's row, above the link's column, its direction and the edge's origin. A shard's own block has bins of
 //! its own, because it has a third of the edges if vertices were placed.
 
 use std::hint::select_unpredictable;
@@ -38,14 +38,17 @@ impl<'a> BlockEdges<'a> {
         let shards = loader.shards.count();
         let index_bits = bits_for((0..shards).map(|shard| numbering.size(shard)).max().unwrap_or(0));
         let pair_bits = bits_for(shards.div_ceil(2));
-        let formats = [0, pair_bits].map(|bits| WordFormat::new(bits + index_bits, index_bits + 1));
+        let formats = [0, pair_bits]
+            .map(|bits| WordFormat::new(bits + index_bits, index_bits + 1 + loader.origins.bits()));
         let sorter = words::sorter(loader, rounds, 2 * formats[1].parts(), edges, Portion::Edges).await?;
         Ok(Self { loader, sorter, index_bits, pair_bits, formats })
     }
 
     /// Sends edges to their holders. The numbers of `ends` are indices.
-    pub(super) fn send(&self, outbox: &Outbox, ends: &Ends) -> Result<()> {
+    pub(super) fn send(&self, outbox: &Outbox, ends: &Ends, origins: &[u32]) -> Result<()> {
         let parts = self.formats[1].parts() as u32;
+        let origin_bits = self.loader.origins.bits();
+        let mut origins = origins.iter().copied();
         let mut bins = vec![0; ends.edges().len()];
         let words =
             Vec::from_iter(ends.edges().zip(&mut bins).map(|([(from, source), (to, target)], bin)| {
@@ -57,8 +60,11 @@ impl<'a> BlockEdges<'a> {
                 let holder = holder(ShardId(from), ShardId(to)).0;
                 let pair = select_unpredictable(is_own, 0, (from ^ to ^ holder) / 2);
                 let high = u64::from(pair) << self.index_bits | u64::from(row);
-                let (part, word) =
-                    self.formats[usize::from(!is_own)].pack(high, (2 * column + u32::from(!is_out)).into());
+                let (part, word) = self.formats[usize::from(!is_own)].pack(
+                    high,
+                    u64::from(2 * column + u32::from(!is_out)) << origin_bits
+                        | u64::from(origins.next().unwrap_or(0)),
+                );
                 *bin = (2 * holder + u32::from(!is_own)) * parts + part;
                 word
             }));
@@ -71,30 +77,37 @@ impl<'a> BlockEdges<'a> {
     }
 
     /// Removes one group's edges, and calls `finished` with the other shard and the sorted links of each of its blocks.
+    /// If origins are tracked, an edge has a link for each that gives it, and `finished` gets those too.
     pub(super) fn take(
         &self,
         local: usize,
         group: usize,
-        mut finished: impl FnMut(usize, Vec<Link>) -> Result<()>,
+        mut finished: impl FnMut(usize, Vec<Link>, Vec<u8>) -> Result<()>,
     ) -> Result<()> {
         let shard = ShardId(self.loader.shards.local()[local] as u32);
         let kind = usize::from(group > 0);
         let each = self.bands(1) / (self.groups() - 1);
         let bands = if group == 0 { 0..self.bands(0) } else { (group - 1) * each..group * each };
-        let mut finish = |pair: u32, links: &mut Vec<Link>| {
+        let mut finish = |pair: u32, links: &mut Vec<Link>, origins: &mut Vec<u8>| {
             if links.is_empty() {
                 return Ok(());
             }
             let is_held = |&other: &ShardId| other != shard && holder(shard, other) == shard;
             let other =
                 if group == 0 { Some(shard) } else { (2 * pair..2 * pair + 2).map(ShardId).find(is_held) };
-            finished(other.ok_or_else(Error::malformed)?.index(), std::mem::take(links))
+            finished(
+                other.ok_or_else(Error::malformed)?.index(),
+                std::mem::take(links),
+                std::mem::take(origins),
+            )
         };
 
         let format = self.formats[kind];
         let mut words = Vec::new();
         let mut spare = Vec::new();
         let mut links = Vec::new();
+        let mut origins = Vec::new();
+        let origin_bits = self.loader.origins.bits();
         let mut open_pair = 0;
         for band in bands {
             let part = band >> self.sorter.band_bits();
@@ -103,21 +116,26 @@ impl<'a> BlockEdges<'a> {
             let pair_of = |word: u64| (format.unpack(part, word).0 >> self.index_bits) as u32;
             let link = |&word: &u64| {
                 let (high, low) = format.unpack(part, word);
-                let way = if low % 2 == 0 { Way::Out } else { Way::In };
+                let low = low >> origin_bits;
+                let way = if low.is_multiple_of(2) { Way::Out } else { Way::In };
                 Link::new(high as u32 & ((1 << self.index_bits) - 1), low as u32 / 2, way)
             };
             let mut rest = &words[..];
             while let Some(&first) = rest.first() {
                 if pair_of(first) != open_pair {
-                    finish(std::mem::replace(&mut open_pair, pair_of(first)), &mut links)?;
+                    finish(std::mem::replace(&mut open_pair, pair_of(first)), &mut links, &mut origins)?;
                 }
                 let (same, later) = rest.split_at(rest.partition_point(|&word| pair_of(word) == open_pair));
                 links.extend(same.iter().map(link));
+                if self.loader.origins.are_tracked() {
+                    let origin = |&word: &u64| (format.unpack(part, word).1 & ((1 << origin_bits) - 1)) as u8;
+                    origins.extend(same.iter().map(origin));
+                }
                 rest = later;
             }
         }
         drop((words, spare));
-        finish(open_pair, &mut links)
+        finish(open_pair, &mut links, &mut origins)
     }
 
     /// How many bands there are in all bins of one of the `formats`.

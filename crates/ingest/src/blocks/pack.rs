@@ -16,6 +16,7 @@ use super::shuffle::Held;
 use crate::budget::Portion;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
+use crate::origins::{OpenOrigins, OriginPieces};
 
 const PROGRESS: Range<f64> = 0.7..0.75;
 
@@ -41,17 +42,19 @@ pub async fn store(
     rounds: &mut Rounds,
     numbering: &Numbering,
     held: Held<'_>,
+    origins: &OriginPieces<'_>,
 ) -> Result<Packed> {
     let received = loader.budget.spill_buffer(Portion::Blocks);
     let nothing = Arrivals { sizes: vec![0; loader.shards.count()], links: 0 };
     let round = PackBlocks {
         loader,
+        origins,
         work: match held {
             Held::Edges(edges) => {
                 let tasks = Tasks::new(edges.groups() * loader.local_shards());
                 Work::Edges(edges.into(), tasks)
             }
-            Held::Rows(rows) => Work::Rows(RowChunks::new(loader, rows).into()),
+            Held::Rows(rows) => Work::Rows(RowChunks::new(loader, rows, origins).into()),
         },
         received: &received,
         arrivals: (0..loader.local_shards()).map(|_| Mutex::new(nothing.clone())).collect(),
@@ -113,6 +116,7 @@ enum Work<'a> {
 struct PackBlocks<'a> {
     loader: &'a Loader,
     work: Work<'a>,
+    origins: &'a OriginPieces<'a>,
     /// By local shard, frames of the other shard and the bytes of a block.
     received: &'a SpillBuffer,
     /// By local shard.
@@ -156,9 +160,12 @@ impl Round for PackBlocks<'_> {
         let local = task % shards.local().len();
         let shard = shards.local()[local];
         // Each shard begins with the block within itself, which is by far its largest if vertices were placed.
-        edges.take(local, task / shards.local().len(), |other, links| {
+        let mut open = OpenOrigins::default();
+        edges.take(local, task / shards.local().len(), |other, links, origins| {
+            self.origins.add_block(&mut open, [local, other], &links, &origins);
             self.send_block(outbox, shard, other, links)
         })?;
+        self.origins.store(local, &mut open);
         self.loader.output.report_progress(PROGRESS, tasks.progress());
         Ok(true)
     }

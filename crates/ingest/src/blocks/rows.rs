@@ -154,7 +154,9 @@ impl BlockRows {
         self.buffer_of(list).take(list.name, |frame| {
             gathered.read(frame)?;
             // A quarter, since the frames that come of them are read again, and must not be large.
-            if BYTES_A_ROW * gathered.links.len() + COPIES_OF_VALUES * gathered.values.memory() < self.affordable / 4 {
+            if BYTES_A_ROW * gathered.links.len() + COPIES_OF_VALUES * gathered.values.memory()
+                < self.affordable / 4
+            {
                 return Ok(());
             }
             distribute(gathered.sorted())
@@ -164,12 +166,7 @@ impl BlockRows {
     }
 
     /// Adds rows to the last of a range's `lists`, or to a new one if they can be cut there.
-    fn add_to_range(
-        &self,
-        lists: &mut Vec<List>,
-        has_one_link: bool,
-        rows: &Rows,
-    ) -> Result<()> {
+    fn add_to_range(&self, lists: &mut Vec<List>, has_one_link: bool, rows: &Rows) -> Result<()> {
         if lists.last().is_none_or(|last| has_one_link && last.size.bytes > self.affordable / 2) {
             let name = self.part_count.fetch_add(1, Relaxed);
             lists.push(List { name, size: Size::default(), is_part: true, has_one_link });

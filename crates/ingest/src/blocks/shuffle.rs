@@ -37,6 +37,7 @@ pub(super) struct Unsorted {
     pub near: Vec<u32>,
     pub far_shards: Vec<u32>,
     pub far: Vec<u32>,
+    pub origins: Vec<u32>,
     pub values: Batch,
 }
 
@@ -47,6 +48,7 @@ impl Unsorted {
             near: room(),
             far_shards: room(),
             far: room(),
+            origins: room(),
             values: Batch::new(loader.source.edge_fields()),
         }
     }
@@ -85,9 +87,11 @@ pub async fn shuffle<'a>(
         let rows = shuffle_rows(loader, rounds, ends, locate_all).await?;
         return Ok((Held::Rows(rows), inside.into_inner()));
     }
+    let read = ends.edges;
     let edges = BlockEdges::new(loader, rounds, numbering, ends.edges.rows()).await?;
-    let send =
-        |_, ends, values: &SectionValues, outbox: &Outbox| edges.send(outbox, &locate_all(ends, values));
+    let send = |batch, ends, values: &SectionValues, outbox: &Outbox| {
+        edges.send(outbox, &locate_all(ends, values), &read.origins(batch)?)
+    };
     ends.exchange(loader, rounds, PROGRESS, send, |_, message| edges.sorter.receive(message)).await?;
     drop(ends);
     edges.sorter.finish(rounds).await?;
@@ -102,7 +106,13 @@ async fn shuffle_rows(
 ) -> Result<BlockRows> {
     let edges = ends.edges;
     let send = |batch: usize, ends: Ends, values: &SectionValues, outbox: &Outbox| {
-        send_to_holders(loader, &locate_all(ends, values), &edges.columns(batch)?, outbox)
+        send_to_holders(
+            loader,
+            &locate_all(ends, values),
+            &edges.origins(batch)?,
+            &edges.columns(batch)?,
+            outbox,
+        )
     };
     let rows = BlockRows::new(loader);
     let add = |local: usize, unsorted: Unsorted| rows.add(loader, local, unsorted);
@@ -117,6 +127,9 @@ async fn shuffle_rows(
         let count = message.numbers_onto(&mut inbox.near)?;
         if [message.numbers_onto(&mut inbox.far_shards)?, message.numbers_onto(&mut inbox.far)?] != [count; 2]
         {
+            return Err(Error::malformed());
+        }
+        if message.numbers_onto(&mut inbox.origins)? != count {
             return Err(Error::malformed());
         }
         inbox.values.read(message, count)?;
@@ -136,7 +149,13 @@ async fn shuffle_rows(
 }
 
 /// The numbers of `ends` are indices.
-fn send_to_holders(loader: &Loader, ends: &Ends, columns: &[Column], outbox: &Outbox) -> Result<()> {
+fn send_to_holders(
+    loader: &Loader,
+    ends: &Ends,
+    origins: &[u32],
+    columns: &[Column],
+    outbox: &Outbox,
+) -> Result<()> {
     let holder = |[(from, _), (to, _)]: [(u32, u32); 2]| holder(ShardId(from), ShardId(to)).0;
     let holders = Vec::from_iter(ends.edges().map(holder));
     let edges = ends.edges().zip(&holders).map(|([(from, source), (to, target)], &holder)| {
@@ -151,6 +170,7 @@ fn send_to_holders(loader: &Loader, ends: &Ends, columns: &[Column], outbox: &Ou
     };
     loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), &holders, 0u32..), |frame, rows| {
         let frame = write_ends(frame, edges.get(holders[rows[0] as usize] as usize));
+        let frame = frame.numbers(rows.iter().map(|&row| origins.get(row as usize).copied().unwrap_or(0)));
         let rows = rows.to_vec().into();
         columns.iter().fold(frame, |frame, column| frame.column(&column.take_rows(&rows)))
     })

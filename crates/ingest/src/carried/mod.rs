@@ -59,7 +59,10 @@ fn unreadable() -> Error {
 pub async fn carry(loader: &Loader, rounds: &mut Rounds, carry: &Carry, edges: &mut Edges) -> Result<()> {
     edges.begin_carrying(rounds).await?;
     let ranks = Vec::from_iter((0..loader.shards.count()).map(|shard| loader.shards.rank_of(shard) as u32));
-    let old = Loader { shards: ShardMap::new(Carry::readers(carry.shards.len(), &ranks), loader.rank), ..loader.clone() };
+    let old = Loader {
+        shards: ShardMap::new(Carry::readers(carry.shards.len(), &ranks), loader.rank),
+        ..loader.clone()
+    };
 
     let marks = Marks::new(&old, carry)?;
     let shards = OldShard::fetch_all(&old, &marks).await?;
@@ -73,7 +76,9 @@ pub async fn carry(loader: &Loader, rounds: &mut Rounds, carry: &Carry, edges: &
     let mut vertices = Vec::new();
     // Ids may be large, so only one shard's are held for each thread.
     for some in Vec::from_iter(old.shards.local().iter().zip(&degrees)).chunks(loader.workers.threads()) {
-        let stored = try_join_all(some.iter().map(|&(&shard, _)| old_shard::fetch(&old, shard, IdList::piece(loader))));
+        let stored = try_join_all(
+            some.iter().map(|&(&shard, _)| old_shard::fetch(&old, shard, IdList::piece(loader))),
+        );
         let add = |(stored, &(_, degrees)): (bytes::Bytes, &(_, &Vec<u32>))| {
             let ids = IdList::decode(loader, &stored).filter(|ids| ids.len() == degrees.len());
             let named = (0..degrees.len()).filter(|&index| degrees[index] > 0);
@@ -99,12 +104,14 @@ impl Carrier<'_> {
     async fn carry_all(&self, carry: &Carry, shards: &[OldShard]) -> Result<()> {
         let Loader { workers, budget, .. } = self.old;
         let pieces = |shard: &OldShard| 0..carry.shards[shard.number()].1 as usize;
-        let mut chunks = Vec::from_iter(shards.iter().flat_map(|shard| pieces(shard).map(move |it| (it, shard))));
+        let mut chunks =
+            Vec::from_iter(shards.iter().flat_map(|shard| pieces(shard).map(move |it| (it, shard))));
         // Threads that worked on one shard would wait for its counts.
         chunks.sort_by_key(|&(number, _)| number);
         let at_once = (CHUNKS_A_THREAD * workers.threads()).min(budget.of(Portion::Threads) / CHUNK_BYTES);
         for some in chunks.chunks(at_once.max(1)) {
-            let stored = try_join_all(some.iter().map(|&(number, shard)| shard.fetch_chunk(self.old, number))).await?;
+            let stored =
+                try_join_all(some.iter().map(|&(number, shard)| shard.fetch_chunk(self.old, number))).await?;
             let carry = |(stored, &(_, shard))| self.carry_chunk(shard, stored);
             workers.map(stored.into_iter().zip(some), carry).into_iter().collect::<Result<()>>()?;
         }
@@ -166,7 +173,8 @@ impl Carrier<'_> {
             self.ends.number_and_count(shard.number(), of_span.iter_mut().map(|edge| &mut edge.near));
             self.ends.number_and_count(other.index(), of_span.iter_mut().map(|edge| &mut edge.far));
             for (edge, (source, target)) in of_span.iter().zip(&mut slots) {
-                (*source, *target) = select_unpredictable(edge.leaves, (edge.near, edge.far), (edge.far, edge.near));
+                (*source, *target) =
+                    select_unpredictable(edge.leaves, (edge.near, edge.far), (edge.far, edge.near));
             }
             first += count;
         }

@@ -91,7 +91,12 @@ impl OldEnds {
             if all + count as usize > affordable.min(u32::MAX as usize) {
                 return Err(old.budget.exceeded(Portion::Blocks, "the ends of the earlier snapshot's edges"));
             }
-            shards.push(ShardEnds { vertices, first: all as u32, words, counts: Mutex::new(vec![0; count as usize]) });
+            shards.push(ShardEnds {
+                vertices,
+                first: all as u32,
+                words,
+                counts: Mutex::new(vec![0; count as usize]),
+            });
             all += count as usize;
         }
         Ok(Self(shards))
@@ -118,10 +123,14 @@ impl OldEnds {
         let send = |turn: usize, outbox: &Outbox| {
             let shard = shards.spread_over_nodes(turn);
             let counts = self.0[shard].counts.lock();
-            indices[shard].chunks(ENDS_A_FRAME).zip(counts.chunks(ENDS_A_FRAME)).try_for_each(|(indices, counts)| {
-                let steps = indices.windows(2).map(|pair| pair[1] - pair[0]);
-                shards.send(outbox, shard, |frame| frame.value(indices[0]).numbers(steps).numbers(counts.iter().copied()))
-            })
+            indices[shard].chunks(ENDS_A_FRAME).zip(counts.chunks(ENDS_A_FRAME)).try_for_each(
+                |(indices, counts)| {
+                    let steps = indices.windows(2).map(|pair| pair[1] - pair[0]);
+                    shards.send(outbox, shard, |frame| {
+                        frame.value(indices[0]).numbers(steps).numbers(counts.iter().copied())
+                    })
+                },
+            )
         };
         let blank = |&shard: &usize| Mutex::new(vec![0u32; self.0[shard].vertices]);
         let degrees = Vec::from_iter(shards.local().iter().map(blank));

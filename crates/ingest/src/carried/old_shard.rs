@@ -52,11 +52,13 @@ impl OldShard {
         let topologies: Result<Vec<_>, _> = old.workers.map(stored, Topology::decode).into_iter().collect();
         let topologies = topologies.map_err(|_| unreadable())?;
         let count = old.shards.count();
-        let is_other = |(it, &shard): (&Topology, _)| (it.shard().index(), it.shards() as usize) != (shard, count);
+        let is_other =
+            |(it, &shard): (&Topology, _)| (it.shard().index(), it.shards() as usize) != (shard, count);
         if topologies.iter().zip(old.shards.local()).any(is_other) {
             return Err(unreadable());
         }
-        let survey = |task: usize| survey_block(&topologies[task / count], ShardId((task % count) as u32), marks);
+        let survey =
+            |task: usize| survey_block(&topologies[task / count], ShardId((task % count) as u32), marks);
         let mut blocks = old.workers.map(0..topologies.len() * count, survey).into_iter();
 
         let mut shards = Vec::new();
@@ -66,7 +68,11 @@ impl OldShard {
                 let index = fetch(old, topology.shard().index(), Piece::ROW_INDEX).await?;
                 chunks = RowIndex::decode(&index).map_err(|_| unreadable())?.chunks().len();
             }
-            shards.push(Self { topology, first_edges: blocks.by_ref().take(count).collect::<Result<_>>()?, chunks });
+            shards.push(Self {
+                topology,
+                first_edges: blocks.by_ref().take(count).collect::<Result<_>>()?,
+                chunks,
+            });
         }
         Ok(shards)
     }
@@ -77,21 +83,28 @@ impl OldShard {
 
     pub async fn fetch_chunk(&self, old: &Loader, number: usize) -> Result<StoredChunk> {
         let count = if number < self.chunks { old.source.edge_fields().len() } else { 0 };
-        let columns = (0..count).map(|column| fetch(old, self.number(), Piece::edge_column(number, column, count)));
+        let columns =
+            (0..count).map(|column| fetch(old, self.number(), Piece::edge_column(number, column, count)));
         let origins = fetch(old, self.number(), Piece::origins(number));
         let (origins, columns) = futures::try_join!(origins, try_join_all(columns))?;
         Ok(StoredChunk { origins, columns })
     }
 
     /// Some `edges` of the block with `other`, which it decodes into `buffer`.
-    pub fn edges<'b>(&self, other: ShardId, edges: Range<u64>, buffer: &'b mut Vec<OldEdge>) -> Result<&'b [OldEdge]> {
+    pub fn edges<'b>(
+        &self,
+        other: ShardId,
+        edges: Range<u64>,
+        buffer: &'b mut Vec<OldEdge>,
+    ) -> Result<&'b [OldEdge]> {
         let firsts = self.first_edges.get(other.index()).filter(|firsts| firsts.last() >= Some(&edges.end));
         let firsts = firsts.ok_or_else(unreadable)?;
         let start = firsts.partition_point(|&first| first <= edges.start) - 1;
         let end = firsts.partition_point(|&first| first < edges.end);
         buffer.clear();
         buffer.reserve((firsts[end] - firsts[start]) as usize);
-        self.topology.edges_in(other, start..end, |near, far, leaves| buffer.push(OldEdge { near, far, leaves }));
+        self.topology
+            .edges_in(other, start..end, |near, far, leaves| buffer.push(OldEdge { near, far, leaves }));
         Ok(&buffer[(edges.start - firsts[start]) as usize..(edges.end - firsts[start]) as usize])
     }
 }
@@ -120,7 +133,8 @@ impl StoredChunk {
     /// Its edge columns, which have so many `rows`.
     pub fn columns(&self, old: &Loader, rows: usize) -> Result<Vec<Column>> {
         let fields = old.source.edge_fields().iter().enumerate();
-        let decoded = fields.map(|(column, field)| decode_edge_column(self.columns.get(column)?, field.kind, rows).ok());
+        let decoded = fields
+            .map(|(column, field)| decode_edge_column(self.columns.get(column)?, field.kind, rows).ok());
         decoded.collect::<Option<_>>().ok_or_else(unreadable)
     }
 }

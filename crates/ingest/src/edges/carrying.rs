@@ -99,7 +99,10 @@ impl Edges {
         count: impl Fn(usize) -> u32,
     ) -> Result<Ends> {
         let hash_shard = |&key: &i64| shard_of(key, self.shards as u32).0;
-        let mut ghosts = Ends { shards: ids.hash_keys.iter().map(hash_shard).collect(), numbers: vec![NO_GHOST; ids.len()] };
+        let mut ghosts = Ends {
+            shards: ids.hash_keys.iter().map(hash_shard).collect(),
+            numbers: vec![NO_GHOST; ids.len()],
+        };
         let (rows, hash_shards): (Vec<_>, Vec<_>) = rows.map(|row| (row as u32, ghosts.shards[row])).unzip();
         let by_shard = Buckets::new(self.shards, &hash_shards, rows.into_iter());
         for shard in 0..self.shards {

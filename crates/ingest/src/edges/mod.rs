@@ -21,7 +21,7 @@ use self::carrying::Carried;
 pub use self::carrying::Relay;
 use self::dictionary::Dictionary;
 use crate::budget::Portion;
-use crate::columns::ReadColumns;
+use crate::columns::{ReadColumns, WriteColumns};
 use crate::ids::IdList;
 use crate::loader::Loader;
 use crate::origins::Findings;
@@ -156,7 +156,9 @@ impl Edges {
     /// The origins of one batch, in the order of its [`ends`](Self::ends), if track is kept of those.
     pub fn origins(&self, batch: usize) -> Result<Vec<u32>> {
         let mut origins = Vec::new();
-        self.step(|| self.lists.read(ORIGINS + batch as u64, |frame| frame.numbers_onto(&mut origins).map(drop)))?;
+        self.step(|| {
+            self.lists.read(ORIGINS + batch as u64, |frame| frame.numbers_onto(&mut origins).map(drop))
+        })?;
         Ok(origins)
     }
 
@@ -216,7 +218,8 @@ impl Edges {
 
     fn put_batch(&self, Ends { shards, numbers }: &Ends, origins: &[u32], columns: &[Column]) -> Result<()> {
         let batch = self.batches.fetch_add(1, Relaxed) as u64;
-        self.lists.put(batch, &Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied()))?;
+        self.lists
+            .put(batch, &Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied()))?;
         if !origins.is_empty() {
             self.lists.put(ORIGINS + batch, &Frame::default().numbers(origins.iter().copied()))?;
         }

@@ -21,7 +21,8 @@ impl Source {
     pub fn record_origins(&self, origins: &[Origin], tallies: &[Tally]) -> Vec<OriginRecord> {
         let selections = self.selections(origins.iter().zip(tallies.iter().map(|tally| &tally.extents)));
         let all = origins.iter().zip(selections).zip(tallies.iter().cloned());
-        all.map(|((origin, selection), tally)| OriginRecord { files: origin.identity, selection, tally }).collect()
+        all.map(|((origin, selection), tally)| OriginRecord { files: origin.identity, selection, tally })
+            .collect()
     }
 
     /// For each of the `earlier` origins, which of its own `origins` gives the same rows, if any does, and their tally.
@@ -37,7 +38,8 @@ impl Source {
         let measured = pairs.iter().map(|&(old, own)| (&origins[own], &earlier[old].tally.extents));
         let mut matches = vec![None; earlier.len()];
         for (&(old, own), selection) in pairs.iter().zip(self.selections(measured)) {
-            matches[old] = (selection == earlier[old].selection).then(|| (own as u32, earlier[old].tally.clone()));
+            matches[old] =
+                (selection == earlier[old].selection).then(|| (own as u32, earlier[old].tally.clone()));
         }
         matches
     }

@@ -40,7 +40,13 @@ impl<'a> OriginPieces<'a> {
     }
 
     /// Adds all rows of a block that has no columns to `open`, and stores that whenever it is full.
-    pub fn add_block(&self, open: &mut OpenOrigins, [local, other]: [usize; 2], links: &[Link], origins: &[u8]) {
+    pub fn add_block(
+        &self,
+        open: &mut OpenOrigins,
+        [local, other]: [usize; 2],
+        links: &[Link],
+        origins: &[u8],
+    ) {
         let mut first = 0;
         let mut first_edge = 0;
         while first < origins.len() {

@@ -77,7 +77,8 @@ pub async fn recall(
     if rounds.sum([(!has_room).into()]).await? != [0] {
         return Ok(Err(NotKept::NoRoom));
     }
-    let fetches = shards.local().iter().map(|&shard| loader.output.earlier_piece(shard, IdList::piece(loader)));
+    let fetches =
+        shards.local().iter().map(|&shard| loader.output.earlier_piece(shard, IdList::piece(loader)));
     let stored = Vec::from_iter(futures::future::join_all(fetches).await.into_iter().map(Mutex::new));
 
     let is_unreadable = Mutex::new(false);
@@ -85,7 +86,8 @@ pub async fn recall(
         let shard = shards.local()[local];
         let linked = earlier.record.linked[shard] as usize;
         let stored = stored[local].lock().take();
-        let Some(ids) = stored.and_then(|bytes| IdList::decode(loader, &bytes)).filter(|ids| ids.len() >= linked)
+        let Some(ids) =
+            stored.and_then(|bytes| IdList::decode(loader, &bytes)).filter(|ids| ids.len() >= linked)
         else {
             *is_unreadable.lock() = true;
             return Ok(());

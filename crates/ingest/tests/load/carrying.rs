@@ -5,7 +5,9 @@ use std::fs;
 use std::path::Path;
 
 use phantom_format::columns::{Column, Kind, Value};
-use phantom_format::graph::{Piece, RowIndex, Topology, decode_column, decode_edge_column, decode_starts, holder};
+use phantom_format::graph::{
+    Piece, RowIndex, Topology, decode_column, decode_edge_column, decode_starts, holder,
+};
 use phantom_ingest::{EARLIER_IS_UNREADABLE, Error, NotKept, Saved, Source};
 use phantom_tables::Input;
 
@@ -18,13 +20,15 @@ type Row = (i64, i64, i64);
 /// Has pairs that other days have too, and pairs, self-loops and accounts that only it has.
 fn day(day: i64) -> Vec<Row> {
     let common = (0..2000).map(|row| (row * 7 % 90, (row * row + day) % 97, row));
-    let own = [(1000 + day, 1, 1), (1, 1000 + day, 2), (2000 + day, 2000 + day, 3), (999 + day, 999 + day, 4)];
+    let own =
+        [(1000 + day, 1, 1), (1, 1000 + day, 2), (2000 + day, 2000 + day, 3), (999 + day, 999 + day, 4)];
     common.chain(own).collect()
 }
 
 fn write(path: &Path, hour: i64, rows: &[Row]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
-    let line = |(source, target, amount): &Row| format!("{source},{target},{amount},{}\n", hour + amount % 24);
+    let line =
+        |(source, target, amount): &Row| format!("{source},{target},{amount},{}\n", hour + amount % 24);
     fs::write(path, format!("src,dst,amount,hour\n{}", String::from_iter(rows.iter().map(line)))).unwrap();
 }
 
@@ -77,7 +81,8 @@ fn assert_has(snapshot: &Snapshot, input: &Input, mut rows: Vec<Row>) {
             for span in index.spans(other) {
                 let count = index.rows_of(span.chunk);
                 let starts = decode_starts(piece(Piece::row_starts(span.chunk, 1)), count).unwrap();
-                let amounts = decode_edge_column(piece(Piece::edge_column(span.chunk, 0, 1)), Kind::Int, count);
+                let amounts =
+                    decode_edge_column(piece(Piece::edge_column(span.chunk, 0, 1)), Kind::Int, count);
                 let amounts = integers(&amounts.unwrap());
                 for (edge, rows) in span.rows_by_edge(&starts).unwrap() {
                     let (source, target, _) = edges[edge as usize];
@@ -101,7 +106,8 @@ async fn a_sliding_window_reads_only_its_new_day_on_any_number_of_nodes() {
     let undirected = Input { undirected: true, string_ids: true, ..Input::default() };
     let all = Input { undirected: true, string_ids: true, ..with_amounts() };
     let spilling = Cluster { memory: Some(4 << 20), threads: 0, ..SMALL };
-    let clusters = [SMALL, SMALL, spilling, Cluster { nodes: 5, shards: 21, ..SMALL }, Cluster { nodes: 1, ..SMALL }];
+    let clusters =
+        [SMALL, SMALL, spilling, Cluster { nodes: 5, shards: 21, ..SMALL }, Cluster { nodes: 1, ..SMALL }];
     for input in [Input::default(), with_amounts(), undirected, all] {
         let folder = tempfile::tempdir().unwrap();
         (0..9).for_each(|number| write(&folder.path().join(format!("day={number}/0.csv")), 0, &day(number)));
@@ -111,7 +117,11 @@ async fn a_sliding_window_reads_only_its_new_day_on_any_number_of_nodes() {
             let source = plan(folder.path(), Some(&filter), &input);
             let snapshot = cluster.load_like(&source, earlier.as_ref()).await.unwrap();
             assert_eq!(snapshot.carried, if night == 0 { 0 } else { 3 });
-            assert_has(&snapshot, &input, (night..night + 4).flat_map(day).filter(|row| row.2 != 50).collect());
+            assert_has(
+                &snapshot,
+                &input,
+                (night..night + 4).flat_map(day).filter(|row| row.2 != 50).collect(),
+            );
             earlier = Some(snapshot);
         }
     }
@@ -143,7 +153,8 @@ async fn a_file_is_read_again_if_it_or_what_is_asked_of_it_has_changed() {
     }
     write(&path(1), 0, &day(7)[100..]);
     fs::remove_file(path(2)).unwrap();
-    let snapshot = SMALL.load_like(&plan(folder.path(), None, &Input::default()), earlier.as_ref()).await.unwrap();
+    let snapshot =
+        SMALL.load_like(&plan(folder.path(), None, &Input::default()), earlier.as_ref()).await.unwrap();
     assert_eq!(snapshot.carried, 2);
     assert_has(&snapshot, &Input::default(), [&day(0), &day(7)[100..], &day(3)].concat());
 }
@@ -164,7 +175,8 @@ async fn carried_rows_take_part_in_keeping_a_placement_and_in_a_new_search() {
             [(&towns[..900], 0, None), (&towns[900..2000], 1, None), (&regrouped, 0, Some(NotKept::Decayed))]
         {
             write(&folder.path().join("0.csv"), 0, new);
-            let snapshot = cluster.load_like(&plan(folder.path(), None, &input), earlier.as_ref()).await.unwrap();
+            let snapshot =
+                cluster.load_like(&plan(folder.path(), None, &input), earlier.as_ref()).await.unwrap();
             assert_eq!(snapshot.carried, if earlier.is_some() { 2 } else { 0 });
             assert_has(&snapshot, &input, [new, &towns, &towns[..towns.len() - 70_000]].concat());
             let summary = &snapshot.summary;
@@ -184,7 +196,9 @@ async fn an_attempt_that_fails_while_it_carries_leaves_nothing_of_that_to_the_ne
     write(&path(3), 0, &day(3));
     let source = plan(folder.path(), None, &input);
     let last = earlier.shards().last().unwrap();
-    for piece in [Piece::KEYS, Piece::TOPOLOGY, Piece::ROW_INDEX, Piece::edge_column(0, 0, 1), Piece::origins(0)] {
+    for piece in
+        [Piece::KEYS, Piece::TOPOLOGY, Piece::ROW_INDEX, Piece::edge_column(0, 0, 1), Piece::origins(0)]
+    {
         let dealt = |rank| ((rank..source.split_count()).step_by(3).collect(), Saved::default());
         let parts = Vec::from_iter((0..3).map(dealt));
         let bytes = earlier.pieces.remove(&(last, piece)).unwrap();

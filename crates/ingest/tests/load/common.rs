@@ -9,7 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Carry, Earlier, Error, Load, NumberedRows, OriginRecord, Origins, Saved, Sink, Source, Summary, load_topology};
+use phantom_ingest::{
+    Carry, Earlier, Error, Load, NumberedRows, OriginRecord, Origins, Saved, Sink, Source, Summary,
+    load_topology,
+};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
 use phantom_tables::Input;
@@ -169,11 +172,12 @@ impl Cluster {
                     self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
                 let has_little_work = exchange.rank() < self.hurried;
                 let (mut splits, saved) = parts[exchange.rank()].clone();
-splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
+                splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
                 let part = Load {
                     source: Arc::new(source.clone()).share(&splits),
                     splits,
-                    earlier: earlier.clone(), origins: origins.clone(),
+                    earlier: earlier.clone(),
+                    origins: origins.clone(),
                     saved,
                     may_read: true,
                     address: format!("node{}:1", exchange.rank()).into(),
