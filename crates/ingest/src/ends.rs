@@ -31,7 +31,7 @@ pub struct SectionValues<'a> {
     /// By hash shard, where its ghosts begin in `values`.
     starts: Vec<u32>,
     values: Pages<u32>,
-    /// Those of carried ends, which a batch does not list.
+    /// Those of carried ends, which are numbered through all shards.
     hash_shards: Option<&'a [u32]>,
 }
 
@@ -39,10 +39,10 @@ impl SectionValues<'_> {
     /// Puts each ghost's value in the place of its number.
     pub fn look_up(&self, Ends { shards, numbers }: &mut Ends) {
         let values = &self.values[..];
-        let ends = numbers.iter_mut().zip(shards);
-        match self.hash_shards {
-            None => ends.for_each(|(number, shard)| *number += self.starts[*shard as usize]),
-            Some(hash_shards) => ends.for_each(|(number, shard)| *shard = hash_shards[*number as usize]),
+        if self.hash_shards.is_none() {
+            for (number, &shard) in numbers.iter_mut().zip(&*shards) {
+                *number += self.starts[shard as usize];
+            }
         }
         for i in 0..numbers.len() {
             prefetch(values, numbers.get(i + LOOKAHEAD).map_or(0, |&place| place as usize));
@@ -77,7 +77,14 @@ impl<'a> EndValues<'a> {
             let send = |task: usize, outbox: &Outbox| {
                 let batch = batches.start + task;
                 loader.output.report_progress(progress.clone(), batch as f64 / all_batches as f64);
-                send(batch, edges.ends(batch)?, values, outbox)
+                let mut ends = edges.ends(batch)?;
+                if let Some(hash_shards) = values.hash_shards {
+                    ends.shards
+                        .iter_mut()
+                        .zip(&ends.numbers)
+                        .for_each(|(shard, &end)| *shard = hash_shards[end as usize]);
+                }
+                send(batch, ends, values, outbox)
             };
             rounds.exchange(batches.len(), (), send, &receive).await?;
             if section >= KEPT_SECTIONS {

@@ -201,7 +201,8 @@ async fn an_attempt_that_fails_while_it_carries_leaves_nothing_of_that_to_the_ne
     {
         let dealt = |rank| ((rank..source.split_count()).step_by(3).collect(), Saved::default());
         let parts = Vec::from_iter((0..3).map(dealt));
-        let bytes = earlier.pieces.remove(&(last, piece)).unwrap();
+        let bytes =
+            earlier.pieces.remove(&(last, piece)).or(earlier.origin_pieces.remove(&(last, piece))).unwrap();
         let error = SMALL.run(&source, &parts, Some(&earlier)).await.unwrap_err();
         assert_eq!(error, Error::Input(EARLIER_IS_UNREADABLE.into()));
         earlier.pieces.insert((last, piece), bytes);

@@ -78,6 +78,8 @@ impl Sink for Collect {
 struct ScratchDisk {
     folder: Folder,
     free: u64,
+    /// Saved work may first need it in a later attempt.
+    _path: tempfile::TempDir,
 }
 
 impl Disk for ScratchDisk {
@@ -114,6 +116,8 @@ impl Disk for ScratchDisk {
 pub struct Snapshot {
     pub summary: Summary,
     pub pieces: Pieces,
+    /// These are apart from the rest, because they depend on which node read what.
+    pub origin_pieces: Pieces,
     origins: Vec<OriginRecord>,
     /// How many of those were carried over.
     pub carried: usize,
@@ -147,7 +151,9 @@ impl Cluster {
         let id_piece = if source.has_text_ids() { Piece::IDS } else { Piece::KEYS };
         let stored =
             earlier.iter().flat_map(|earlier| &earlier.pieces).filter(|((_, piece), _)| *piece == id_piece);
-        let earlier_pieces = earlier.map(|earlier| earlier.pieces.clone()).unwrap_or_default();
+        let earlier_pieces = Pieces::from_iter(
+            earlier.iter().flat_map(|it| [it.pieces.clone(), it.origin_pieces.clone()]).flatten(),
+        );
         let own_origins = source.origins();
         let carry = earlier.and_then(|earlier| earlier.lend(source));
         let carried = carry.iter().flat_map(|carry| &carry.origins).flatten();
@@ -164,6 +170,7 @@ impl Cluster {
         let scratch = Scratch::new(Arc::new(ScratchDisk {
             folder: Folder::open(folder.path()).unwrap(),
             free: self.free_disk,
+            _path: folder,
         }));
         let others = phantom_transport::loopback(self.nodes).await;
         let nodes =
@@ -214,10 +221,13 @@ impl Cluster {
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
-        let pieces = std::mem::take(&mut *pieces.lock());
+        let (pieces, origin_pieces) = std::mem::take(&mut *pieces.lock())
+            .into_iter()
+            .partition(|((_, piece), _)| *piece < Piece::origins(0));
         outcomes.remove(0).map(|(summary, first)| Snapshot {
             origins: source.record_origins(&own_origins, &summary.tallies),
             carried: carried.len(),
+            origin_pieces,
             summary,
             pieces,
             first,
