@@ -42,6 +42,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Reading text many rows at a time](reading-text.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), and [string ids](string-ids.md)
+- [Carrying rows over from last night, and objects that snapshots share](carried-rows.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
@@ -117,12 +118,12 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
-- [A load's scratch files may pass a quota that is near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
 **Mended**
+- [A load's scratch files could pass a quota that was near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [An export deleted files that a Delta table had adopted](bugs/export-breaks-delta-table.md)
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)

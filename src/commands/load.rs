@@ -20,7 +20,7 @@ pub struct Args {
     /// Which remote copies to keep; the answers are the same [default: partial]
     #[arg(long, value_name = "MODE", value_parser = MIRRORING)]
     mirroring: Option<String>,
-    /// An earlier snapshot of much the same graph, whose placement may be kept; it only saves time
+    /// An earlier snapshot of much the same graph, whose placement and unchanged rows may be kept; it only saves time
     #[arg(long, value_name = "OLD")]
     like: Option<String>,
     #[command(flatten)]

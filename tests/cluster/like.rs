@@ -1,4 +1,4 @@
-//! `load --like` saves the search for a placement, and changes nothing else.
+//! `load --like` saves the search for a placement and the reading of unchanged files, and changes nothing else.
 
 use anyhow::Result;
 use serde_json::Value as Json;
@@ -39,6 +39,42 @@ fn a_night_that_keeps_a_placement_has_right_answers_and_needs_nothing_of_the_old
         let jobs = fixture.write("some.jsonl", Vec::from_iter(jobs.lines().step_by(10)).join("\n"))?;
         fixture.command("submit night-2").arg(&jobs).path("--out", fixture.path("out")).succeed()?;
         tables("verify").arg(&jobs).path("--results", fixture.path("out")).succeed()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sliding_window_skips_its_old_days_through_the_loss_of_a_machine_and_of_the_last_night() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let mut sizes = Vec::new();
+    for day in 0..6 {
+        let row = |row: u64| format!("a{},a{},{}\n", row % 500 + 40 * day, row * row % 503, row % 90);
+        let text = format!("src,dst,amount\n{}", String::from_iter((0..3000).map(row)));
+        sizes.push(text.len());
+        std::fs::create_dir_all(fixture.path(&format!("payments/day={day}")))?;
+        fixture.write(&format!("payments/day={day}/0.csv"), text)?;
+    }
+    let job = r#"{"name": "sent", "algorithm": "degree", "weight": "amount"}"#;
+    let jobs = fixture.write("jobs.jsonl", job)?;
+    for night in 0..4 {
+        let table = |words: &str| {
+            let command = fixture.command(&format!("{words} --edge-columns amount --edge-where"));
+            command
+                .arg(format!("day >= {night} AND day < {}", night + 3))
+                .path("--edges", fixture.path("payments"))
+        };
+        if night == 2 {
+            fixture.cluster.status()?.nodes[1].signal("KILL")?;
+        }
+        let graph = table(&format!("load night-{} --like night-{night}", night + 1)).json::<Json>()?;
+        let skipped: usize = sizes[night..night + 2].iter().filter(|_| night > 0).sum();
+        assert_eq!(graph["reused"]["input_bytes"], skipped, "{graph}");
+        if night > 0 {
+            fixture.command(&format!("rm --graph night-{night}")).succeed()?;
+        }
+        let out = fixture.path(&format!("out-{night}"));
+        fixture.command(&format!("submit night-{}", night + 1)).arg(&jobs).path("--out", &out).succeed()?;
+        table("verify").arg(&jobs).path("--results", &out).succeed()?;
     }
     Ok(())
 }

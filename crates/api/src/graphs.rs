@@ -17,7 +17,7 @@ pub struct LoadRequest {
     pub source: Source,
     /// `partial` (the default), `none`, `full` or `full-records`.
     pub mirroring: Option<String>,
-    /// An earlier snapshot of much the same graph, whose placement may be kept. It changes the load's cost, and no answer.
+    /// An earlier snapshot of much the same graph, whose placement and unchanged rows may be kept. It changes the load's cost, and no answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub like: Option<String>,
     /// Who asks, unless it is the operator. The server takes it from the token, and no client can send it.
@@ -237,7 +237,7 @@ pub struct Graph {
 pub struct Reused {
     /// Whether its vertices kept their places, so that no search for a placement was needed.
     pub placement: bool,
-    /// The input that was not read again. Every file is read, so this is 0.
+    /// The size of the edge files that were not read again, because they have not changed.
     pub input_bytes: u64,
 }
 

@@ -31,6 +31,7 @@ const ROWS_A_DAY: usize = 300;
 const ACCOUNTS_A_FILE: u64 = 200;
 const ACCOUNT_FILES: u64 = 4;
 const FEWEST_NIGHTS: u64 = 3;
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Loads nights on a random cluster, and runs a batch on each, until a storm is over.
 pub fn night_storm(seed: u64) -> Result<Tally> {
@@ -64,6 +65,7 @@ pub fn night_storm(seed: u64) -> Result<Tally> {
     let (request, graph) = night(&files, 0, &jobs)?;
     let mut workload = Workload::loading(Client::new(world, storm), request, graph, &jobs);
     for number in 1.. {
+        while !workload.is_loaded(PATIENCE)? {}
         workload.run(&jobs, None, true, false, None)?;
         if number >= FEWEST_NIGHTS && workload.client.adversary.is_finished() {
             break;
@@ -78,7 +80,7 @@ pub fn night_storm(seed: u64) -> Result<Tally> {
             let tally = &mut workload.client.world.tally;
             tally.add("nights whose last night was removed while they loaded", (!has_ended).into());
         } else {
-            while !workload.is_loaded(Duration::from_secs(1))? {}
+            while !workload.is_loaded(PATIENCE)? {}
         }
         workload.remove_graph(name(number - 1))?;
     }
