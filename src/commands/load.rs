@@ -20,7 +20,7 @@ pub struct Args {
     /// Which remote copies to keep; the answers are the same [default: partial]
     #[arg(long, value_name = "MODE", value_parser = MIRRORING)]
     mirroring: Option<String>,
-    /// An earlier snapshot of much the same graph, whose placement may be kept; it only saves time
+    /// An earlier snapshot of much the same graph, whose placement and unchanged rows may be kept; it only saves time
     #[arg(long, value_name = "OLD")]
     like: Option<String>,
     #[command(flatten)]
@@ -61,8 +61,12 @@ pub fn describe(graph: &Graph) -> String {
         [] => format!("Collapsed {} repeated edges", count(graph.repeated_edges)),
         columns => format!("Kept {} rows with {},", count(graph.rows), list_columns(columns)),
     };
+    let skipped = match graph.reused.input_bytes {
+        0 => String::new(),
+        unread => format!(" Did not read {} of unchanged files again.", size(unread)),
+    };
     format!(
-        "Loaded {} in {}: {} vertices and {} edges. {rows} and dropped {} self-loops.{}",
+        "Loaded {} in {}: {} vertices and {} edges. {rows} and dropped {} self-loops.{}{skipped}",
         graph.name,
         time(graph.load_seconds),
         count(graph.vertices),
