@@ -2,6 +2,10 @@
 //!
 //! The first cuts separate the parts. Cutting goes on within each part, so that a shard, or any run of shards, is
 //! compact too. Each two halves are turned so that the one with more weight to what lies before them comes first.
+//!
+//! Vertices that are *loose*, with next to no edges for their weight, cost nothing wherever they go. A search for the least
+//! cut would fill whole parts with them, which then have far more of the graph's vertices than the others, and far less of its
+//! work. So they are dealt out evenly.
 
 use std::ops::Range;
 
@@ -19,6 +23,12 @@ const ATTEMPTS: u32 = 4;
 /// By what share of their joint weight two halves may miss their targets: between parts, and within one.
 const SLACK_BETWEEN_PARTS: f64 = 0.004;
 const SLACK_WITHIN_A_PART: f64 = 0.05;
+
+/// A vertex is loose if its edges weigh so many times less than the mean, for its own weight.
+const LOOSE: f64 = 3.0;
+
+/// If loose vertices are more than this share of a segment, the others gain more from staying together on few nodes.
+const MOST_DEALT: f64 = 0.25;
 
 /// A vertex: its id, its weight, and the head's id and the weight of each of its arcs.
 type Row = (u32, u32, Vec<(u32, u64)>);
@@ -68,6 +78,7 @@ struct Order<'a> {
     line: &'a Line,
     vertices: Vec<u32>,
     places: Vec<usize>,
+    is_loose: Vec<bool>,
 }
 
 /// Returns each vertex's position.
@@ -77,6 +88,7 @@ fn order(workers: &Workers, graph: &SmallGraph, line: &Line) -> Vec<u32> {
         line,
         vertices: Vec::from_iter(0..graph.len() as u32),
         places: Vec::from_iter(0..graph.len()),
+        is_loose: find_loose(graph),
     };
     let mut parts = vec![0; graph.len()];
     let mut segments = vec![Segment { places: 0..graph.len(), parts: 0..line.parts() }];
@@ -106,6 +118,12 @@ fn order(workers: &Workers, graph: &SmallGraph, line: &Line) -> Vec<u32> {
     }
 }
 
+fn find_loose(graph: &SmallGraph) -> Vec<bool> {
+    let edge_weight = |vertex| graph.edges(vertex).iter().map(|edge| edge.1 as f64).sum::<f64>();
+    let mean = (0..graph.len()).map(edge_weight).sum::<f64>() / graph.weights.iter().sum::<i64>() as f64;
+    (0..graph.len()).map(|vertex| LOOSE * edge_weight(vertex) < mean * graph.weights[vertex] as f64).collect()
+}
+
 /// The parts that the two halves of a segment are for.
 fn split(parts: &Range<usize>) -> [Range<usize>; 2] {
     let middle = parts.start.midpoint(parts.end);
@@ -116,24 +134,29 @@ impl Order<'_> {
     /// Divides a segment's vertices in two, of which neither is empty.
     fn halve(&self, workers: &Workers, segment: &Segment) -> [Vec<u32>; 2] {
         let vertices = &self.vertices[segment.places.clone()];
+        let shares = split(&segment.parts).map(|parts| self.line.share(parts));
+        let (mut halves, to_cut) = self.deal_loose(segment, shares);
+        let mut numbers = vec![None; vertices.len()];
+        for (number, &vertex) in (0..).zip(&to_cut) {
+            numbers[self.places[vertex as usize] - segment.places.start] = Some(number);
+        }
+        let number_at = |place: usize| *numbers.get(place.checked_sub(segment.places.start)?)?;
         let mut induced = SmallGraph::default();
-        for &vertex in vertices {
-            let inside = self.edges_by_place(vertex).filter(|(place, _)| segment.places.contains(place));
-            let renumbered = inside.map(|(place, weight)| ((place - segment.places.start) as u32, weight));
-            induced.push(self.graph.weights[vertex as usize], renumbered);
+        for &vertex in &to_cut {
+            let inside =
+                self.edges_by_place(vertex).filter_map(|(place, weight)| Some((number_at(place)?, weight)));
+            induced.push(self.graph.weights[vertex as usize], inside);
         }
 
-        let shares = split(&segment.parts).map(|parts| self.line.share(parts));
         let (attempts, slack) =
             if segment.parts.len() > 1 { (ATTEMPTS, SLACK_BETWEEN_PARTS) } else { (1, SLACK_WITHIN_A_PART) };
-        let weight = induced.weights.iter().sum::<i64>() as f64;
-        let target = weight * shares[0] / (shares[0] + shares[1]);
+        let weight = self.weight_of(vertices);
+        let target = weight * shares[0] / (shares[0] + shares[1]) - self.weight_of(&halves[0]);
         let balance = Balance { target: target as i64, slack: (slack * weight) as i64 };
         let attempts = workers.map(0..attempts, |seed| bisect(&induced, balance, seed));
         let best = attempts.into_iter().min_by_key(|attempt| attempt.cost).expect("there is an attempt");
 
-        let mut halves = [Vec::new(), Vec::new()];
-        vertices.iter().zip(best.sides).for_each(|(&vertex, side)| halves[usize::from(side)].push(vertex));
+        to_cut.iter().zip(best.sides).for_each(|(&vertex, side)| halves[usize::from(side)].push(vertex));
         if halves.iter().any(Vec::is_empty) {
             let (first, second) = vertices.split_at(vertices.len() / 2);
             halves = [first.to_vec(), second.to_vec()];
@@ -142,6 +165,29 @@ impl Order<'_> {
             halves.reverse();
         }
         halves
+    }
+
+    /// Deals a segment's loose vertices to two halves with these shares, the heaviest first. Also gives the vertices that are left.
+    fn deal_loose(&self, segment: &Segment, shares: [f64; 2]) -> ([Vec<u32>; 2], Vec<u32>) {
+        let vertices = &self.vertices[segment.places.clone()];
+        let (mut loose, others): (Vec<u32>, _) =
+            vertices.iter().partition(|&&vertex| self.is_loose[vertex as usize]);
+        let mut halves = [Vec::new(), Vec::new()];
+        if segment.parts.len() == 1 || self.weight_of(&loose) > MOST_DEALT * self.weight_of(vertices) {
+            return (halves, vertices.to_vec());
+        }
+        loose.sort_by_key(|&vertex| -self.graph.weights[vertex as usize]);
+        let mut filled = [0.0; 2];
+        for vertex in loose {
+            let side = usize::from(filled[1] < filled[0]);
+            filled[side] += self.weight_of(&[vertex]) / shares[side];
+            halves[side].push(vertex);
+        }
+        (halves, others)
+    }
+
+    fn weight_of(&self, vertices: &[u32]) -> f64 {
+        vertices.iter().map(|&vertex| self.graph.weights[vertex as usize]).sum::<i64>() as f64
     }
 
     /// How much more weight some vertices have to what lies after their segment than to what lies before it.
@@ -172,5 +218,28 @@ impl Order<'_> {
             }
         }
         positions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_part_gets_its_share_of_the_small_components_beside_a_giant_one() {
+        const GIANT: u32 = 112;
+        let mut graph = SmallGraph::default();
+        for vertex in 0..GIANT + 16 {
+            graph.push(
+                10,
+                (0..GIANT).filter(|&other| vertex < GIANT && other != vertex).map(|other| (other, 1)),
+            );
+        }
+        let line = Line::new(8, 8, 128, 1280);
+        let mut counts = [[0; 2]; 8];
+        for (vertex, position) in (0..).zip(order(&Workers::inline(), &graph, &line)) {
+            counts[line.part_of(line.place_at(position)) as usize][usize::from(vertex >= GIANT)] += 1;
+        }
+        assert_eq!(counts, [[14, 2]; 8]);
     }
 }
