@@ -140,11 +140,6 @@ impl Words {
         let items = NonNull::slice_from_raw_parts(NonNull::from(&mut *pages).cast(), len);
         Self(Cells { items, _heap: Vec::new(), mapped: Some((pages, Pool::default())) })
     }
-
-    /// As [`zeroed`](Self::zeroed), but it may reuse memory.
-    pub fn pooled(len: usize, workers: &Workers, pool: &Pool) -> Self {
-        Self(Cells::pooled(len, len, workers, pool))
-    }
 }
 
 impl std::ops::Deref for Words {

@@ -8,6 +8,9 @@ use super::formats::Aside;
 use super::workspace::Arrays;
 use crate::bits::BLOCK;
 
+/// Senders are selected in at most so many parts, each of which looks into every list that waits.
+const MOST_PARTS: usize = 128;
+
 pub(super) struct Levels {
     /// A master's lane is in one level at most, so they never hold more than a member for each.
     ///
@@ -16,18 +19,28 @@ pub(super) struct Levels {
     members: Pages<Member>,
     /// Where each level starts, and then where the top one ends.
     bounds: Vec<usize>,
-    /// The senders of the lanes that are waiting, in ascending order.
-    waiting: Vec<Member>,
-    /// The lanes of the top level, and those of the waiting senders.
+    /// The senders of the lanes that are waiting.
+    waiting: Vec<List>,
     top_lanes: Lanes,
-    waiting_lanes: Lanes,
+}
+
+/// Members in ascending order, and all their lanes.
+struct List {
+    members: Box<[Member]>,
+    lanes: Lanes,
+}
+
+impl List {
+    fn new(members: Vec<Member>) -> Self {
+        Self { lanes: lanes_of(&members), members: members.into() }
+    }
 }
 
 impl Levels {
     pub fn new(masters: usize, width: usize) -> Self {
         let members =
             Pages::unreached(masters * width + (masters * size_of::<Aside>()).div_ceil(size_of::<Member>()));
-        Self { members, bounds: vec![0], waiting: Vec::new(), top_lanes: 0, waiting_lanes: 0 }
+        Self { members, bounds: vec![0], waiting: Vec::new(), top_lanes: 0 }
     }
 
     pub fn size(&self) -> usize {
@@ -59,18 +72,18 @@ impl Levels {
         (&members[start..end], &mut bytemuck::cast_slice_mut(free).as_chunks_mut().0[..counts])
     }
 
-    pub fn waiting(&self) -> &[Member] {
-        &self.waiting
+    pub fn waiting(&self) -> impl Iterator<Item = &[Member]> + Clone {
+        self.waiting.iter().map(|waiting| &*waiting.members)
     }
 
     /// Every member, waiting or not.
-    pub fn all(&self) -> [&[Member]; 2] {
-        [&self.members[..self.bounds[self.len()]], &self.waiting]
+    pub fn all(&self) -> impl Iterator<Item = &[Member]> + Clone {
+        self.waiting().chain([&self.members[..self.bounds[self.len()]]])
     }
 
     /// The lanes that have any sender, waiting or not.
     pub fn lanes(&self) -> Lanes {
-        self.top_lanes | self.waiting_lanes
+        self.top_lanes | self.waiting_lanes()
     }
 
     /// Drops every level, and empties the senders' masks.
@@ -79,7 +92,7 @@ impl Levels {
             self.retire_top(senders, workers);
         }
         self.bounds.truncate(1);
-        self.set_waiting(Vec::new());
+        self.waiting.clear();
     }
 
     /// Empties the senders' masks, which are those of the top level.
@@ -130,13 +143,16 @@ impl Levels {
 
     /// Makes the top level hold the senders of just these lanes. Those of the others wait.
     pub fn select(&mut self, lanes: Lanes, senders: &Masks, workers: &Workers) {
-        if self.top_lanes & !lanes == 0 && self.waiting_lanes & lanes == 0 {
+        if self.top_lanes & !lanes == 0 && self.waiting_lanes() & lanes == 0 {
             return;
         }
+        // Senders that go on waiting may be many, and are left alone.
+        let resumed = Vec::from_iter(self.waiting.extract_if(.., |waiting| waiting.lanes & lanes != 0));
+        let lists = || resumed.iter().map(|waiting| &*waiting.members).chain([self.top()]);
         let masters = senders.all().len();
-        let stride = masters / (1 + (self.top().len() + self.waiting.len()) / LIGHT_WORK) + 1;
+        let stride = masters / (1 + lists().map(<[_]>::len).sum::<usize>() / LIGHT_WORK).min(MOST_PARTS) + 1;
         let parts = workers.map((0..masters).step_by(stride), |first| {
-            let mut all = [self.top(), &self.waiting].map(|it| among(it, first..first + stride)).concat();
+            let mut all = Vec::from_iter(lists().map(|list| among(list, first..first + stride))).concat();
             all.sort_by_key(|member| member.number);
             all.dedup_by(|later, earlier| {
                 let is_same = later.number == earlier.number;
@@ -144,17 +160,27 @@ impl Levels {
                 is_same
             });
             all.iter().for_each(|member| senders.set(member.number(), member.lanes & lanes));
-            (within(&all, lanes), within(&all, !lanes))
+            (List::new(within(&all, lanes)), List::new(within(&all, !lanes)))
         });
+        drop(resumed);
         let (moving, waiting): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        self.waiting.extend(waiting.into_iter().filter(|waiting| waiting.lanes != 0));
+        self.top_lanes = moving.iter().fold(0, |lanes, part| lanes | part.lanes);
         self.bounds.pop();
-        self.push(&moving.concat());
-        self.set_waiting(waiting.concat());
+        let len = moving.iter().map(|part| part.members.len()).sum();
+        let mut rest = self.grow(len);
+        let places =
+            moving.iter().map(|part| rest.split_off_mut(..part.members.len()).expect("it was counted"));
+        workers.map(places.zip(&moving), |(place, part)| place.copy_from_slice(&part.members));
     }
 
+    /// The members are in ascending order. A master may be among them more than once, with other lanes.
     pub fn set_waiting(&mut self, members: Vec<Member>) {
-        self.waiting_lanes = lanes_of(&members);
-        self.waiting = members;
+        self.waiting = vec![List::new(members)];
+    }
+
+    fn waiting_lanes(&self) -> Lanes {
+        self.waiting.iter().fold(0, |lanes, waiting| lanes | waiting.lanes)
     }
 
     fn grow(&mut self, len: usize) -> &mut [Member] {

@@ -10,6 +10,7 @@
 //! - `carry` does one level: a `scan` finds its edges with a `sieve`, and `sums` adds along them. Its `remote` half sends `letters` down
 //!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
 //!   those in the forward pass's `record`.
+//! - `room` says what memory all that takes, and how many jobs a round can therefore have.
 //! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels. It keeps `visits` in place of
 //!   levels, `tails` runs its supersteps, and `saved_tails` is what checkpoints hold of it.
@@ -25,6 +26,7 @@ mod numbers;
 mod persist;
 mod record;
 mod remote;
+mod room;
 mod round;
 mod saved_tails;
 mod scan;
@@ -43,19 +45,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::RwLock;
 use phantom_layout::Address;
 
-use self::arrays::{Lanes, MOST_SOURCES, Member};
-use self::formats::Aside;
+use self::arrays::MOST_SOURCES;
 use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
+use self::room::lanes_for;
 use self::round::Rounds;
-use self::visits::{TAIL_BYTES, Visits};
+use self::visits::Visits;
 use self::workspace::Arrays;
 use crate::bits::Bits;
 use crate::cells::Words;
 use crate::error::Result;
-use crate::footprint::{Cost, Needs};
-use crate::graph::{Graph, OutputValue, SourceList};
+use crate::graph::{Graph, SourceList};
 use crate::merge::{Max, Sum};
 use crate::vertex::{PassId, Vertex};
 
@@ -130,7 +131,7 @@ impl ShortestPaths {
             narrowing,
             width,
             full_width,
-            most_jobs: jobs_in_a_round(graph.width()),
+            allowed_width: graph.width(),
             arrivals: 0,
         };
         let searches = |(job, list): (usize, &SourceList)| Searches {
@@ -179,29 +180,4 @@ impl ShortestPaths {
         let sums = self.rounds.0.write().as_mut().and_then(|rounds| rounds.totals[job].take());
         Ok(Some((job, Totals { sums, pass: graph.engine.context.pass })))
     }
-
-    /// The memory that it takes at a width and a [breadth](crate::Narrowing::breadth), for so many jobs that have at most so
-    /// many sources together.
-    pub fn needs(jobs: usize, sources: usize, width: usize, breadth: usize) -> Needs {
-        let totals = jobs.min(lanes_for(sources, width)).min(jobs_in_a_round(width)) * size_of::<f64>();
-        let width = lanes_for(sources, width.min(breadth));
-        let lanes = width * (size_of::<f64>() + size_of::<Member>());
-        let state = Cost::bytes(lanes + size_of::<Aside>() + 3 * size_of::<Lanes>() + totals);
-        Needs {
-            state: state + Cost { slot_bits: 8 * size_of::<Member>() as u64, ..Cost::bits(1) },
-            // A third of the tails can then be searched together, however far they reach.
-            optional: Cost::bytes(width / 3 * TAIL_BYTES),
-            scratch_bytes: TAIL_BYTES,
-            row_bytes: f64::VALUE_BYTES,
-        }
-    }
-}
-
-fn lanes_for(sources: usize, width: usize) -> usize {
-    sources.min(width).clamp(1, MOST_SOURCES).next_power_of_two()
-}
-
-/// Each job of a round holds its sums, which take more than half of what a lane does. Few rounds have as many jobs as this.
-fn jobs_in_a_round(width: usize) -> usize {
-    4 + width.min(MOST_SOURCES) / 4
 }

@@ -51,15 +51,19 @@ impl Numbers {
 
     /// Moves them to huge pages, which are quicker to clear and to read, before so many rows are touched that it pays.
     /// Only the numbers of some members are kept. If those are many, it is too late for this round.
-    pub fn prepare_for(&mut self, touches: usize, kept: [&[Member]; 2], workers: &Workers) {
+    pub fn prepare_for<'a>(
+        &mut self,
+        touches: usize,
+        kept: impl Iterator<Item = &'a [Member]> + Clone,
+        workers: &Workers,
+    ) {
         let Self { width, is_sparse, .. } = *self;
         let len = self.words.len();
-        let is_too_late = kept.iter().map(|members| members.len()).sum::<usize>() * 4 > len / width;
+        let is_too_late = kept.clone().map(|members| members.len()).sum::<usize>() * 4 > len / width;
         if !is_sparse || touches * BYTES_CLEARED_IN_A_FAULT < self.size() || is_too_late {
             return;
         }
-        let places =
-            || kept.into_iter().flatten().flat_map(|it| ones(it.lanes).map(|lane| (it.number(), lane)));
+        let places = || kept.clone().flatten().flat_map(|it| ones(it.lanes).map(|lane| (it.number(), lane)));
         let numbers = Vec::from_iter(places().map(|(row, lane)| self.get(row, lane)));
         // The old pages are given back before the new ones are taken.
         self.words = Words::sparse(0);
@@ -239,7 +243,7 @@ mod tests {
         let places = [(7, 0), (7, 3), (9_999, 15)];
         places.iter().for_each(|&(row, lane)| numbers.set(row, lane, 1.0 + lane as f64));
         for (touches, is_sparse) in [(10, true), (1000, false)] {
-            numbers.prepare_for(touches, kept, &Workers::inline());
+            numbers.prepare_for(touches, kept.into_iter(), &Workers::inline());
             assert_eq!(numbers.is_sparse, is_sparse);
             assert_eq!(places.map(|(row, lane)| numbers.get(row, lane)), [1.0, 4.0, 16.0]);
         }

@@ -46,7 +46,7 @@ impl Persist for Resting {
 
 impl Rounds {
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
-        let has_totals = self.totals.iter().rfold(0, |jobs, totals| jobs << 1 | u64::from(totals.is_some()));
+        let has_totals = self.jobs_with_sums();
         let header = postcard::to_stdvec(&(&self.course, &self.started, &self.owed, has_totals));
         out.extend(header.expect("plain data can be written"));
         for totals in self.totals.iter().flatten() {
@@ -58,10 +58,9 @@ impl Rounds {
         out.extend(masters_of(shard).flat_map(|master| self.arrays.targets.get(master).to_ne_bytes()));
         let runs = Vec::from_iter(shard.runs());
         let numbers = &self.arrays.numbers;
-        for members in
-            (0..self.levels.len()).map(|level| self.levels.level(level)).chain([self.levels.waiting()])
-        {
-            for run in &runs {
+        let levels = (0..self.levels.len()).map(|level| vec![self.levels.level(level)]);
+        for lists in levels.chain([self.levels.waiting().collect()]) {
+            for (members, run) in lists.into_iter().flat_map(|list| runs.iter().map(move |run| (list, run))) {
                 for member in among(members, run.masters.clone()) {
                     let index = member.number() - run.masters.start + run.indices.start;
                     out.extend({ member.lanes }.to_ne_bytes());

@@ -16,7 +16,7 @@ use super::settle::Unsettled;
 use super::slots::Request;
 use super::tail::Tails;
 use super::workspace::Arrays;
-use super::{Dependency, Searches};
+use super::{Dependency, Searches, room};
 use crate::cells::Words;
 use crate::channel::WORTH_FORKING;
 use crate::engine::{Engine, Tally};
@@ -53,8 +53,8 @@ pub(super) struct Rounds {
     /// How many lanes it has, and how many it would have if it had not been narrowed.
     pub width: usize,
     pub full_width: usize,
-    /// The most jobs that have lanes in one round.
-    pub most_jobs: usize,
+    /// The width of its pass, which says how many jobs a round has [room](room::fits) for.
+    pub allowed_width: usize,
     /// How many of the message slots that end here lay on a shortest path in the last step forward.
     pub arrivals: usize,
 }
@@ -113,23 +113,36 @@ impl Rounds {
         order.sort_by_key(|&job| (rounds_of(job), searches[job].size));
         let left = |job: usize| self.started[job]..searches[job].sources.len();
         let all_left = order.iter().map(|&job| left(job).len()).sum::<usize>();
-        let jobs = order.into_iter().filter(|&job| !left(job).is_empty()).take(self.most_jobs);
-        let sources = jobs.flat_map(|job| left(job).map(move |source| (job, source)));
-        let mut lanes = Vec::from_iter(sources.take(self.width));
+        let sources = order.into_iter().flat_map(|job| left(job).map(move |source| (job, source)));
+        let mut with_sums = self.jobs_with_sums();
+        let mut lanes = Vec::new();
+        for (job, source) in sources.take(self.width) {
+            with_sums |= 1 << job;
+            if !lanes.is_empty()
+                && !room::fits(lanes.len() + 1, with_sums.count_ones() as usize, self.allowed_width)
+            {
+                break;
+            }
+            lanes.push((job, source));
+        }
         if lanes.len() == self.width {
             lanes.truncate((all_left - 1) % self.width + 1);
         }
         let settled = lanes.iter().map(|source| self.owed.remove(source).unwrap_or(NONE_SETTLED)).collect();
         self.course = Course::starting(lanes.iter().map(|&(job, _)| job).collect(), settled);
         self.record.restart(0);
+        let with_sums = lanes.iter().fold(self.jobs_with_sums(), |jobs, &(job, _)| jobs | 1 << job);
+        if !room::fits(self.width, with_sums.count_ones() as usize, self.allowed_width) {
+            // Their sums need the pages that earlier rounds' levels have touched.
+            self.levels = Levels::new(context.masters(), self.width);
+        }
 
         let mut subgraphs = Vec::new();
         for of_job in self.course.jobs.chunk_by(usize::eq) {
             let job = of_job[0];
             self.started[job] += of_job.len();
-            self.totals[job].get_or_insert_with(|| {
-                Arc::new(Words::pooled(context.masters(), &context.workers, &context.pool))
-            });
+            self.totals[job]
+                .get_or_insert_with(|| Arc::new(Words::zeroed(context.masters(), &context.workers)));
             subgraphs.push((&*searches[job].vertices, self.course.lanes_of(1 << job)));
         }
         let Arrays { numbers, senders, targets: unseen, .. } = &self.arrays;
@@ -331,6 +344,11 @@ impl Rounds {
         let tally = engine.tally(survey);
         let total = engine.channel.exchange(&sending, &[tally]).await?;
         Ok((total[0], sending.arrivals.into_inner()))
+    }
+
+    /// A bit for each job that has begun and not been answered.
+    pub fn jobs_with_sums(&self) -> u64 {
+        self.totals.iter().rfold(0, |jobs, totals| jobs << 1 | u64::from(totals.is_some()))
     }
 
     /// The sums of the job of an open lane.

@@ -16,6 +16,9 @@ use super::slots::Stretch;
 /// Picking a row out of a list costs about as much as sweeping past this many rows or entries.
 const PICKING: usize = 48;
 
+/// One row in so many shows whether a piece is worth sweeping, before its rows are listed.
+const SAMPLED_ONE_IN: usize = 31;
+
 /// What a thread reuses from scan to scan.
 pub(super) struct Chunk {
     sieve: Sieve,
@@ -78,7 +81,7 @@ impl<'a> Scan<'a> {
         let named = |i: usize| Member { number: name(i), lanes: members[i].lanes };
         if let [first, .., last] = members
             && let piece = lists.piece(row(first)..row(last) + 1)
-            && is_dense(members, &piece)
+            && is_dense(members.len(), &piece)
         {
             let mut by_row = take(&mut self.chunk.by_row);
             by_row.clear();
@@ -125,10 +128,15 @@ impl<'a> Scan<'a> {
         let all = masks.all();
         let lanes = self.lanes;
         let member = |row: usize| Member::new(row, all[row].load(Relaxed) & lanes);
+        self.work += piece.rows.len();
+        let sampled =
+            piece.rows.clone().step_by(SAMPLED_ONE_IN).filter(|&row| member(row).lanes != 0).count();
+        if is_dense(sampled.saturating_sub(1) * SAMPLED_ONE_IN, piece) {
+            return self.sweep(lists, piece, member);
+        }
         let mut chosen = take(&mut self.chunk.chosen);
         keep_busy(piece.rows.clone().map(member), &mut chosen);
-        self.work += piece.rows.len();
-        if chosen.len() == piece.rows.len() || is_dense(&chosen, piece) {
+        if chosen.len() == piece.rows.len() || is_dense(chosen.len(), piece) {
             self.sweep(lists, piece, member);
         } else {
             self.rows(lists, &chosen, 0, |i| chosen[i].number);
@@ -204,9 +212,9 @@ impl<'a> Scan<'a> {
     }
 }
 
-/// Whether sweeping all of a piece is cheaper than picking out some of its rows.
-fn is_dense(chosen: &[Member], piece: &Piece) -> bool {
-    piece.rows.len() + piece.entries.len() <= chosen.len() * PICKING
+/// Whether sweeping all of a piece is cheaper than picking out so many of its rows.
+fn is_dense(chosen: usize, piece: &Piece) -> bool {
+    piece.rows.len() + piece.entries.len() <= chosen * PICKING
 }
 
 impl Chunk {

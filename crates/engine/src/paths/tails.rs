@@ -100,10 +100,7 @@ impl Rounds {
     fn start_tails(&mut self, lanes: Lanes, workers: &Workers) -> Tails {
         self.levels.select(lanes, &self.arrays.senders, workers);
         let search = |lane| Search::new(lane, self.levels.top(), &self.arrays);
-        Tails {
-            stage: Stage::Distances,
-            searches: ones(lanes).take(self.tails_at_once).map(search).collect(),
-        }
+        Tails { stage: Stage::Distances, searches: workers.map(ones(lanes).take(self.tails_at_once), search) }
     }
 
     /// Adds a tail's dependencies to its job's sums, and leaves with its frontier what that passes back.
