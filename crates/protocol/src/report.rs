@@ -130,6 +130,8 @@ pub enum Event {
     Saving(u64),
     /// A member has stored so many bytes as its part of a checkpoint, counting one copy.
     Saved(u64),
+    /// A lane has its answer after this superstep, though that has yet to be stored. Only rank 0 says.
+    LaneEnded(usize, u64),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
     /// As [`Answered`](Self::Answered), for the last lanes of a pass that has ended.

@@ -41,6 +41,18 @@ impl Cluster {
         failures.into_iter().for_each(|(job, reason)| self.withdraw(job, End::Failed(reason)));
     }
 
+    /// Moves a pass's jobs on to the superstep that it has reached, or as far as their lanes went.
+    pub(super) fn note_superstep(&mut self, run: RunId, id: PassId, superstep: u64) {
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
+        let record = &self.passes[id].record;
+        for (lane, jobs) in record.jobs_by_lane.iter().enumerate() {
+            let superstep = progress.superstep_of(lane, superstep);
+            jobs.iter()
+                .for_each(|&job| self.tables.jobs.note_superstep(job, record.lanes[lane].share, superstep));
+        }
+    }
+
     fn finish_pass(&mut self, run: RunId, id: PassId) {
         self.measure(run);
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
@@ -65,12 +77,14 @@ impl Cluster {
         let answers = self.runs.take_answers(run);
         let attempt = self.runs.get(run).expect("it has just reported");
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
-        let supersteps = progress.report.supersteps;
+        let with_supersteps =
+            |(lane, answer)| (lane, answer, progress.superstep_of(lane, progress.report.supersteps));
+        let answers = Vec::from_iter(answers.into_iter().map(with_supersteps));
         let replicas = attempt.replicas.clone();
         let group = attempt.group.clone();
         let snapshot = self.passes[id].record.snapshot;
         let mut has_committed = false;
-        for (lane, answer) in answers {
+        for (lane, answer, supersteps) in answers {
             let jobs = self.passes.close_lane(id, lane);
             if jobs.is_empty() {
                 continue;

@@ -54,11 +54,7 @@ impl Cluster {
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
                 (Work::Pass(id), Milestone::Complete) => self.commit_stored(run, id, true),
                 (Work::Pass(id), Milestone::Stored) => self.commit_stored(run, id, false),
-                (Work::Pass(id), Milestone::Superstep(superstep)) => {
-                    for (job, share) in self.passes[id].pieces() {
-                        self.tables.jobs.note_superstep(job, share, superstep);
-                    }
-                }
+                (Work::Pass(id), Milestone::Superstep(superstep)) => self.note_superstep(run, id, superstep),
                 (Work::Pass(id), Milestone::Selected(kept, vertices)) => {
                     let attempt = self.runs.get(run).expect("it has just reported");
                     self.scheduler.note_kept(self.passes[id].record.snapshot, attempt, &kept, vertices);

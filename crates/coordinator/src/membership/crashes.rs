@@ -184,6 +184,11 @@ impl CrashLog {
         !self.over_memory.insert(job)
     }
 
+    /// Whether a pass with this job has reached a node's memory limit.
+    pub fn has_overrun(&self, job: JobId) -> bool {
+        self.over_memory.contains(&job)
+    }
+
     /// Notes that a job has reached the limit in the only lane of a pass. Returns the last pass in which it did so.
     pub fn replace_own_pass(&mut self, job: JobId, pass: PassId) -> Option<PassId> {
         self.evidence.entry(Suspect::Job(job)).or_default().own_pass.replace(pass)

@@ -129,6 +129,8 @@ pub struct PassProgress {
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
     pub busy: f64,
+    /// By lane, the last superstep of those that have ended.
+    ended: BTreeMap<usize, u64>,
     /// How many jobs it began with.
     pub jobs: usize,
     /// Whether it is a quick job that was let in ahead of the queue.
@@ -330,6 +332,10 @@ impl Attempt {
                 pass.busy += LATEST_SAMPLE * (share - pass.busy);
                 return None;
             }
+            (Progress::Pass(pass), Event::LaneEnded(lane, superstep)) if pass.demands.contains_key(&lane) => {
+                pass.ended.insert(lane, superstep);
+                return None;
+            }
             (Progress::Pass(pass), Event::Computed) => {
                 pass.is_computing = false;
                 return Some(Milestone::Computed);
@@ -407,6 +413,7 @@ impl PassProgress {
             first_reached_at: None,
             served: 0.0,
             busy: 1.0,
+            ended: BTreeMap::new(),
             jobs,
             is_express,
             layout: layout.id,
@@ -416,5 +423,10 @@ impl PassProgress {
             report: PassReport::default(),
             stored: Stored::default(),
         }
+    }
+
+    /// The superstep that a lane has reached, when the pass is at this one.
+    pub fn superstep_of(&self, lane: usize, superstep: u64) -> u64 {
+        self.ended.get(&lane).copied().unwrap_or(superstep)
     }
 }

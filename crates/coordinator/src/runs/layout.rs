@@ -41,6 +41,7 @@ pub struct Censuses {
 
 impl Censuses {
     pub(super) fn add(&mut self, census: Census) {
+        tracing::debug!(?census, "a member has built its part of a layout");
         self.total = self.total.combine(census, |a, b| a + b);
         self.most = self.most.combine(census, u64::max);
     }

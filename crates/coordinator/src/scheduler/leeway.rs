@@ -4,6 +4,8 @@
 //! copies. So a job that has just fitted may just not fit the next layout on the same nodes. It is then given all the room
 //! that there is. A node stops it at the memory limit, like any pass whose footprint was too low.
 
+use phantom_format::jobs::Job;
+
 use super::decision::Grant;
 use super::lanes::Room;
 use super::queue::Queued;
@@ -18,6 +20,12 @@ pub const LEEWAY: f64 = 1.25;
 pub fn cut_to_fit(room: &Room, grant: Grant) -> Option<Grant> {
     let is_near = grant.bytes as f64 <= room.bytes as f64 * LEEWAY;
     is_near.then_some(Grant { bytes: grant.bytes.min(room.bytes), ..grant })
+}
+
+/// What a job is granted once its footprint has proved too low. It would fail if it overran again, so it
+/// runs in as few lanes as leave the same leeway the other way.
+pub fn after_overrun(room: &Room, lanes: &[&Job]) -> Grant {
+    room.reduced_to((room.bytes as f64 / LEEWAY) as u64).grant(lanes)
 }
 
 /// Whether a job that does not fit a layout is likely to have fitted an earlier one. It is if it, or another of its batch

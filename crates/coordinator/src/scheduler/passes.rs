@@ -50,6 +50,9 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     let room = Room::beside(view, layout);
     let lanes: Vec<_> = record.lanes.iter().collect();
     let mut grant = grant_to_resume(&room, pass);
+    if record.checkpoint.is_none() && pass.jobs().any(|job| view.members.crashes().has_overrun(job)) {
+        grant = leeway::after_overrun(&room, &lanes);
+    }
     let can_narrow = view.algorithms.can_narrow(&lanes);
     let too_wide = record.saved_width().filter(|_| grant.bytes > room.bytes);
     let narrower = too_wide.filter(|_| can_narrow).and_then(|width| narrowing::to_fit(&room, record, width));
@@ -142,6 +145,11 @@ pub fn form(
         wait_for_memory(view, layout, admitted)?;
         return Ok(Decision::StartPass(Lanes::fill(first, &[], &room, 1).into_pass(), admitted));
     }
+    if view.members.crashes().has_overrun(first.id) {
+        let grant = leeway::after_overrun(&room, &[&first.job]);
+        wait_for_memory(view, layout, grant)?;
+        return Ok(Decision::StartPass(Lanes::fill(first, &[], &room, 1).into_pass(), grant));
+    }
     // A job that is alone in the queue, or would wait long, may be just as urgent as an express.
     let is_one_of_many = !urgency.is_beside_long_work && queue.len_on(first.snapshot) > 1;
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
@@ -149,7 +157,10 @@ pub fn form(
     let free = free_memory(view, layout).saturating_sub(kept);
     let wait_for = |grant: Grant| wait_for_memory(view, layout, Grant { bytes: grant.bytes + kept, ..grant });
     // A pass that is alone leaves the cores idle while it sends and waits, and a narrower one can use them.
-    let may_narrow = slots::has_idle_slot_on(view, layout.group.nodes());
+    // So does the end of the snapshot's load, which mostly sends and stores.
+    let is_beside_only_its_load =
+        view.runs.get(first.snapshot).is_some() && view.computing_passes().next().is_none();
+    let may_narrow = is_beside_only_its_load || slots::has_idle_slot_on(view, layout.group.nodes());
     let narrowest = || room.grant_at(&[&first.job], (alone.width.min(first.demand.lanes) / NARROWING).max(1));
     if alone.bytes <= free || !may_narrow || narrowest().bytes > free {
         wait_for(alone)?;

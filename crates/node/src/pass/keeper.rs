@@ -39,6 +39,8 @@ pub struct NodeKeeper {
     faults: mpsc::Sender<Fault>,
     /// The lanes that the engine has answered in this attempt.
     answered: Mutex<LaneSet>,
+    /// How many supersteps the engine had taken when it last gave its cost, which it does before each answer.
+    supersteps: AtomicU64,
     /// How many checkpoints the leader had asked for when the last was made.
     checkpoints_served: AtomicU64,
     /// To the writer of answers. It carries at most two messages for each lane, and one more.
@@ -77,6 +79,7 @@ impl NodeKeeper {
             next_progress: (graph.peers.rank == 0).then(|| Mutex::new(Instant::now())),
             faults,
             answered: Mutex::default(),
+            supersteps: AtomicU64::default(),
             checkpoints_served: AtomicU64::default(),
             news,
             saving: Mutex::default(),
@@ -118,12 +121,16 @@ impl Keeper for NodeKeeper {
     }
 
     fn cost(&self, so_far: PassReport) {
+        self.supersteps.store(so_far.supersteps, Relaxed);
         self.tell_writer(News::Cost(so_far));
     }
 
     fn answer(&self, lane: usize, answer: Result<Answer, String>) -> BoxFuture<'static, ()> {
         let (held, released) = oneshot::channel();
         self.answered.lock().insert(lane);
+        if self.next_progress.is_some() {
+            self.run.report(Event::LaneEnded(lane, self.supersteps.load(Relaxed)));
+        }
         self.tell_writer(News::Answer { lane, answer, held });
         released.map(drop).boxed()
     }

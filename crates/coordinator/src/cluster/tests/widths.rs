@@ -77,6 +77,32 @@ fn a_job_that_just_fits_one_lane_is_tried_from_its_checkpoint_and_starts_again_o
 }
 
 #[test]
+fn a_job_whose_footprint_was_too_low_runs_again_in_fewer_lanes() {
+    let mut rig = Rig::new(2, Some(limit_at(16)));
+    rig.submit(vec![betweenness()]);
+    assert_eq!(width(&rig), 16);
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    rig.wait(1);
+    assert_eq!(width(&rig), 8);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
+
+#[test]
+fn a_job_that_has_been_answered_does_not_count_the_later_supersteps_of_its_pass() {
+    let search = |depth: u64| json!({"name": format!("j{depth}"), "algorithm": "bfs", "sources": [0], "max_depth": depth});
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", vec![search(30), search(20)], 1);
+    let lane = rig.lanes()[0].iter().position(|name| name == "j20").unwrap();
+    for event in [Event::Reached(2), Event::LaneEnded(lane, 20), Event::Reached(25)] {
+        rig.tell(0, Report::Run(rig.pass().0, event));
+    }
+    assert_eq!([rig.job(1).superstep, rig.job(2).superstep], [25, 20]);
+    rig.answer(lane, 0..2);
+    assert_eq!((rig.job(2).state, rig.job(2).superstep), (JobState::Done, 20));
+}
+
+#[test]
 fn a_pass_takes_the_jobs_that_have_its_own_filter_before_older_ones() {
     let job = |number: usize| {
         let filter = if number.is_multiple_of(9) { "id > 1" } else { "id > 2" };
