@@ -25,7 +25,7 @@ const SLACK_BETWEEN_PARTS: f64 = 0.004;
 const SLACK_WITHIN_A_PART: f64 = 0.05;
 
 /// A vertex is loose if its edges weigh so many times less than the mean, for its own weight.
-const LOOSE: f64 = 3.0;
+const LOOSE: f64 = 8.0;
 
 /// If loose vertices are more than this share of a segment, the others gain more from staying together on few nodes.
 const MOST_DEALT: f64 = 0.25;
