@@ -5,6 +5,7 @@
 //! at the end.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use phantom_bsp::{Result, Sums};
 
@@ -30,6 +31,8 @@ pub struct Line {
     /// A place has this many bits for its cell, and the rest for its part.
     cell_bits: u32,
     total_weight: u64,
+    /// Against each other. Until they are set, all are alike.
+    shard_sizes: OnceLock<Vec<u64>>,
 }
 
 impl Line {
@@ -41,7 +44,15 @@ impl Line {
         let cells_a_shard = (cells / shards as u64).max(FEWEST_CELLS_A_SHARD) as usize;
         let parts = nodes.min(shards);
         let cell_bits = (shards.div_ceil(parts) * cells_a_shard).next_power_of_two().ilog2();
-        let mut line = Self { shards, parts, cells_a_shard, places: Vec::new(), cell_bits, total_weight };
+        let mut line = Self {
+            shards,
+            parts,
+            cells_a_shard,
+            places: Vec::new(),
+            cell_bits,
+            total_weight,
+            shard_sizes: OnceLock::new(),
+        };
         for part in 0..parts {
             let cells = line.first_cell(part + 1) - line.first_cell(part);
             line.places.extend((0..cells).map(|cell| (part << cell_bits | cell) as u32));
@@ -86,7 +97,16 @@ impl Line {
 
     /// The share of the whole weight that some parts should have.
     pub fn share(&self, parts: Range<usize>) -> f64 {
-        (self.first_shard(parts.end) - self.first_shard(parts.start)) as f64 / self.shards as f64
+        let shards = self.first_shard(parts.start)..self.first_shard(parts.end);
+        match self.shard_sizes.get() {
+            Some(sizes) => sizes[shards].iter().sum::<u64>() as f64 / sizes.iter().sum::<u64>() as f64,
+            None => shards.len() as f64 / self.shards as f64,
+        }
+    }
+
+    /// Says how large each shard is to be against the others, before any vertex has a position.
+    pub fn set_shard_sizes(&self, sizes: Vec<u64>) {
+        self.shard_sizes.set(sizes).expect("the sizes are chosen once");
     }
 
     /// How much of the line some weight takes.
@@ -211,6 +231,13 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_part_of_smaller_shards_is_cut_down_to_its_share() {
+        let line = Line::new(4, 2, 0, 400);
+        line.set_shard_sizes(vec![1, 1, 3, 3]);
+        assert_eq!(line.even_out([0.0, 200.0, 400.0].into_iter()), [0.0, 104.0, 400.0]);
     }
 
     #[test]

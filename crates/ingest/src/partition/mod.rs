@@ -15,7 +15,8 @@
 //! shards is a good part, and neighbours also lie near each other in memory.
 //!
 //! What is whole on one node has a bounded size, whatever the graph's. Every choice
-//! depends only on keys and on sums of integers, so the outcome is the same whatever order anything arrives in.
+//! depends only on keys and on sums of integers, so the outcome is the same whatever order anything arrives in. Only the
+//! nodes' `pace` at a large graph also counts.
 
 mod arcs;
 mod bisection;
@@ -26,6 +27,7 @@ mod gather;
 mod halo;
 mod level;
 mod line;
+mod pace;
 mod probe;
 mod refine;
 mod sample;
@@ -181,7 +183,14 @@ impl<'a> Hierarchy<'a> {
             if depth == MOST_LEVELS {
                 return Ok(None);
             }
+            let before = loader.workers.processor_time();
             let labels = cluster::label(loader, rounds, &mut level, limits, depth).await?;
+            if depth == 0 && loader.nodes > 1 {
+                let sizes =
+                    pace::shard_sizes(loader, rounds, loader.workers.processor_time() - before).await?;
+                debug!(?sizes, "the shards' sizes are chosen");
+                line.set_shard_sizes(sizes);
+            }
             debug!(depth, level.vertices, "a level is clustered");
             let (contraction, coarser) =
                 contract::contract(loader, rounds, &level, labels, line, depth).await?;
