@@ -33,7 +33,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
 - [One superstep loop for the engine and the loader](one-superstep-loop.md)
-- [One budget for every allocation](memory-budget.md), and [a year of nights](soak.md)
+- [One budget for every allocation](memory-budget.md), [memory that buys lanes](memory-buys-lanes.md), and [a year of nights](soak.md)
 - [Scheduling](scheduling.md), and [predicting a node's peak](estimate.md)
 
 **Data**

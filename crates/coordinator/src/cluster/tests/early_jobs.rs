@@ -76,6 +76,7 @@ fn a_pass_that_has_stored_its_answers_leaves_its_memory_to_the_next_while_the_lo
     }
     let before = rig.running().len();
     assert!((1..17).contains(&before));
+    rig.tell(0, Report::Run(rig.pass().0, Event::Computed));
     rig.finish();
     assert_eq!(rig.running().len(), 17);
 }
