@@ -4,8 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
-    rack_lost_for_good, rack_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
+    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, night_storm,
+    rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm, sparse_storm, storm,
+    structure_storm,
 };
 use rayon::prelude::*;
 
@@ -48,12 +49,18 @@ struct Args {
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
+    /// Loads night after night of a sliding window, each like the last, and removes the last.
+    #[arg(long)]
+    nights: bool,
     /// Gives the machines racks, some of which are away at a time, and adds spot machines.
     #[arg(long)]
     racks: bool,
     /// Loses one rack for good.
     #[arg(long)]
     rack_lost: bool,
+    /// Restarts something every few seconds until a long batch has ended.
+    #[arg(long)]
+    restarts: bool,
 }
 
 fn main() -> ExitCode {
@@ -70,8 +77,10 @@ fn main() -> ExitCode {
         sick,
         cramped,
         loading,
+        nights,
         racks,
         rack_lost,
+        restarts,
     } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
@@ -82,6 +91,8 @@ fn main() -> ExitCode {
         _ if sick => sick_storm,
         _ if racks => rack_storm,
         _ if rack_lost => rack_lost_for_good,
+        _ if restarts => restart_storm,
+        _ if nights => night_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

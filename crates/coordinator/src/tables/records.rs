@@ -12,7 +12,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{BatchId, BatchTimeline, Cost, Grant, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
-use phantom_ingest::Identity;
+use phantom_ingest::{Identity, OriginRecord};
 use phantom_layout::Census;
 use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, StoredSplit, Term};
 use phantom_storage::Object;
@@ -230,6 +230,11 @@ pub struct SnapshotRecord {
     /// That of each of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub split_identities: Vec<Option<Identity>>,
+    /// The origins of its rows, and by shard how many pieces say which row has which.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<OriginRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origin_pieces: Vec<u32>,
 }
 
 /// Some splits that a load has stored, so that it need not store them again under the next leader.
@@ -322,6 +327,9 @@ pub struct JobRecord {
     /// How many of its restarts the scheduler chose, to run it elsewhere.
     #[serde(default)]
     pub moves: u32,
+    /// How many it chose in order to make room for other work.
+    #[serde(default)]
+    pub suspensions: u32,
     pub started_at: Option<u64>,
     /// When its latest attempt began. A new leader tells by this how long it has waited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -359,6 +367,7 @@ impl JobRecord {
             uses,
             split: None,
             moves: 0,
+            suspensions: 0,
             started_at: None,
             turn_at: None,
             superstep: 0,
