@@ -5,7 +5,7 @@
 On 16 machines and 6e9 edges, betweenness reserved 11.5 GB a node and held 5 on average. PageRank then ran as four thin passes one after another, and that chain was the batch.
 The kernel's clearing of fresh pages was 5 to 8% of the profile. On 64 nodes in 50 bytes an edge, betweenness ran two lanes at a time in six passes.
 
-All timings here are single runs of `lifted` on four cores of a host whose load average was 30 to 110. Core-seconds are good to about a tenth, and wall time says nothing. Counts and bytes are exact.
+Unless it says otherwise, a timing here is a single run of `lifted` on four cores of a host whose load average was 30 to 110. Core-seconds are good to about a tenth, and wall time says nothing. Counts and bytes are exact.
 
 ## Reserved against used
 
@@ -80,6 +80,18 @@ A trace of each superstep showed three more things.
 - A piece listed its rows only to find that it would sweep them all. A sample now says so. Neither this nor the last was timed by itself.
 - Tails are an eighth of the time, at 700 ns a visit in each of three stages. They were left as they are.
 
+## All together, in ample memory
+
+Nights of 4e7 edges on 2 × 2 with 1,400 MiB, in turn. These answers were not checked.
+
+| core-seconds | 8f6c7d99 | 28c24e86 |
+|---|---|---|
+| the night | 71, 74, 64 | 71, 62, 66 |
+| in `paths` | 12.9, 14.3, 11.2 | 11.4, 9.7, 10.0 |
+| in faults of huge pages | 2.2, 2.9, 1.4 | 2.0, 1.9, 1.3 |
+
+So the night's gain is within the noise here, and holding freed pages gains little in a night this short. It has not been measured on a large one.
+
 ## Tight memory
 
 64 nodes of one thread and 75 MiB, at 1e8 edges with TLS. These answers were not checked.
@@ -90,5 +102,6 @@ A trace of each superstep showed three more things.
 | betweenness | 2 lanes, 3,457 supersteps | mostly 8 lanes, 1,287 supersteps |
 | the batch's core-seconds, and GB sent | 818, 17.0 | 720, 13.8 |
 
-**The aim of 1.3 times ample memory is not shown to be met.** Of 75 MiB, 44 go to the program, buffers, cache and slack, and 9 to the layout. What is left is 215 bytes a vertex, with 2.6 message slots for each.
+With 170 MiB, in which every pass has its full width, the new build's batch took 397 core-seconds, and its night 564 against 911. **That is 1.6 times, and the aim of 1.3 is missed.**
+Of 75 MiB, 44 go to the program, buffers, cache and slack, and 9 to the layout. What is left is 215 bytes a vertex, with 2.6 message slots for each.
 Eight lanes of betweenness just fit for one job, so each job is a pass of its own.
