@@ -50,6 +50,7 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
         text_ids: false,
         edge_fields: Vec::new(),
         row_pieces: Vec::new(),
+ chunks: Vec::new(),
         mirroring: Default::default(),
         shards: Vec::new(),
     };
@@ -188,6 +189,7 @@ mod tests {
             text_ids: false,
             edge_fields: Vec::new(),
             row_pieces: Vec::new(),
+ chunks: Vec::new(),
             mirroring: Default::default(),
             shards: vec![ShardSize(1, 4); shards],
         };

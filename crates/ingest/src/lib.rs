@@ -12,10 +12,10 @@
 //!    moves it there, unless it keeps the placement of an earlier snapshot. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
 //!    Edge columns, if any are kept, are sorted with them and stored with one of the two.
-//! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk. Given room,
-//!    this runs beside the packing, and beside the building of a layout.
+//! 7. `properties`: the vertex table is stored where it is read, and each shard learns which rows are its own. Given room,
+//!    this runs beside all that follows the reading of its ids.
 //!
-//! A row therefore crosses the network once. An edge crosses as two small numbers, and packed. Whatever grows with the
+//! No property therefore goes to another node, but for its second copy. An edge crosses as two small numbers, and packed. Whatever grows with the
 //! edges waits in a spill buffer, so only a node's vertices must fit in its memory. What is `saved` of an attempt that
 //! fails spares the next one the reading and the placement.
 //!
@@ -65,7 +65,7 @@ pub use phantom_bsp::Error;
 pub use pipeline::load_topology;
 pub use placement::kept::{Earlier, NotKept};
 pub use placement::record::Record as PlacementRecord;
-pub use properties::{NumberedRows, PropertyLoad, StoredProperties, largest_chunk};
+pub use properties::{StoredProperties, VertexTable, largest_chunk};
 pub use saved::{EDGES_READ, Saved};
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

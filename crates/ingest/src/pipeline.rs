@@ -16,7 +16,7 @@ use crate::placement::kept::{self, Earlier, NotKept};
 use crate::placement::migrate::{self, Migrated};
 use crate::placement::record::Weights;
 use crate::placement::{HashedGraph, Placement};
-use crate::properties::NumberedRows;
+use crate::properties::{NumberedRows, VertexTable};
 use crate::saved::{Saved, SavedWork};
 use crate::source::Table;
 use crate::string_ids::StringIds;
@@ -25,22 +25,22 @@ use crate::vertex_ids;
 use crate::vertices::VertexTables;
 use crate::{blocks, copies, ghosts};
 
-/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the edges
-/// have been shuffled, it gives `numbered` the rest of the load, which may run beside this or after it.
+/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as it has no more
+/// use for the input, it gives `properties` the rest of the load, which may run beside this or after it.
 ///
 /// Once it has returned `Ok` on any node, every node's sink has been given its keys, ids and topologies. Unless the
 /// exchange breaks, a failure on one node ends it on all, with one error. The summary counts no properties.
 pub async fn load_topology(
     load: Load,
     sink: impl Sink,
-    numbered: oneshot::Sender<NumberedRows>,
+    properties: oneshot::Sender<VertexTable>,
 ) -> Result<Summary> {
     let workers = load.workers.clone();
     let exchange = load.exchange.clone();
     let saved = load.saved.clone();
     let earlier = load.earlier.clone();
     workers
-        .drive(async move { run(Loader::new(load, sink), exchange, saved, earlier.as_ref(), numbered).await })
+        .drive(async move { run(Loader::new(load, sink), exchange, saved, earlier.as_ref(), properties).await })
         .await
 }
 
@@ -49,13 +49,13 @@ async fn run(
     exchange: Exchange,
     saved: Saved,
     earlier: Option<&Earlier>,
-    numbered: oneshot::Sender<NumberedRows>,
+    properties: oneshot::Sender<VertexTable>,
 ) -> Result<Summary> {
     let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
     // The last attempt may hang in a read.
     let mut saved = loader.reading(Table::Both, saved.resume(&loader)).await;
     let saved = saved.as_mut().expect("it has been resumed");
-    let outcome = store_topology(&loader, &mut rounds, saved, earlier, numbered).await;
+    let outcome = store_topology(&loader, &mut rounds, saved, earlier, properties).await;
     agree(&mut rounds, outcome).await
 }
 
@@ -72,7 +72,7 @@ async fn store_topology(
     rounds: &mut Rounds,
     saved: &mut SavedWork,
     earlier: Option<&Earlier>,
-    numbered: oneshot::Sender<NumberedRows>,
+    properties: oneshot::Sender<VertexTable>,
 ) -> Result<Summary> {
     let SavedWork { edges, placement: backup, .. } = saved;
     if edges.rows() > 0 {
@@ -93,6 +93,9 @@ async fn store_topology(
     }
     let read_ids = vertex_ids::read(loader, rounds, &tables);
     let requests = loader.reading(Table::Vertices, read_ids).await?;
+    // The table fills the links while the cores place the vertices. Nobody may want it any more, if the load is being stopped.
+    let (table, numbered) = VertexTable::new(loader);
+    let _ = properties.send(table);
     let recalled = match earlier {
         Some(earlier) => Some((&earlier.record, kept::recall(loader, rounds, earlier, &tables).await?)),
         None => None,
@@ -158,9 +161,7 @@ async fn store_topology(
     if !edges.are_worth_keeping(loader) {
         edges.forget(loader);
     }
-    // The rows fill the links while the cores pack and lay out. Sent sooner, they would only hold the edges up. Nobody may
-    // want them any more, if the load is being stopped.
-    let _ = numbered.send(NumberedRows::new(loader, numbering.clone(), rows));
+    let _ = numbered.send(NumberedRows { numbering: numbering.clone(), locations: rows });
 
     let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
     let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;
@@ -243,6 +244,7 @@ async fn summarise(
                 pieces: stored.pieces,
                 bytes: stored.bytes,
                 id_bytes: stored.id_bytes,
+                chunks: 0,
                 row_pieces: stored.row_pieces,
                 row_bytes: stored.row_bytes,
             },

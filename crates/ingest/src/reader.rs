@@ -5,7 +5,7 @@
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Result};
 use phantom_runtime::mounts::Reader;
-use phantom_tables::{self as tables, Chunk};
+use phantom_tables::{self as tables, Chunk, Excerpt};
 use phantom_transport::Address;
 
 use crate::loader::Loader;
@@ -33,15 +33,30 @@ impl ChunkId {
     }
 }
 
+/// What is read from one split.
+pub type Stream<T> = Box<dyn Iterator<Item = Result<T>> + Send>;
+
 /// The chunks of one split.
-pub type Chunks = Box<dyn Iterator<Item = Result<Chunk>> + Send>;
+pub type Chunks = Stream<Chunk>;
 
 /// Opens one of this node's splits, with one thread's share of the memory for decoding.
 pub fn open(loader: &Loader, split: usize, columns: Columns) -> Chunks {
+    open_with(loader, split, |allowance| loader.source.read(split, columns, allowance, &loader.notes))
+}
+
+/// The same for those of its properties that need not be decoded.
+pub fn open_excerpts(loader: &Loader, split: usize) -> Stream<Excerpt> {
+    open_with(loader, split, |allowance| loader.source.excerpts(split, allowance, &loader.notes))
+}
+
+fn open_with<T: 'static>(
+    loader: &Loader,
+    split: usize,
+    read: impl FnOnce(usize) -> tables::Stream<T>,
+) -> Stream<T> {
     let allowance = loader.budget.for_decoding(loader.workers.threads());
     let path = loader.source.path(split).unwrap_or_default().to_owned();
-    let read = || loader.source.read(split, columns, allowance, &loader.notes);
-    let chunks = loader.input.call(&path, read);
+    let chunks = loader.input.call(&path, || read(allowance));
     let input = loader.input.clone();
     let address = loader.address.clone();
     Box::new(OpenSplit { chunks: Some(chunks), path, input, address })
@@ -57,16 +72,16 @@ pub fn classify(error: tables::Error, address: &Address) -> Error {
 }
 
 /// A split whose file may be open. It can outlast its attempt, and be dropped by any thread.
-struct OpenSplit {
+struct OpenSplit<T: 'static> {
     /// Absent once they have ended.
-    chunks: Option<tables::Chunks>,
+    chunks: Option<tables::Stream<T>>,
     path: String,
     input: Reader,
     address: Address,
 }
 
-impl Iterator for OpenSplit {
-    type Item = Result<Chunk>;
+impl<T> Iterator for OpenSplit<T> {
+    type Item = Result<T>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let next = || {
@@ -81,7 +96,7 @@ impl Iterator for OpenSplit {
     }
 }
 
-impl Drop for OpenSplit {
+impl<T> Drop for OpenSplit<T> {
     fn drop(&mut self) {
         if let Some(chunks) = self.chunks.take() {
             self.input.close(&self.path, chunks);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_tables::{Checks, Chunks, IdKind, Notes, Original, Plan};
+use phantom_tables::{Checks, Chunks, Excerpt, IdKind, Notes, Original, Plan, Stream};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -172,6 +172,14 @@ impl Source {
             }
             Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read_with_properties(properties),
         }
+    }
+
+    /// Opens the columns of one of this node's splits that need not be decoded.
+    pub(crate) fn excerpts(&self, split: usize, allowance: usize, notes: &Notes) -> Stream<Excerpt> {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else {
+            return Box::new(std::iter::empty());
+        };
+        plan.vertices[self.index_in_plan(split)].excerpts(allowance, notes)
     }
 
     /// The files on disks that some of this node's `splits` are in, unless the graph is generated.

@@ -39,6 +39,8 @@ pub struct ShardSummary {
     pub bytes: u64,
     /// The size of its string ids, if it has those.
     pub id_bytes: u64,
+    /// How many chunks each of its properties is read in.
+    pub chunks: u32,
     /// How many pieces its edge columns have.
     pub row_pieces: u64,
     /// The size of those.

@@ -1,8 +1,8 @@
-//! The ids of the vertex table, which are read long before its properties.
+//! The ids of the vertex table, which are read apart from its properties.
 //!
 //! A vertex exists if it has a row, so no shard can be numbered until all ids are known. Each chunk of ids is sent to
 //! the hash shards as *requests*, which they keep until their vertices have locations. Their replies tell a reader
-//! where each of its rows is to go.
+//! where the vertex of each of its rows is.
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Sums};
@@ -87,18 +87,18 @@ impl Requests {
 }
 
 impl RowLocations {
-    /// The hash key and the location of each row of a chunk of ids, unless its split had no such chunk.
-    pub fn of(&self, loader: &Loader, chunk: ChunkId) -> Result<Option<Vec<(i64, i64)>>> {
+    /// The location of each row of a chunk of ids, unless its split had no such chunk.
+    pub fn of(&self, loader: &Loader, chunk: ChunkId) -> Result<Option<Vec<i64>>> {
         let mut keys = None;
         self.keys.read(chunk.list(), |frame| frame.numbers().map(|read| keys = Some(read)))?;
         let Some(keys) = keys else { return Ok(None) };
         let rows_by_shard = by_hash_shard(loader, &keys, 0usize..);
-        let mut rows = Vec::from_iter(keys.iter().map(|&key| (key, 0)));
+        let mut rows = vec![0; keys.len()];
         let mut answered = 0;
         self.replies.read(chunk.list(), |reply| {
             let asked = rows_by_shard.get(loader.shards.read_shard(reply)?);
             for (&row, location) in asked.iter().zip(reply.numbers()?) {
-                rows[row].1 = location;
+                rows[row] = location;
                 answered += 1;
             }
             Ok(())

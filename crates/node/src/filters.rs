@@ -207,6 +207,7 @@ mod tests {
             text_ids: false,
             edge_fields: Vec::new(),
             row_pieces: Vec::new(),
+ chunks: Vec::new(),
             mirroring: Default::default(),
         };
         Filters::prepare(conditions.into(), &snapshot, Elsewhere::default()).prepared

@@ -28,6 +28,9 @@ pub struct Snapshot {
     /// By shard, how many pieces those are stored as. It is empty if there are none.
     #[serde(default)]
     pub row_pieces: Vec<u32>,
+    /// By shard, how many chunks a property is reshaped into. It is empty if the shards store their chunks.
+    #[serde(default)]
+    pub chunks: Vec<u32>,
 }
 
 /// How many vertices a shard has, and how many pieces its ids and its body are stored as.
@@ -53,6 +56,7 @@ impl Snapshot {
             shards,
             edge_fields,
             row_pieces,
+            chunks: summary.shards.iter().map(|shard| shard.chunks).collect(),
         }
     }
 
@@ -79,10 +83,26 @@ impl Snapshot {
     }
 
     /// The blobs from which [`phantom_format::graph::read_column`] reads one shard of one property.
-    pub fn column(&self, shard: u32, column: usize) -> impl Iterator<Item = BlobId> + use<> {
-        let (id, ShardSize(_, pieces)) = (self.id, self.shards[shard as usize]);
-        Piece::of_column(column, self.fields.len(), pieces.into())
-            .map(move |piece| Self::blob(id, shard, piece))
+    pub fn column(&self, shard: u32, column: usize) -> impl Iterator<Item = BlobId> {
+        let ShardSize(_, pieces) = self.shards[shard as usize];
+        let stored = || (u64::from(pieces) - Piece::chunk(0, 0, 0).0) as usize / self.fields.len();
+        let count = self.chunks.get(shard as usize).map_or_else(stored, |&count| count as usize);
+        let chunks = (0..count).map(move |chunk| self.chunk(chunk, column));
+        std::iter::once(Piece::ORDER).chain(chunks).map(move |piece| Self::blob(self.id, shard, piece))
+    }
+
+    /// The piece of any shard that is one chunk of one property.
+    pub fn chunk(&self, chunk: usize, column: usize) -> Piece {
+        match self.chunks.is_empty() {
+            true => Piece::chunk(chunk, column, self.fields.len()),
+            false => Piece::reshaped(chunk, column),
+        }
+    }
+
+    /// Whether a shard is the source of any row of the vertex table.
+    pub fn is_source(&self, shard: u32) -> bool {
+        let ShardSize(_, pieces) = self.shards[shard as usize];
+        u64::from(pieces) > Piece::destinations(0).0
     }
 
     /// The columns that a filter may name: the properties, then `id`. An early snapshot may have a property that is

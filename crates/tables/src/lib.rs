@@ -35,7 +35,7 @@ use std::collections::BTreeMap;
 use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
-pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
+pub use self::parquet::{ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, result_label};
 pub use globs::fixed_part;
 pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
@@ -245,5 +245,8 @@ pub const CHUNK_ROWS: usize = 1 << 15;
 /// The size at which a [`Chunk`] of wide rows ends.
 pub const CHUNK_BYTES: usize = 1 << 20;
 
-/// A split's rows, in order. It ends after an error.
-pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, Error>> + Send>;
+/// What is read from a split, in order. It ends after an error.
+pub type Stream<T> = Box<dyn Iterator<Item = Result<T, Error>> + Send>;
+
+/// A split's rows.
+pub type Chunks = Stream<Chunk>;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::edge_columns::EdgeRows;
 use crate::partitions::Filled;
-use crate::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
+use crate::{Chunk, Chunks, Error, Excerpt, Ids, Notes, Plan, Stream, csv, parquet};
 use phantom_filter::{Filter, Predicate};
 use phantom_store::file::File;
 
@@ -33,7 +33,7 @@ pub(crate) enum Format {
 }
 
 /// What to read from every file of a table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Table {
     /// Ids come first. A file that lacks one of the others has NULLs there.
     pub fields: Vec<Field>,
@@ -93,6 +93,23 @@ impl Split {
             Some(chunk)
         }));
         self.table.edge_rows.with_reverses(chunks)
+    }
+
+    /// Streams those properties of a vertex table that need not be decoded yet, one after another. The others have no excerpt.
+    pub fn excerpts(&self, allowance: usize, notes: &Notes) -> Stream<Excerpt> {
+        if self.format != Format::Parquet {
+            return Box::new(std::iter::empty());
+        }
+        let open = |file| parquet::Excerpts::open(&Self { file, ..self.clone() }, allowance);
+        let mut state = Some(notes.pin(&self.file).and_then(open));
+        Box::new(std::iter::from_fn(move || {
+            let next = state.take()?.and_then(|mut excerpts| {
+                let next = excerpts.next_excerpt()?;
+                state = Some(Ok(excerpts));
+                Ok(next)
+            });
+            next.transpose()
+        }))
     }
 
     /// The same rows of a vertex table with only the properties that have these numbers. A split of the edge table is

@@ -5,7 +5,7 @@
 //! shard's list of keys records that choice.
 //!
 //! A shard is stored as a few [`Piece`]s: its `keys`, its [`Topology`] (one `block` of edges for each other shard,
-//! which is read in [`Segment`]s), chunks of its property columns, and chunks of its `rows` if edge columns are kept.
+//! which is read in [`Segment`]s), what ties it to the vertex `table`, and chunks of its `rows` if edge columns are kept.
 //! A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings that these share,
 //! and `build` makes shards in memory for tests.
 //!
@@ -25,6 +25,7 @@ mod segment;
 mod shard;
 mod standing;
 mod sum;
+mod table;
 mod topology;
 
 pub use block::{Link, Way, pack_block};
@@ -43,4 +44,8 @@ pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use standing::Standing;
 pub use sum::{NotSummable, PartSum};
+pub use table::{
+    Bundle, DESTINATIONS_A_PIECE, Form, Slab, SplitIndex, decode_destinations, decode_splits,
+    encode_destinations, encode_splits,
+};
 pub use topology::Topology;

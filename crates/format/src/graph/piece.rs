@@ -1,7 +1,7 @@
 //! The blobs that a shard is stored as, and how a property column is read back from them.
 //!
-//! Properties reach the disk in the order in which they arrived, long before the edges have decided the
-//! vertices' indices. A shard's [`Order`] says afterwards where each vertex's row went.
+//! Properties are read in chunks, whose rows are not in the order of the vertices. A shard's [`Order`] says where each
+//! vertex's row is. Nodes make a column's chunks from the vertex table when it is first named. Up to version 2, shards stored them.
 
 use phantom_runtime::varint;
 use phantom_runtime::version::SHARD;
@@ -43,6 +43,11 @@ impl Piece {
     /// The [`Order`].
     pub const ORDER: Self = Self(3);
     const FIRST_CHUNK: u64 = 4;
+    /// The [splits](crate::graph::decode_splits) whose source the shard is, unless it stores chunks.
+    pub const SPLITS: Self = Self(4);
+    /// From here on, the pieces of the body are made on demand. Their low bits number the chunk, and the others the column.
+    const FIRST_RESHAPED: u64 = 1 << 47;
+    const CHUNK_BITS: u32 = 28;
     /// The [`RowIndex`](crate::graph::RowIndex).
     pub const ROW_INDEX: Self = Self(1 << 48);
 
@@ -67,15 +72,25 @@ impl Piece {
         Self(Self::row_starts(chunk, columns).0 + 1 + column as u64)
     }
 
-    /// One chunk of one of a snapshot's `columns` property columns: an encoded [`Column`].
-    pub fn chunk(chunk: usize, column: usize, columns: usize) -> Self {
-        Self(Self::FIRST_CHUNK + (chunk * columns + column) as u64)
+    /// One piece of the [destinations](crate::graph::decode_destinations) of the rows of its [splits](Self::SPLITS).
+    pub fn destinations(number: usize) -> Self {
+        Self(Self::SPLITS.0 + 1 + number as u64)
     }
 
-    /// What [`read_column`] needs of a shard that has `pieces` pieces: the order, then the column's chunks.
-    pub fn of_column(column: usize, columns: usize, pieces: u64) -> impl Iterator<Item = Self> {
-        let chunks = (Self::chunk(0, column, columns).0..pieces).step_by(columns);
-        std::iter::once(Self::ORDER).chain(chunks.map(Self))
+    /// One chunk of a property column, which is an encoded [`Column`] and is not stored.
+    pub fn reshaped(chunk: usize, column: usize) -> Self {
+        Self(Self::FIRST_RESHAPED + ((column as u64) << Self::CHUNK_BITS) + chunk as u64)
+    }
+
+    /// The inverse of [`reshaped`](Self::reshaped), for the piece with this `number` in the body.
+    pub fn reshaped_at(number: u64) -> Option<(usize, usize)> {
+        let both = number.checked_sub(Self::FIRST_RESHAPED - Self::TOPOLOGY.0)? as usize;
+        Some((both % (1 << Self::CHUNK_BITS), both >> Self::CHUNK_BITS))
+    }
+
+    /// The same as a [reshaped](Self::reshaped) chunk, in a shard that stores those of all its `columns`.
+    pub fn chunk(chunk: usize, column: usize, columns: usize) -> Self {
+        Self(Self::FIRST_CHUNK + (chunk * columns + column) as u64)
     }
 }
 
@@ -145,16 +160,22 @@ impl Order {
     /// The inverse of [`encode`](Self::encode).
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::of_blob(bytes, SHARD)?;
-        let mut words = || {
-            let count = reader.count(MAX_SHARD_VERTICES as usize)?;
-            packed::read(&mut reader, count)
-        };
-        let order = Self::new(&words()?, words()?);
+        let order = Self::new(&read_words(&mut reader)?, read_words(&mut reader)?);
         reader.finish().map(|()| order)
+    }
+
+    /// Decodes only the [`lengths`](Self::lengths).
+    pub fn decode_lengths(bytes: &[u8]) -> Result<Vec<u32>, Malformed> {
+        read_words(&mut Reader::of_blob(bytes, SHARD)?)
     }
 }
 
-/// A property column in index order, from the bytes of the pieces that [`Piece::of_column`] lists.
+fn read_words(reader: &mut Reader) -> Result<Vec<u32>, Malformed> {
+    let count = reader.count(MAX_SHARD_VERTICES as usize)?;
+    packed::read(reader, count)
+}
+
+/// A property column in index order, from the bytes of a shard's order and then of the column's chunks.
 pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Column, Malformed> {
     let mut pieces = pieces.into_iter();
     let mut next = || pieces.next().ok_or(Malformed::Invalid("a column lacks a piece"));

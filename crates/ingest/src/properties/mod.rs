@@ -1,128 +1,103 @@
-//! Reads the vertex table, and sends each row to its vertex's shard, which stores the rows in chunks as they come.
+//! Stores the vertex table where it is read, and ties its rows to their vertices.
 //!
-//! The ids were read before, so a reader knows where each row goes. A row travels with its index in place of its id.
-//!
-//! If jobs are waiting for a few of the columns, the table is read twice. Those columns go `first`, and their arrival
-//! fixes the order of a shard's rows. The others come `later`, and are put into the same order.
+//! No value goes to its vertex's shard until a job names its column. So the [`copy`] needs no other node, and can be made
+//! while the vertices are being placed. Once they have their numbers, each shard learns the [`order`] in which its rows will come.
 
-mod first;
-mod later;
-mod load;
-mod shuffle;
+mod copy;
+mod order;
+mod split_writer;
 
-use parking_lot::Mutex;
-use phantom_bsp::{Host, Result, Sums};
-use phantom_format::graph::Order;
-use phantom_tables::Chunk;
+use std::collections::BTreeMap;
 
-use self::first::ArrivingRows;
-use self::later::{LaterChunks, LaterColumns};
-pub use self::load::{NumberedRows, PropertyLoad, StoredProperties};
-use crate::budget::Portion;
-use crate::loader::Rounds;
-use crate::reader;
-use crate::source::{Columns, Table};
+use futures::channel::oneshot;
+use phantom_bsp::{Gathered, Result};
+use phantom_transport::Exchange;
+use tracing::debug;
 
-/// The size of one stored chunk of all of a shard's columns, memory permitting. Many columns get some bytes each.
+use crate::loader::{Loader, Rounds};
+use crate::numbering::Numbering;
+use crate::output::Stored;
+use crate::pipeline::agree;
+use crate::summary::Summary;
+use crate::vertex_ids::RowLocations;
+
+/// The size of one chunk of all of a shard's columns, memory permitting. Many columns get some bytes each.
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_BYTES_A_COLUMN: usize = 64 << 10;
 
-/// About the most that one stored chunk takes, of all of so many columns together. Any one of them may have nearly all of it.
+/// About the most that one chunk takes, of all of so many columns together. Any one of them may have nearly all of it.
 pub fn largest_chunk(columns: usize) -> usize {
     CHUNK_BYTES.max(columns * CHUNK_BYTES_A_COLUMN)
 }
 
-impl NumberedRows {
-    /// Stores all columns of this node's shards, and their orders.
-    async fn store_all(&self, rounds: &mut Rounds) -> Result<()> {
-        let all = Vec::from_iter(0..self.loader.source.fields().len());
-        self.store_as_they_arrive(rounds, &all, usize::MAX).await.map(drop)
+/// By split, the [widths](phantom_format::graph::SplitIndex::widths) of its rows.
+type Widths = BTreeMap<usize, Vec<(u64, u32)>>;
+
+/// This node's share of a vertex table whose ids have been read.
+pub struct VertexTable {
+    loader: Loader,
+    numbered: oneshot::Receiver<NumberedRows>,
+}
+
+/// Where the vertices of those rows are.
+pub(crate) struct NumberedRows {
+    pub numbering: Numbering,
+    pub locations: RowLocations,
+}
+
+/// What the properties add to a snapshot's shards.
+pub struct StoredProperties {
+    /// Each shard, what it has stored, and how many chunks its order has.
+    shards: Vec<(usize, Stored, u32)>,
+}
+
+impl VertexTable {
+    pub(crate) fn new(loader: &Loader) -> (Self, oneshot::Sender<NumberedRows>) {
+        let (sender, numbered) = oneshot::channel();
+        (Self { loader: loader.for_properties(), numbered }, sender)
     }
 
-    /// Stores the orders and the `named` columns, if all nodes name some and those are the smaller part of a row. Returns
-    /// the columns that it has stored, and what the others need.
-    async fn store_first(
-        &self,
-        rounds: &mut Rounds,
-        named: Option<&[usize]>,
-    ) -> Result<Option<(Vec<usize>, LaterColumns)>> {
-        let count = self.loader.source.fields().len();
-        let votes = (0..count).map(|column| named.is_some_and(|named| named.contains(&column)).into());
-        let (Sums(votes), Sums(unwilling)) =
-            rounds.reduce((Sums(votes.collect()), Sums(vec![named.is_none().into()]))).await?;
-        if unwilling != [0] {
-            return Ok(None);
+    /// Stores it, beside the topology or after it. Once this has returned something on any node, every node's sink has been
+    /// given all of it. It returns nothing if the topology fails first.
+    ///
+    /// The `exchange` must be used for nothing else. It is opened late, because a node's exchanges share its buffers.
+    pub async fn store(self, exchange: impl FnOnce() -> Exchange) -> Result<Option<StoredProperties>> {
+        let Self { loader, numbered } = self;
+        let workers = loader.workers.clone();
+        let copier = loader.clone();
+        let copied = workers.drive(async move { Ok(copy::store(&copier).await) });
+        let Ok((widths, rows)) = futures::try_join!(copied, numbered) else { return Ok(None) };
+        let mut rounds = Rounds::new(exchange(), workers.clone(), loader.output.clone());
+        let finish = async move {
+            let outcome = async { tie(&loader, &mut rounds, rows, widths?).await }.await;
+            let outcome = agree(&mut rounds, outcome).await;
+            // The exchange's buffers are freed with it.
+            drop(rounds);
+            loader.workers.release_memory_if_much();
+            outcome.map(Some)
+        };
+        workers.drive(finish).await
+    }
+}
+
+async fn tie(loader: &Loader, rounds: &mut Rounds, rows: NumberedRows, widths: Widths) -> Result<StoredProperties> {
+    let chunks = order::store(loader, rounds, &rows, &widths).await?;
+    debug!("the rows are tied to their vertices");
+    let own = loader.shards.local().iter().zip(chunks);
+    let own = own.map(|(&shard, chunks)| (shard, loader.output.stored(shard), chunks));
+    let Gathered(shards) = rounds.reduce(Gathered(own.collect())).await?;
+    Ok(StoredProperties { shards })
+}
+
+impl StoredProperties {
+    /// The summary of the whole snapshot, from that of its topology.
+    pub fn add_to(self, mut summary: Summary) -> Summary {
+        for (shard, stored, chunks) in self.shards {
+            let shard = &mut summary.shards[shard];
+            shard.pieces += stored.pieces;
+            shard.bytes += stored.bytes;
+            shard.chunks = chunks;
         }
-        let (rows, widths) = self.loader.reading(Table::Vertices, async { self.sample() }).await?;
-        let (Sums(rows), Sums(widths)) = rounds.reduce((Sums(vec![rows]), Sums(widths))).await?;
-        let bytes: u64 = widths.iter().sum();
-        // One job that names the widest column must not make the others wait for it.
-        let (first, later): (Vec<_>, Vec<_>) =
-            (0..count).partition(|&column| votes[column] > 0 && 2 * widths[column] <= bytes);
-        if 2 * first.iter().map(|&column| widths[column]).sum::<u64>() >= bytes {
-            return Ok(None);
-        }
-        let row_bytes = bytes.div_ceil(rows.iter().sum::<u64>().max(1)) as usize;
-        let orders =
-            self.store_as_they_arrive(rounds, &first, (self.chunk_bytes() / row_bytes).max(1)).await?;
-        // No node passes this until all have given their sinks every piece.
-        rounds.reduce(()).await?;
-        Ok(Some((first, LaterColumns { columns: later, orders })))
-    }
-
-    /// Stores the columns that [`store_first`](Self::store_first) has left.
-    async fn store_later(&self, rounds: &mut Rounds, later: &LaterColumns) -> Result<()> {
-        let chunks = LaterChunks::new(&self.loader, later, self.chunk_bytes());
-        self.shuffle(rounds, &later.columns, |local, indices, values| chunks.add(local, indices, values))
-            .await?;
-        chunks.finish()?;
-        self.loader.output.flush().await
-    }
-
-    /// Stores some columns in chunks of up to `most_rows`. Returns the orders, by local shard.
-    async fn store_as_they_arrive(
-        &self,
-        rounds: &mut Rounds,
-        columns: &[usize],
-        most_rows: usize,
-    ) -> Result<Vec<Order>> {
-        let loader = &self.loader;
-        let chunk_bytes = self.chunk_bytes();
-        let shards = Vec::from_iter(loader.shards.local().iter().map(|&shard| {
-            let vertices = self.numbering.size(shard);
-            Mutex::new(ArrivingRows::new(loader, shard, vertices, columns, most_rows, chunk_bytes))
-        }));
-        self.shuffle(rounds, columns, |local, indices, values| shards[local].lock().add(indices, values))
-            .await?;
-        let mut orders = Vec::new();
-        for rows in shards {
-            orders.push(rows.into_inner().finish());
-            loader.output.flush().await?;
-        }
-        Ok(orders)
-    }
-
-    fn chunk_bytes(&self) -> usize {
-        // A growing column may take twice its size.
-        let affordable = self.loader.budget.of(Portion::Blocks) / self.loader.local_shards().max(1) / 2;
-        largest_chunk(self.loader.source.fields().len()).min(affordable)
-    }
-
-    /// How many rows this node's first chunk has, and the bytes of each of its columns.
-    fn sample(&self) -> Result<(u64, Vec<u64>)> {
-        let count = self.loader.source.fields().len();
-        let all = Vec::from_iter(0..count);
-        let splits = self.loader.splits(Table::Vertices);
-        match splits
-            .flat_map(|split| reader::open(&self.loader, split, Columns::With(&all)))
-            .next()
-            .transpose()?
-        {
-            Some(Chunk::Vertices { ids, columns }) => Ok((
-                ids.len() as u64,
-                columns.iter().map(|column| column.memory_of_first(ids.len()) as u64).collect(),
-            )),
-            _ => Ok((0, vec![0; count])),
-        }
+        summary
     }
 }

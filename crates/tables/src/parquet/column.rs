@@ -82,7 +82,7 @@ impl Widths {
 }
 
 /// The mean and the greatest length of the strings in a chunk's dictionary.
-fn dictionary_entries(chunk: &ColumnChunk) -> Result<(usize, usize), Error> {
+pub fn dictionary_entries(chunk: &ColumnChunk) -> Result<(usize, usize), Error> {
     let Some(span) = &chunk.layout.dictionary else { return Ok((0, 0)) };
     check_room(chunk, chunk.layout.transient())?;
     let page = chunk.contain(|| chunk.read_page(span))?;

@@ -44,7 +44,7 @@ const LARGEST_FOOTER_WITH_SCHEMA: usize = 108 << 20;
 const LARGEST_HINTS: usize = 8 << 20;
 
 /// A file begins and ends with this.
-const MAGIC: [u8; 4] = *b"PAR1";
+pub const MAGIC: [u8; 4] = *b"PAR1";
 /// Where two files meet: the length of a footer, and the magic twice.
 const SEAM_BYTES: usize = FOOTER_SIZE + MAGIC.len();
 /// The most that a footer may leave unaccounted for. Java's largest Bloom filter, whose length it may not give, fits in this.

@@ -4,12 +4,13 @@
 //! size of a page, the number of columns, or how far a dictionary expands. So it is given one column at a time, and
 //! its pages are handed to it from here:
 //!
-//! - `footer` reads the schema once `outline` has measured it, and `read` turns a split's row groups into chunks.
+//! - `footer` reads the schema once `outline` has measured it, `open` finds a split's columns, and `read` turns them into chunks.
 //! - `layout` reads a column chunk's page headers, from which its need for memory is known before it is decoded.
 //! - `column` decodes a column into a buffer. If all the decoders do not fit at once, they take turns.
 //! - `pages` feeds the decoder. `slicer` cuts a very large page into small ones as `inflate` decompresses it.
 //! - `convert` turns Arrow's types into Phantom's kinds, and `contain` turns the decoder's panics into errors.
 //!   `calendar` finds the dates that cannot be taken at face value.
+//! - `verbatim` takes pages out of a file as they are, to be decoded later.
 //! - `write` writes results and generated graphs.
 
 mod calendar;
@@ -21,12 +22,15 @@ mod durations;
 mod footer;
 mod inflate;
 mod layout;
+mod open;
 mod outline;
 mod pages;
 mod read;
 mod slicer;
+mod verbatim;
 mod write;
 
 pub use footer::{LABEL_KEY, result_label, survey};
 pub use read::Reader;
+pub use verbatim::{Excerpt, Excerpts, decode_excerpt};
 pub use write::{ColumnwiseWriter, ParquetWriter, RowGroup};

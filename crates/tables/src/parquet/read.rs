@@ -1,35 +1,28 @@
 //! Streams a split's row groups as chunks, and divides the split's allowance among their columns.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use parquet::file::metadata::ColumnChunkMetaData;
-use phantom_format::columns::{Column, Field, Value, decimal};
+use phantom_format::columns::{Column, Value};
 use phantom_runtime::memory::safe_point;
 
 use super::column::{ColumnReader, Grant, ROW_BYTES, Residence, Widths};
-use super::contain::{contain, damaged};
-use super::convert::{self, Target};
-use super::footer::Footer;
-use super::layout::Layout;
+use super::contain::damaged;
+use super::convert::Target;
+use super::open::OpenSplit;
 use super::pages::ColumnChunk;
 use crate::split::Batches;
 use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
-use phantom_store::file::{CHANGED, Handle};
 
 /// Pages up to this size are never sliced. Most writers end a page soon after its first mebibyte.
-const USUAL_PAGE: usize = 2 << 20;
+pub const USUAL_PAGE: usize = 2 << 20;
 
 /// About what an open decoder takes apart from its pages, which in a very wide table are the smaller part.
 const DECODER_BYTES: usize = 8 << 10;
 
 pub struct Reader {
-    split: Split,
-    handle: Handle,
-    footer: Footer,
+    open: OpenSplit,
     allowance: usize,
-    /// For each of the table's fields, the number of its column in this file, if it has one.
-    positions: Vec<Option<usize>>,
     /// The row groups that have not been begun.
     groups: Range<usize>,
     /// For each field that this file has, its reader in the current row group.
@@ -43,59 +36,34 @@ pub struct Reader {
 
 impl Reader {
     pub fn open(split: &Split, allowance: usize) -> Result<Self, Error> {
-        let handle = split.file.open()?;
-        let footer = Footer::read(&split.file, &handle)?;
-        let groups = split.range.start as usize..split.range.end as usize;
-        if groups.end > footer.metadata.num_row_groups() {
-            return Err(Error::at(split, CHANGED));
-        }
-        if groups.start == 0 {
-            footer.refuse_joined(&split.file, &handle)?;
-        }
-        let earlier = footer.metadata.row_groups()[..groups.start].iter();
+        Ok(Self::new(OpenSplit::new(split, split.file.open()?)?, allowance))
+    }
+
+    pub fn new(open: OpenSplit, allowance: usize) -> Self {
+        let groups = open.groups();
+        let earlier = open.footer.metadata.row_groups()[..groups.start].iter();
         let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
-        let schema = footer.metadata.file_metadata().schema_descr();
-        let position = |field: &Field| match decimal::owner(&field.name) {
-            Some(owner) => footer
-                .column(owner)
-                .filter(|&at| convert::most_digits(&schema.column(at)) > decimal::FLOAT_DIGITS),
-            None => footer.column(&field.name),
-        };
-        let positions = split.table.fields.iter().map(position).collect();
-        let split = split.clone();
-        Ok(Self {
-            split,
-            handle,
-            footer,
-            allowance,
-            positions,
-            groups,
-            columns: Vec::new(),
-            chunk_rows: 0,
-            rows_left: 0,
-            row,
-        })
+        Self { open, allowance, groups, columns: Vec::new(), chunk_rows: 0, rows_left: 0, row }
     }
 
     fn begin_group(&mut self, group: usize) -> Result<(), Error> {
         self.columns.clear();
-        let rows = usize::try_from(self.footer.metadata.row_group(group).num_rows());
-        self.rows_left = rows.map_err(|_| damaged(&self.split.file, "a row group has a negative size"))?;
+        self.rows_left = self.open.rows_in(group)?;
         if self.rows_left == 0 {
             return Ok(());
         }
         let (chunks, fetched_bytes) = self.column_chunks(group)?;
         if chunks.is_empty() {
-            return Err(damaged(&self.split.file, "its ids are missing"));
+            return Err(damaged(&self.open.split.file, "its ids are missing"));
         }
         let present =
-            self.split.table.fields.iter().zip(&self.positions).filter(|(_, position)| position.is_some());
+            self.open.split.table.fields.iter().zip(&self.open.positions).filter(|(_, position)| position.is_some());
         let widths = chunks.iter().zip(present).map(|(chunk, (field, _))| match field.is_visible() {
             true => Widths::of(chunk),
             false => Ok(Widths::of(chunk)?.with_digits(chunk)),
         });
         let widths = widths.collect::<Result<Vec<_>, Error>>()?;
-        let missing_columns = self.positions.len() - chunks.len();
+        let missing_columns = self.open.positions.len() - chunks.len();
         let row_bytes = widths.iter().map(|widths| widths.usual).sum::<usize>() + missing_columns * ROW_BYTES;
         self.chunk_rows = (CHUNK_BYTES / row_bytes).clamp(1, CHUNK_ROWS);
 
@@ -105,14 +73,14 @@ impl Reader {
         let rows_in_turn =
             (allowance / 3 / row_bytes).clamp(self.chunk_rows, self.rows_left.max(self.chunk_rows));
         let mut present = chunks.into_iter().zip(widths).zip(residences);
-        let readers = self.split.table.fields.iter().zip(&self.positions).map(|(field, position)| {
+        let readers = self.open.split.table.fields.iter().zip(&self.open.positions).map(|(field, position)| {
             safe_point();
             let ((chunk, widths), residence) = position.and_then(|_| present.next())?;
             // An open decoder's quota leaves room for rows that are wider than usual.
             let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
             let grant =
                 Grant { residence, quota: rows.saturating_mul(widths.usual), chunk_rows: self.chunk_rows };
-            let is_chosen = self.split.table.chosen.contains(&field.name);
+            let is_chosen = self.open.split.table.chosen.contains(&field.name);
             let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible() };
             Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
         });
@@ -122,47 +90,13 @@ impl Reader {
 
     /// The wanted columns of a row group, and how many of their bytes are held in memory.
     fn column_chunks(&self, group: usize) -> Result<(Vec<ColumnChunk>, usize), Error> {
-        let file = &self.split.file;
-        let metadata = self.footer.metadata.row_group(group);
-        let mut wanted = Vec::new();
-        for &column in self.positions.iter().flatten() {
-            let chunk =
-                metadata.columns().get(column).ok_or_else(|| damaged(file, "a row group lacks a column"))?;
-            wanted.push((chunk, self.range_of(chunk)?));
-        }
-        // A request to S3 costs as much as megabytes do, so whole columns are fetched if they fit. Else a page is.
-        let stored_bytes = wanted.iter().map(|(.., range)| (range.end - range.start) as usize).sum::<usize>();
-        let fetches_whole = self.handle.is_remote() && stored_bytes <= self.allowance / 2;
-
+        let wanted = || self.open.positions.iter().flatten();
+        let stored_bytes = wanted().map(|&column| self.open.stored_bytes(group, column)).sum::<Result<usize, _>>()?;
+        let fits = stored_bytes <= self.allowance / 2;
         let largest_whole = (self.allowance / 16).max(USUAL_PAGE);
-        let mut chunks = Vec::new();
-        for (chunk, range) in wanted {
-            safe_point();
-            let handle = match fetches_whole {
-                true => self.handle.fetch(range.clone()).map_err(|error| Error::at(file, error))?,
-                false => self.handle.clone(),
-            };
-            let layout = contain(file, || Layout::scan(&handle, chunk, range, self.rows_left, largest_whole))
-                .map_err(|error| handle.cause_of(error))?;
-            let footer = self.footer.metadata.clone();
-            chunks.push(ColumnChunk {
-                file: file.clone(),
-                handle,
-                footer,
-                group,
-                layout,
-                shortage: OnceLock::new(),
-            });
-        }
-        Ok((chunks, if fetches_whole { stored_bytes } else { 0 }))
-    }
-
-    /// Where a column chunk is in the file.
-    fn range_of(&self, chunk: &ColumnChunkMetaData) -> Result<Range<u64>, Error> {
-        let file = &self.split.file;
-        let (start, length) = contain(file, || Ok::<_, Error>(chunk.byte_range()))?;
-        let end = start.checked_add(length).filter(|&end| end <= file.len);
-        Ok(start..end.ok_or_else(|| damaged(file, "a column reaches past the end of the file"))?)
+        let chunks = wanted().map(|&column| self.open.chunk(group, column, fits, largest_whole));
+        let fetched_bytes = if fits && self.open.handle.is_remote() { stored_bytes } else { 0 };
+        Ok((chunks.collect::<Result<_, _>>()?, fetched_bytes))
     }
 
     /// How many of the buffered rows make the next chunk: those that every column has, unless they are too large.
@@ -179,20 +113,20 @@ impl Reader {
 
     /// Ids may be NULL only in rows that a filter is yet to remove.
     fn check_ids(&self, columns: &[Column]) -> Result<(), Error> {
-        let table = &self.split.table;
+        let table = &self.open.split.table;
         let mut ids = columns[..table.ids].iter().zip(&table.fields);
         let Some((ids, field)) = ids.find(|(ids, _)| table.filter.is_none() && ids.null_count() > 0) else {
             return Ok(());
         };
         let row = self.row.saturating_add(ids.iter().take_while(|id| *id != Value::Null).count() + 1);
         let reason = format!("`{}` is NULL{}", field.name, table.advice_on_missing(&field.name));
-        Err(Error::at(format!("{}, row {row}", self.split), reason))
+        Err(Error::at(format!("{}, row {row}", self.open.split), reason))
     }
 }
 
 impl Batches for Reader {
     fn has(&self, field: usize) -> bool {
-        self.positions[field].is_some()
+        self.open.positions[field].is_some()
     }
 
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
@@ -204,7 +138,7 @@ impl Batches for Reader {
             column.refill(self.chunk_rows)?;
         }
         let rows = self.next_chunk_rows();
-        let columns = self.columns.iter_mut().inspect(|_| safe_point()).zip(&self.split.table.fields).map(
+        let columns = self.columns.iter_mut().inspect(|_| safe_point()).zip(&self.open.split.table.fields).map(
             |(column, field)| match column {
                 Some(column) => column.take(rows),
                 None => Column::nulls(field.kind, rows),
