@@ -24,6 +24,7 @@ pub enum Stream {
     Voltage,
     Account,
     Payment,
+    Wide,
 }
 
 /// SplitMix64 (Steele, Lea and Flood, 2014).

@@ -67,9 +67,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             let summary = load_topology(load, Count, numbered).await?;
             properties
                 .await
-                .expect("the vertices are numbered")
-                .over(other.clone())
-                .finish()
+                .expect("the ids are read")
+                .store(|| other.clone())
                 .await
                 .map(|stored| stored.add_to(summary))
         }

@@ -40,7 +40,9 @@ pub async fn load_topology(
     let saved = load.saved.clone();
     let earlier = load.earlier.clone();
     workers
-        .drive(async move { run(Loader::new(load, sink), exchange, saved, earlier.as_ref(), properties).await })
+        .drive(
+            async move { run(Loader::new(load, sink), exchange, saved, earlier.as_ref(), properties).await },
+        )
         .await
 }
 

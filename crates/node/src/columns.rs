@@ -1,6 +1,6 @@
 //! Reads what is stored for one shard: its ids, its properties, and its part of any result.
 //!
-//! Properties are stored in chunks, in the order in which they arrived, so whoever wants all of them goes chunk by
+//! Properties are read in chunks, whose rows are not in the order of the vertices, so whoever wants all of them goes chunk by
 //! chunk. The memory that this takes does not depend on how wide the columns are.
 
 use std::collections::BTreeMap;
@@ -8,10 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_filter::Verdicts;
 use phantom_format::columns::{Bitmap, Column, Value};
-use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, decode_keys};
+use phantom_format::graph::{
+    Order, Part, Piece, ResultColumn, Series, decode_column, decode_keys, read_column,
+};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
 use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
@@ -19,6 +22,7 @@ use phantom_storage::Object;
 use crate::allowance::Allowance;
 use crate::cache::Key;
 use crate::context::Context;
+use crate::reshape::ShardColumn;
 
 /// How many pieces are asked of the disk, or of another node, before the first has come.
 const READ_AT_ONCE: usize = 8;
@@ -152,7 +156,34 @@ impl ShardColumns<'_> {
         if chunk + 1 == chunks.len() {
             return Ok(Read::Decoded(Column::nulls(fields[field].kind, chunks[chunk].len()).into()));
         }
-        self.read(Piece::chunk(chunk, field, fields.len())).await
+        self.read(self.snapshot.chunk(chunk, field)).await
+    }
+
+    /// Has some properties reshaped side by side, if they need that. Returns those that are damaged, each with the reason.
+    pub async fn prepare(&self, fields: &[usize]) -> Result<BTreeMap<usize, String>, Fault> {
+        let fields = if self.snapshot.chunks.is_empty() { &[] } else { fields };
+        let outcomes = join_all(fields.iter().map(|&field| self.node.reshaping.prepare(self.part_of(field))));
+        let mut damaged = BTreeMap::new();
+        for (&field, outcome) in fields.iter().zip(outcomes.await) {
+            match outcome {
+                Err(Fault::Input(reason)) => _ = damaged.insert(field, reason),
+                outcome => outcome?,
+            }
+        }
+        Ok(damaged)
+    }
+
+    fn part_of(&self, column: usize) -> ShardColumn {
+        ShardColumn { snapshot: self.snapshot.id, shard: self.route.shard, column }
+    }
+
+    /// All of one property, in index order.
+    pub async fn whole_property(&self, field: usize) -> Result<Column, Fault> {
+        let mut pieces = vec![self.piece(Piece::ORDER).await?];
+        for chunk in 0..Order::decode_lengths(&pieces[0])?.len() {
+            pieces.push(self.piece(self.snapshot.chunk(chunk, field)).await?);
+        }
+        Ok(read_column(pieces)?)
     }
 
     /// Some properties of the vertices in some chunks, chunk by chunk. They are read together and decoded in parallel,
@@ -186,7 +217,7 @@ impl ShardColumns<'_> {
         }
         let mut pieces = Vec::new();
         for (&chunk, wanted) in &by_chunk {
-            let column = self.column(Piece::chunk(chunk, field, fields.len())).await?;
+            let column = self.column(self.snapshot.chunk(chunk, field)).await?;
             pieces.push(allowance.take(&column, wanted.iter().map(|&(_, row)| Some(row)))?);
         }
         let mut gathered_rows = vec![None; indices.len()];
@@ -235,6 +266,11 @@ impl ShardColumns<'_> {
     }
 
     pub async fn piece(&self, piece: Piece) -> Result<Bytes, Fault> {
+        if let (Series::Body, number) = piece.place()
+            && let Some((chunk, column)) = Piece::reshaped_at(number)
+        {
+            return self.node.reshaping.chunk(self.part_of(column), chunk).await;
+        }
         let blob = Snapshot::blob(self.snapshot.id, self.route.shard, piece);
         Ok(self.node.replicas.fetch(blob, &self.route.sources).await?)
     }

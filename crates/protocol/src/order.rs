@@ -75,6 +75,8 @@ pub enum Order {
     Retire,
     /// Delete these [rotten packs](phantom_storage::Stock::rotten_packs), since nothing lacks a copy without them.
     Discard(Vec<u64>),
+    /// Answers the node's earliest [question](crate::Report::Seek) that is open.
+    Found(crate::Found),
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.
@@ -95,8 +97,6 @@ pub struct RouteVersion(pub u32);
 /// What the jobs that wait for a load want of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Awaited {
-    /// The numbers of the columns that their filters name, ascending, if any of them has a filter.
-    pub columns: Option<Vec<usize>>,
     /// Whether they would not win back the time that placing the vertices takes.
     pub is_little_work: bool,
 }
@@ -126,6 +126,10 @@ pub struct Load {
     pub allowance: Option<Allowance>,
     /// The snapshot whose placement it may keep.
     pub like: Option<Like>,
+    /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
+    pub stored_splits: Vec<crate::HeldSplit>,
+    /// The stored splits of which it must have a sound copy before it reports the load done.
+    pub copies: Vec<Want>,
 }
 
 /// An earlier snapshot, as one node of a load needs to know it.

@@ -99,10 +99,10 @@ impl Snapshot {
         }
     }
 
-    /// Whether a shard is the source of any row of the vertex table.
+    /// Whether a shard is the source of any row of the vertex table. Until a load has counted its chunks, each may be.
     pub fn is_source(&self, shard: u32) -> bool {
         let ShardSize(_, pieces) = self.shards[shard as usize];
-        u64::from(pieces) > Piece::destinations(0).0
+        u64::from(pieces) > Piece::destinations(0).0 || self.chunks.get(shard as usize) == Some(&0)
     }
 
     /// The columns that a filter may name: the properties, then `id`. An early snapshot may have a property that is

@@ -15,6 +15,7 @@ mod ambiguities;
 mod csv;
 mod edge_columns;
 mod globs;
+mod identity;
 mod lake;
 mod listing;
 mod memory;
@@ -35,8 +36,11 @@ use std::collections::BTreeMap;
 use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
-pub use self::parquet::{ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, result_label};
+pub use self::parquet::{
+    ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, result_label,
+};
 pub use globs::fixed_part;
+pub use identity::Identity;
 pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;

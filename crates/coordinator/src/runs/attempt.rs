@@ -87,9 +87,8 @@ pub struct LoadProgress {
     /// How many members have stored their topology, and what rank 0 knew of the snapshot when it had.
     topologies: usize,
     early_summary: Option<Summary>,
-    /// How many members have stored some columns ahead of the rest, and which those are.
+    /// How many members have stored their share of the vertex table.
     with_columns: usize,
-    first_columns: Vec<usize>,
     /// From rank 0.
     pub summary: Option<Summary>,
     /// What a user's load may take, and what each member has said that it takes.
@@ -185,10 +184,9 @@ impl Attempt {
         load.early_summary.as_ref().filter(|_| load.topologies == self.group.nodes().len())
     }
 
-    /// The columns that filters can read already, if this is an attempt at a load that has stored some ahead of the rest.
-    pub fn stored_columns(&self) -> Option<&[usize]> {
-        let Progress::Load(load) = &self.progress else { return None };
-        (load.with_columns == self.group.nodes().len()).then_some(&load.first_columns)
+    /// Whether it is an attempt at a load that has stored the vertex table, so that filters can read it.
+    pub fn has_stored_columns(&self) -> bool {
+        matches!(&self.progress, Progress::Load(load) if load.with_columns == self.group.nodes().len())
     }
 
     /// A member that waits for a mount, if this is an attempt at a load. One whose mount hangs comes first.
@@ -223,11 +221,6 @@ impl Attempt {
         let Progress::Load(load) = &self.progress else { return None };
         let mount = load.held_up.values().find(|mount| mount.is_long_silent && !mount.is_at_start)?;
         Some(&mount.name)
-    }
-
-    /// Whether it is an attempt at a load, of which any member has stored some columns ahead of the rest.
-    pub fn has_divided_columns(&self) -> bool {
-        matches!(&self.progress, Progress::Load(load) if load.with_columns > 0)
     }
 
     /// The layout that it runs on, if it needs one.
@@ -295,9 +288,8 @@ impl Attempt {
                 load.held_up.extend(mount.map(|mount| (node, mount)));
                 return hangs.then_some(Milestone::Hung);
             }
-            (Progress::Load(load), Event::ColumnsStored(columns)) => {
+            (Progress::Load(load), Event::ColumnsStored) => {
                 load.with_columns += 1;
-                load.first_columns = columns;
                 return (load.with_columns == members).then_some(Milestone::Columns);
             }
             (Progress::Load(load), Event::TopologyStored(needed, summary)) => {

@@ -26,7 +26,8 @@ pub async fn store(loader: &Loader) -> Result<Widths> {
     if loader.source.fields().is_empty() {
         return Ok(widths);
     }
-    let (stored, new): (Vec<_>, Vec<_>) = loader.splits(Table::Vertices).partition(|&split| loader.is_stored(split));
+    let (stored, new): (Vec<_>, Vec<_>) =
+        loader.splits(Table::Vertices).partition(|&split| loader.is_stored(split));
     for split in stored {
         let index = SplitIndex::decode(&loader.output.stored_piece(split, 0).await?);
         widths.insert(split, index.map_err(|_| Error::malformed())?.widths);
@@ -56,6 +57,7 @@ pub async fn store(loader: &Loader) -> Result<Widths> {
     };
     loader.reading(Table::Vertices, copy_all).await?;
     debug!("the vertex table is copied");
+    drop(reader);
     Ok(widths.into_inner())
 }
 
@@ -117,7 +119,8 @@ impl<'a> SplitCopy<'a> {
                     return Ok(true);
                 }
                 if !remaining.is_empty() {
-                    let fields = Vec::from_iter(remaining.iter().map(|&it| loader.source.fields()[it].clone()));
+                    let fields =
+                        Vec::from_iter(remaining.iter().map(|&it| loader.source.fields()[it].clone()));
                     let chunks = reader::open(loader, *split, Columns::With(remaining));
                     *stage = Stage::Decoding(chunks, Batch::new(&fields));
                     *row = 0;
@@ -129,7 +132,9 @@ impl<'a> SplitCopy<'a> {
                     encode(writer, remaining, waiting.finish());
                     return Ok(false);
                 };
-                let Chunk::Vertices { ids, columns } = chunk else { return Err(loader.source.changed(*split)) };
+                let Chunk::Vertices { ids, columns } = chunk else {
+                    return Err(loader.source.changed(*split));
+                };
                 let bytes: usize = columns.iter().map(Column::memory).sum();
                 writer.widen(row, ids.len(), bytes.div_ceil(ids.len().max(1)));
                 // A chunk of a very wide table has only a few rows, so several are joined. A growing column may take twice its size.

@@ -80,7 +80,12 @@ impl VertexTable {
     }
 }
 
-async fn tie(loader: &Loader, rounds: &mut Rounds, rows: NumberedRows, widths: Widths) -> Result<StoredProperties> {
+async fn tie(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    rows: NumberedRows,
+    widths: Widths,
+) -> Result<StoredProperties> {
     let chunks = order::store(loader, rounds, &rows, &widths).await?;
     debug!("the rows are tied to their vertices");
     let own = loader.shards.local().iter().zip(chunks);

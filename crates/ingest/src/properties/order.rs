@@ -8,7 +8,9 @@ use std::iter::repeat_n;
 use std::ops::Range;
 
 use phantom_bsp::{Buckets, Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer};
-use phantom_format::graph::{DESTINATIONS_A_PIECE, Order, Piece, ShardId, encode_destinations, encode_splits};
+use phantom_format::graph::{
+    DESTINATIONS_A_PIECE, Order, Piece, ShardId, encode_destinations, encode_splits,
+};
 
 use super::{NumberedRows, Widths, largest_chunk};
 use crate::budget::Portion;
@@ -21,7 +23,12 @@ const PROGRESS: Range<f64> = 0.75..0.98;
 const NO_ROW: u32 = u32::MAX;
 
 /// Stores all that this node's shards say of the vertex table. Returns how many chunks each has.
-pub async fn store(loader: &Loader, rounds: &mut Rounds, rows: &NumberedRows, widths: &Widths) -> Result<Vec<u32>> {
+pub async fn store(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    rows: &NumberedRows,
+    widths: &Widths,
+) -> Result<Vec<u32>> {
     let mut splits: Vec<Vec<_>> = loader.for_each_local();
     assert!(widths.is_empty() || !splits.is_empty(), "a node that reads properties builds a shard");
     for (turn, (&split, stretches)) in widths.iter().enumerate() {
@@ -172,7 +179,8 @@ impl Round for SendIndices<'_> {
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
         let Self { loader, rows: NumberedRows { numbering, .. }, .. } = self;
-        let Some((ChunkId { split: local, .. }, block)) = self.sources.next(|local| self.blocks_of(local))? else {
+        let Some((ChunkId { split: local, .. }, block)) = self.sources.next(|local| self.blocks_of(local))?
+        else {
             return Ok(false);
         };
         let Block { number, locations, widths } = block;

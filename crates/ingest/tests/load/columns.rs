@@ -1,7 +1,9 @@
-//! The columns that waiting jobs name are stored ahead of the rest.
+//! The vertex table is stored as it was read, and its rows are tied to their vertices.
 
-use phantom_format::columns::Value;
-use phantom_format::graph::Piece;
+use phantom_format::columns::{Column, Value};
+use phantom_format::graph::{
+    Bundle, Order, Piece, ShardId, SplitIndex, decode_destinations, decode_splits, read_column,
+};
 use phantom_ingest::Error;
 use tempfile::tempdir;
 
@@ -9,6 +11,32 @@ use crate::common::{Cluster, SMALL, Snapshot, csv};
 use crate::{lines, skewed};
 
 const ROWS: i64 = 4000;
+
+impl Snapshot {
+    /// One property of a shard's vertices, put together as the format says. The input must have been decoded.
+    pub fn column(&self, shard: ShardId, column: usize) -> Column {
+        let mut parts = Vec::new();
+        let mut destinations = Vec::new();
+        for source in self.shards() {
+            for (split, _) in decode_splits(&self.pieces[&(source, Piece::SPLITS)]).unwrap() {
+                let index = SplitIndex::decode(&self.splits[&(split, 0)]).unwrap();
+                for (_, piece) in
+                    index.bundles.iter().zip(1..).filter(|(columns, _)| columns.contains(&column))
+                {
+                    let slabs = Bundle::slabs_of(column, &self.splits[&(split, piece)]).unwrap();
+                    parts.extend(slabs.iter().map(|slab| Column::decode(&slab.bytes).unwrap()));
+                }
+            }
+            let pieces = (0..).map_while(|number| self.pieces.get(&(source, Piece::destinations(number))));
+            destinations.extend(pieces.flat_map(|piece| decode_destinations(piece).unwrap()));
+        }
+        let all = Column::concat(parts[0].kind(), &parts);
+        assert_eq!(all.len(), destinations.len());
+        let own =
+            all.take((0..).zip(destinations).filter(|&(_, to)| to == shard.0).map(|(row, _)| Some(row)));
+        read_column([&self.pieces[&(shard, Piece::ORDER)][..], &own.encode()]).unwrap()
+    }
+}
 
 /// Loads a table of the even ids, with two narrow columns on either side of a `note`.
 async fn load(cluster: Cluster, note: impl Fn(i64) -> String) -> Result<Snapshot, Error> {
@@ -31,53 +59,21 @@ async fn load(cluster: Cluster, note: impl Fn(i64) -> String) -> Result<Snapshot
     Ok(snapshot)
 }
 
-fn wide(id: i64) -> String {
-    format!("n{id:05}").repeat(100)
-}
-
 #[tokio::test]
-async fn named_columns_are_whole_before_any_other_is_stored_and_all_line_up() {
-    // The widest column never goes first.
-    let cases: [(&[usize], &[usize]); 4] = [(&[2], &[2]), (&[0, 2], &[0, 2]), (&[0, 1], &[0]), (&[], &[])];
-    for (named, expected) in cases {
-        for memory in [None, Some(1 << 20)] {
-            let snapshot = load(Cluster { named: Some(named), memory, ..SMALL }, wide).await.unwrap();
-            let (first, early) = snapshot.first.as_ref().unwrap();
-            assert_eq!(first, expected);
-            for shard in snapshot.shards() {
-                let count = snapshot.summary.shards[shard.index()].pieces;
-                assert!(early.contains(&(shard, Piece::ORDER)));
-                assert!(memory.is_none() || count > Piece::chunk(2, 0, 3).0, "columns come in chunks");
-                for column in 0..3 {
-                    let mut chunks = Piece::of_column(column, 3, count).skip(1);
-                    assert!(chunks.all(|piece| early.contains(&(shard, piece)) == first.contains(&column)));
-                }
-            }
+async fn rows_far_wider_than_the_first_do_not_make_one_huge_chunk() {
+    let note = |id| if id > 2 * ROWS - 200 { "n".repeat(400_000) } else { "n".repeat(30) };
+    let snapshot = load(Cluster { memory: Some(16 << 20), ..SMALL }, note).await.unwrap();
+    for shard in snapshot.shards() {
+        let notes = snapshot.column(shard, 1);
+        for indices in Order::decode(&snapshot.pieces[&(shard, Piece::ORDER)]).unwrap().chunks() {
+            assert!(notes.take(indices.into_iter().map(Some)).memory() < 2 << 20);
         }
     }
 }
 
 #[tokio::test]
-async fn a_table_is_read_once_if_the_named_columns_are_most_of_it() {
-    let snapshot = load(Cluster { named: Some(&[0, 2]), ..SMALL }, |_| "n".into()).await.unwrap();
-    assert!(snapshot.first.is_none());
-}
-
-#[tokio::test]
-async fn rows_far_wider_than_the_first_do_not_make_one_huge_chunk() {
-    // Each node samples the first of its files, and this is in the last.
-    let note = |id| if id > 2 * ROWS - 200 { "n".repeat(400_000) } else { "n".repeat(30) };
-    let cluster = Cluster { memory: Some(16 << 20), ..SMALL };
-    let outcome = load(Cluster { named: Some(&[0]), ..cluster }, note).await;
-    assert!(matches!(outcome, Err(Error::Memory(_))));
-    load(cluster, note).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_doubt_about_a_property_fails_the_load_though_the_topology_was_stored_before_it_was_read() {
-    for named in [None, Some(&[0][..])] {
-        let note = |id| if id == 2 * (ROWS - 1) { "NULL".to_owned() } else { wide(id) };
-        let outcome = load(Cluster { named, ..SMALL }, note).await;
-        assert!(matches!(outcome, Err(Error::Input(reason)) if reason.contains("`note` is NULL, which may")));
-    }
+async fn a_doubt_about_a_property_fails_the_load_though_the_topology_is_sound() {
+    let note = |id| if id == 2 * (ROWS - 1) { "NULL".to_owned() } else { format!("n{id:05}").repeat(100) };
+    let outcome = load(SMALL, note).await;
+    assert!(matches!(outcome, Err(Error::Input(reason)) if reason.contains("`note` is NULL, which may")));
 }

@@ -111,4 +111,3 @@ impl OpenSplit {
         Ok((chunk, start..end.ok_or_else(|| damaged(file, "a column reaches past the end of the file"))?))
     }
 }
-

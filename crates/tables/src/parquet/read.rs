@@ -56,8 +56,14 @@ impl Reader {
         if chunks.is_empty() {
             return Err(damaged(&self.open.split.file, "its ids are missing"));
         }
-        let present =
-            self.open.split.table.fields.iter().zip(&self.open.positions).filter(|(_, position)| position.is_some());
+        let present = self
+            .open
+            .split
+            .table
+            .fields
+            .iter()
+            .zip(&self.open.positions)
+            .filter(|(_, position)| position.is_some());
         let widths = chunks.iter().zip(present).map(|(chunk, (field, _))| match field.is_visible() {
             true => Widths::of(chunk),
             false => Ok(Widths::of(chunk)?.with_digits(chunk)),
@@ -73,17 +79,21 @@ impl Reader {
         let rows_in_turn =
             (allowance / 3 / row_bytes).clamp(self.chunk_rows, self.rows_left.max(self.chunk_rows));
         let mut present = chunks.into_iter().zip(widths).zip(residences);
-        let readers = self.open.split.table.fields.iter().zip(&self.open.positions).map(|(field, position)| {
-            safe_point();
-            let ((chunk, widths), residence) = position.and_then(|_| present.next())?;
-            // An open decoder's quota leaves room for rows that are wider than usual.
-            let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
-            let grant =
-                Grant { residence, quota: rows.saturating_mul(widths.usual), chunk_rows: self.chunk_rows };
-            let is_chosen = self.open.split.table.chosen.contains(&field.name);
-            let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible() };
-            Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
-        });
+        let readers =
+            self.open.split.table.fields.iter().zip(&self.open.positions).map(|(field, position)| {
+                safe_point();
+                let ((chunk, widths), residence) = position.and_then(|_| present.next())?;
+                // An open decoder's quota leaves room for rows that are wider than usual.
+                let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
+                let grant = Grant {
+                    residence,
+                    quota: rows.saturating_mul(widths.usual),
+                    chunk_rows: self.chunk_rows,
+                };
+                let is_chosen = self.open.split.table.chosen.contains(&field.name);
+                let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible() };
+                Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
+            });
         self.columns = readers.collect();
         Ok(())
     }
@@ -91,7 +101,8 @@ impl Reader {
     /// The wanted columns of a row group, and how many of their bytes are held in memory.
     fn column_chunks(&self, group: usize) -> Result<(Vec<ColumnChunk>, usize), Error> {
         let wanted = || self.open.positions.iter().flatten();
-        let stored_bytes = wanted().map(|&column| self.open.stored_bytes(group, column)).sum::<Result<usize, _>>()?;
+        let stored_bytes =
+            wanted().map(|&column| self.open.stored_bytes(group, column)).sum::<Result<usize, _>>()?;
         let fits = stored_bytes <= self.allowance / 2;
         let largest_whole = (self.allowance / 16).max(USUAL_PAGE);
         let chunks = wanted().map(|&column| self.open.chunk(group, column, fits, largest_whole));
@@ -138,12 +149,13 @@ impl Batches for Reader {
             column.refill(self.chunk_rows)?;
         }
         let rows = self.next_chunk_rows();
-        let columns = self.columns.iter_mut().inspect(|_| safe_point()).zip(&self.open.split.table.fields).map(
-            |(column, field)| match column {
-                Some(column) => column.take(rows),
-                None => Column::nulls(field.kind, rows),
-            },
-        );
+        let columns =
+            self.columns.iter_mut().inspect(|_| safe_point()).zip(&self.open.split.table.fields).map(
+                |(column, field)| match column {
+                    Some(column) => column.take(rows),
+                    None => Column::nulls(field.kind, rows),
+                },
+            );
         let columns: Vec<_> = columns.collect();
         self.check_ids(&columns)?;
         self.rows_left -= rows;

@@ -26,8 +26,8 @@ use super::column::{ROW_BYTES, Widths, dictionary_entries};
 use super::contain::damaged;
 use super::footer::{Footer, MAGIC};
 use super::layout::PageSpan;
-use super::pages::ColumnChunk;
 use super::open::OpenSplit;
+use super::pages::ColumnChunk;
 use super::read::{Reader, USUAL_PAGE};
 use crate::split::{Batches, Format, Table};
 use crate::{Error, Split};
@@ -121,7 +121,8 @@ impl Excerpts {
                 let stretches = excerpts.last_mut().expect("one has been begun");
                 if number == 0 || stretches.is_empty() {
                     stretches.push(Stretch { chunk: chunk.clone(), pages: Vec::new() });
-                    bytes += chunk.layout.dictionary.iter().filter(|_| number == 0).map(stored_size).sum::<u64>();
+                    bytes +=
+                        chunk.layout.dictionary.iter().filter(|_| number == 0).map(stored_size).sum::<u64>();
                 }
                 stretches.last_mut().expect("one has been begun").pages.push((page.clone(), width));
                 bytes += stored_size(page);
@@ -160,12 +161,14 @@ fn takes_any_value(footer: &Footer, position: usize, field: &Field) -> bool {
 fn modest_widths(chunk: &ColumnChunk, room: usize) -> Result<Option<Vec<usize>>, Error> {
     let layout = &chunk.layout;
     let size = |page: &PageSpan| stored_size(page) as usize + page.uncompressed;
-    let largest = layout.pages.iter().map(size).max().unwrap_or(0) + layout.dictionary.as_ref().map_or(0, size);
+    let largest =
+        layout.pages.iter().map(size).max().unwrap_or(0) + layout.dictionary.as_ref().map_or(0, size);
     if largest > room || layout.held() + layout.transient() > READING_ALLOWANCE / 2 {
         return Ok(None);
     }
     let is_fixed = layout.chunk.column_type() != PhysicalType::BYTE_ARRAY;
-    let widest_entry = if is_fixed { Widths::of(chunk)?.widest } else { ROW_BYTES + dictionary_entries(chunk)?.1 };
+    let widest_entry =
+        if is_fixed { Widths::of(chunk)?.widest } else { ROW_BYTES + dictionary_entries(chunk)?.1 };
     let width_of = |page: &PageSpan| {
         let width = match page.encoding {
             _ if is_fixed || page.uses_dictionary() => widest_entry,
@@ -191,13 +194,18 @@ fn assemble(stretches: &[Stretch]) -> Result<Vec<u8>, Error> {
             let bytes = handle.read(page.start..page.body.end).map_err(|error| Error::at(file, error))?;
             let body = &bytes[(page.body.start - page.start) as usize..];
             if page.checksum.is_some_and(|expected| expected != checksum(body)) {
-                return Err(damaged(file, format!("a page of `{}` fails its checksum", stretch.chunk.name())));
+                return Err(damaged(
+                    file,
+                    format!("a page of `{}` fails its checksum", stretch.chunk.name()),
+                ));
             }
             out.extend_from_slice(&bytes);
         }
         places.push(start..out.len());
     }
-    stretches[0].chunk.contain(|| ParquetMetaDataWriter::new(&mut out, &footer_of(stretches, places)?).finish())?;
+    stretches[0]
+        .chunk
+        .contain(|| ParquetMetaDataWriter::new(&mut out, &footer_of(stretches, places)?).finish())?;
     Ok(out)
 }
 

@@ -11,7 +11,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::ColumnPath;
 use phantom_format::columns::{Column, Field, Kind};
@@ -29,6 +29,15 @@ const STRING_BYTES_AT_ONCE: i64 = 128 << 10;
 /// The encoder may hold so many copies of them: as the least and the greatest, in a dictionary, and in a page before and after compression.
 const COPIES_IN_ENCODING: usize = 5;
 
+fn usual_settings() -> WriterPropertiesBuilder {
+    WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_max_row_group_row_count(Some(GROUP_ROWS))
+        .set_max_row_group_bytes(Some(GROUP_BYTES))
+}
+
 /// Writes one Parquet file: Snappy-compressed, with dictionaries for text.
 pub struct ParquetWriter<W: Write + Send> {
     schema: SchemaRef,
@@ -38,25 +47,37 @@ pub struct ParquetWriter<W: Write + Send> {
 impl<W: Write + Send> ParquetWriter<W> {
     /// Starts a file of the given `fields` in `out`.
     pub fn new(out: W, fields: &[Field]) -> io::Result<Self> {
-        Self::with_metadata(out, fields, HashMap::new())
+        Self::with_metadata(out, fields, HashMap::new(), usual_settings())
+    }
+
+    /// The same as a lake would have a table of many columns: with zstd, and in row groups of the usual 128 MiB.
+    pub fn for_wide_table(out: W, fields: &[Field]) -> io::Result<Self> {
+        let settings = usual_settings()
+            .set_compression(Compression::ZSTD(Default::default()))
+            .set_max_row_group_bytes(Some(128 << 20));
+        Self::with_metadata(out, fields, HashMap::new(), settings)
     }
 
     /// Starts a file of a job's result, whose first field is `id`.
     pub fn for_result(out: W, fields: &[Field]) -> io::Result<Self> {
-        Self::with_metadata(out, fields, HashMap::from([("pandas".to_owned(), pandas_types(&fields[1..]))]))
+        Self::with_metadata(
+            out,
+            fields,
+            HashMap::from([("pandas".to_owned(), pandas_types(&fields[1..]))]),
+            usual_settings(),
+        )
     }
 
-    fn with_metadata(out: W, fields: &[Field], metadata: HashMap<String, String>) -> io::Result<Self> {
+    fn with_metadata(
+        out: W,
+        fields: &[Field],
+        metadata: HashMap<String, String>,
+        mut properties: WriterPropertiesBuilder,
+    ) -> io::Result<Self> {
         let to_arrow =
             |field: &Field| arrow_schema::Field::new(&field.name, convert::type_of(field.kind), true);
         let schema =
             Arc::new(Schema::new_with_metadata(Vec::from_iter(fields.iter().map(to_arrow)), metadata));
-        let mut properties = WriterProperties::builder()
-            .set_compression(Compression::SNAPPY)
-            .set_dictionary_enabled(false)
-            .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_max_row_group_row_count(Some(GROUP_ROWS))
-            .set_max_row_group_bytes(Some(GROUP_BYTES));
         for field in fields.iter().filter(|field| field.kind == Kind::Text) {
             properties =
                 properties.set_column_dictionary_enabled(ColumnPath::from(field.name.as_str()), true);
