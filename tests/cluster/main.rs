@@ -6,6 +6,7 @@ mod answers;
 mod backpressure;
 mod backups;
 mod bad_input;
+mod columns;
 mod commands;
 mod crashes;
 mod dates;

@@ -70,7 +70,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 .expect("the ids are read")
                 .store(|| other.clone())
                 .await
-                .map(|stored| stored.add_to(summary))
+                .map(|stored| stored.expect("the topology is stored").add_to(summary))
         }
     });
     let summary = futures::future::try_join_all(loads).await?.remove(0);

@@ -29,7 +29,7 @@ impl Cluster {
             holders.sort_by_key(|&node| (roster.is_hung(node), !ring.contains(node), Some(node) != reader));
             Route { shard, sources: roster.addresses(&holders), replicas: Vec::new() }
         };
-        let routes = (0..).zip(holders).filter(|&(shard, _)| snapshot.is_source(shard)).map(route).collect();
+        let routes = (0..).zip(holders).map(route).collect();
         Some(Sources { snapshot, routes })
     }
 

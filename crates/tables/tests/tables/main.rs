@@ -2,6 +2,7 @@
 
 mod csv;
 mod decimals;
+mod excerpts;
 mod folders;
 mod forged_errors;
 mod globs;
@@ -97,6 +98,7 @@ fn rows_of(plan: &Plan) -> Result<Vec<String>, Error> {
         let row = |row| columns.iter().map(|column| show(column.get(row))).collect::<Vec<_>>().join(" ");
         rows.extend((0..columns[0].len()).map(row));
     }
+    excerpts::check(plan);
     Ok(rows)
 }
 
