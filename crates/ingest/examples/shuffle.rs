@@ -67,7 +67,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             let summary = load_topology(load, Count, numbered).await?;
             properties
                 .await
-                .expect("the ids are read")
+                .expect("the table is handed over")
                 .store(|| other.clone())
                 .await
                 .map(|stored| stored.expect("the topology is stored").add_to(summary))

@@ -13,7 +13,7 @@
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
 //!    Edge columns, if any are kept, are sorted with them and stored with one of the two.
 //! 7. `properties`: the vertex table is stored where it is read, and each shard learns which rows are its own. Given room,
-//!    this runs beside all that follows the reading of its ids.
+//!    this runs beside all the rest.
 //!
 //! No property therefore goes to another node, but for its second copy. An edge crosses as two small numbers, and packed. Whatever grows with the
 //! edges waits in a spill buffer, so only a node's vertices must fit in its memory. What is `saved` of an attempt that

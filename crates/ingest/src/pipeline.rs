@@ -25,8 +25,8 @@ use crate::vertex_ids;
 use crate::vertices::VertexTables;
 use crate::{blocks, copies, ghosts};
 
-/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as it has no more
-/// use for the input, it gives `properties` the rest of the load, which may run beside this or after it.
+/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the input
+/// may be read, it gives `properties` the rest of the load, which may run beside this or after it.
 ///
 /// Once it has returned `Ok` on any node, every node's sink has been given its keys, ids and topologies. Unless the
 /// exchange breaks, a failure on one node ends it on all, with one error. The summary counts no properties.
@@ -81,6 +81,9 @@ async fn store_topology(
         loader.input.note_rows();
     }
     copies::compare(loader, rounds).await?;
+    // The table fills the links while the cores read the edges. Nobody may want it any more, if the load is being stopped.
+    let (table, numbered) = VertexTable::new(loader);
+    let _ = properties.send(table);
     loader.reading(Table::Edges, edges.read(loader, rounds)).await?;
     debug!("the edges are read");
     // A node that has read none is now sent those of the others.
@@ -95,9 +98,6 @@ async fn store_topology(
     }
     let read_ids = vertex_ids::read(loader, rounds, &tables);
     let requests = loader.reading(Table::Vertices, read_ids).await?;
-    // The table fills the links while the cores place the vertices. Nobody may want it any more, if the load is being stopped.
-    let (table, numbered) = VertexTable::new(loader);
-    let _ = properties.send(table);
     let recalled = match earlier {
         Some(earlier) => Some((&earlier.record, kept::recall(loader, rounds, earlier, &tables).await?)),
         None => None,

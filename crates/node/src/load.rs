@@ -150,10 +150,10 @@ impl Attempt<'_> {
         };
 
         // Neither is given up when the other fails, or the other nodes would blame the network.
-        let (ids_read, table) = oneshot::channel();
+        let (hand_over, table) = oneshot::channel();
         let (room_made, has_room) = oneshot::channel();
         let (topology, properties) = futures::join!(
-            self.store_topology(load, ids_read, room_made),
+            self.store_topology(load, hand_over, room_made),
             self.store_properties(table, has_room)
         );
         let (layout, summary) = topology?;
@@ -194,13 +194,13 @@ impl Attempt<'_> {
     async fn store_topology(
         &self,
         load: phantom_ingest::Load,
-        ids_read: oneshot::Sender<VertexTable>,
+        hand_over: oneshot::Sender<VertexTable>,
         room_made: oneshot::Sender<()>,
     ) -> Result<(LayoutStep, Summary), Fault> {
         let Self { run, order, open, writer, .. } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
-        let summary = phantom_ingest::load_topology(load, sink, ids_read).await.map_err(fault_of)?;
+        let summary = phantom_ingest::load_topology(load, sink, hand_over).await.map_err(fault_of)?;
         let spare = check_room(run, &summary, &order.peers, order.mirroring)?;
 
         // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in

@@ -1,7 +1,7 @@
 //! Stores the vertex table where it is read, and ties its rows to their vertices.
 //!
 //! No value goes to its vertex's shard until a job names its column. So the [`copy`] needs no other node, and can be made
-//! while the vertices are being placed. Once they have their numbers, each shard learns the [`order`] in which its rows will come.
+//! while the edges are being read. Once the vertices have their numbers, each shard learns the [`order`] in which its rows will come.
 
 mod copy;
 mod order;
@@ -33,7 +33,7 @@ pub fn largest_chunk(columns: usize) -> usize {
 /// By split, the [widths](phantom_format::graph::SplitIndex::widths) of its rows.
 type Widths = BTreeMap<usize, Vec<(u64, u32)>>;
 
-/// This node's share of a vertex table whose ids have been read.
+/// This node's share of a vertex table.
 pub struct VertexTable {
     loader: Loader,
     numbered: oneshot::Receiver<NumberedRows>,

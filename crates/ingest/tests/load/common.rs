@@ -191,10 +191,10 @@ impl Cluster {
                     refuses,
                     has_little_work,
                 };
-                let (ids_read, table) = futures::channel::oneshot::channel::<VertexTable>();
+                let (hand_over, table) = futures::channel::oneshot::channel::<VertexTable>();
                 let store_properties =
                     async { table.await.map_err(|_| Error::malformed())?.store(|| other).await };
-                let both = futures::future::join(load_topology(part, sink, ids_read), store_properties);
+                let both = futures::future::join(load_topology(part, sink, hand_over), store_properties);
                 async {
                     let (summary, stored) = both.await;
                     summary.and_then(|summary| Ok(stored?.unwrap().add_to(summary)))

@@ -31,10 +31,8 @@ struct Reading {
     table: MountTable,
     /// The mount of each path that has been named.
     located: Mutex<BTreeMap<String, String>>,
-    /// The mounts that it needs at present.
-    needed: Mutex<Arc<Names>>,
-    /// When its present turn began, if it has one.
-    turn_began: Mutex<Option<Instant>>,
+    /// For each table that it is reading, the mounts that it needs, and when its present turn began if it has one.
+    needed: Mutex<Vec<(Arc<Names>, Option<Instant>)>>,
     holds_rows: AtomicBool,
 }
 
@@ -48,13 +46,12 @@ impl Reader {
             table,
             located: Mutex::default(),
             needed: Mutex::default(),
-            turn_began: Mutex::default(),
             holds_rows: AtomicBool::default(),
         };
         Self(Some(reading.into()))
     }
 
-    /// Runs `work`, which may call on the mounts of these `paths` whenever it is polled. It must not be nested.
+    /// Runs `work`, which may call on the mounts of these `paths` whenever it is polled. Several may run side by side, but not nested.
     pub async fn in_turns<T>(&self, paths: Vec<String>, work: impl Future<Output = T>) -> T {
         let Some(reading) = self.0.as_ref().filter(|_| !paths.is_empty()) else { return work.await };
         let as_known = paths.iter().map(|path| reading.mount_of(path)).collect();
@@ -88,9 +85,10 @@ impl Reader {
     pub fn should_give_way(&self) -> bool {
         let Some(reading) = &self.0 else { return false };
         let needed = reading.needed.lock().clone();
-        let has_had_its_turn = reading.turn_began.lock().is_some_and(|at| at.elapsed() >= SHORTEST_TURN);
-        has_had_its_turn
-            && reading.mounts.state.lock().waiting.values().any(|names| !names.is_disjoint(&needed))
+        needed.iter().any(|(needed, turn_began)| {
+            turn_began.is_some_and(|at| at.elapsed() >= SHORTEST_TURN)
+                && reading.mounts.state.lock().waiting.values().any(|names| !names.is_disjoint(needed))
+        })
     }
 
     /// A mount that this attempt needs, and that has been silent for at least some `time`.
@@ -98,7 +96,11 @@ impl Reader {
         let reading = self.0.as_ref()?;
         let needed = reading.needed.lock().clone();
         let state = reading.mounts.state.lock();
-        state.silent_for(time).into_iter().find(|&mount| needed.contains(mount)).cloned()
+        state
+            .silent_for(time)
+            .into_iter()
+            .find(|&mount| needed.iter().any(|(names, _)| names.contains(mount)))
+            .cloned()
     }
 
     /// Notes that the attempt may hold rows from now on, which it would keep for as long as a read hangs.
@@ -131,15 +133,18 @@ impl Reading {
 
     async fn poll_in_turns<T>(&self, names: Names, work: impl Future<Output = T>) -> T {
         let names = Arc::new(names);
-        *self.needed.lock() = names.clone();
+        self.needed.lock().push((names.clone(), None));
+        let note_turn = |began| {
+            self.needed.lock().iter_mut().filter(|it| Arc::ptr_eq(&it.0, &names)).for_each(|it| it.1 = began);
+        };
         let mut work = pin!(work);
         loop {
             let turn = self.mounts.turn(names.clone()).await;
-            *self.turn_began.lock() = Some(Instant::now());
+            note_turn(Some(Instant::now()));
             let poll = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await;
-            *self.turn_began.lock() = None;
+            note_turn(None);
             if let Poll::Ready(outcome) = poll {
-                *self.needed.lock() = Arc::default();
+                self.needed.lock().retain(|(other, _)| !Arc::ptr_eq(other, &names));
                 return outcome;
             }
             drop(turn);
