@@ -8,7 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards};
-use phantom_ingest::{Earlier, Error, Load, Saved, Sink, Source, Summary, VertexTable, load_topology};
+use phantom_ingest::{
+    Carry, Earlier, Error, Load, OriginRecord, Origins, Saved, Sink, Source, Summary, VertexTable,
+    load_topology,
+};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
 use phantom_tables::Input;
@@ -45,7 +48,7 @@ type SplitPieces = BTreeMap<(usize, u64), Bytes>;
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
     splits: Arc<Mutex<SplitPieces>>,
-    earlier_ids: BTreeMap<ShardId, Bytes>,
+    earlier_pieces: Pieces,
     refuses: Option<Piece>,
     has_little_work: bool,
 }
@@ -61,8 +64,8 @@ impl Sink for Collect {
         Ok(())
     }
 
-    async fn earlier_ids(&self, shard: ShardId) -> Option<Bytes> {
-        self.earlier_ids.get(&shard).cloned()
+    async fn earlier_piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
+        self.earlier_pieces.get(&(shard, piece)).cloned()
     }
 
     fn progress(&self, fraction: f64) {
@@ -114,6 +117,9 @@ pub struct Snapshot {
     pub summary: Summary,
     pub pieces: Pieces,
     pub splits: SplitPieces,
+    origins: Vec<OriginRecord>,
+    /// How many of those were carried over.
+    pub carried: usize,
 }
 
 impl Cluster {
@@ -142,7 +148,7 @@ impl Cluster {
         (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect()
     }
 
-    async fn run(
+    pub async fn run(
         self,
         source: &Source,
         parts: &[(Vec<usize>, Saved)],
@@ -151,8 +157,15 @@ impl Cluster {
         let id_piece = if source.has_text_ids() { Piece::IDS } else { Piece::KEYS };
         let stored =
             earlier.iter().flat_map(|earlier| &earlier.pieces).filter(|((_, piece), _)| *piece == id_piece);
-        let earlier_ids = BTreeMap::from_iter(stored.map(|(&(shard, _), bytes)| (shard, bytes.clone())));
-        let id_bytes = earlier_ids.values().map(|bytes| bytes.len() as u64).max().unwrap_or(0);
+        let earlier_pieces = earlier.map(|earlier| earlier.pieces.clone()).unwrap_or_default();
+        let own_origins = source.origins();
+        let carry = earlier.and_then(|earlier| earlier.lend(source));
+        let carried = carry.iter().flat_map(|carry| &carry.origins).flatten();
+        let carried = Vec::from_iter(carried.map(|&(origin, _)| own_origins[origin as usize].splits.clone()));
+        // Only here may a node lack a shard in which to store self-loops.
+        let tracked = own_origins.iter().filter(|_| self.nodes <= self.shards as usize);
+        let origins = Arc::new(Origins { first_splits: tracked.map(|it| it.splits.start).collect(), carry });
+        let id_bytes = stored.map(|(_, bytes)| bytes.len() as u64).max().unwrap_or(0);
         let record = earlier.and_then(|earlier| earlier.summary.placement.clone());
         let earlier = record.map(|record| Earlier { record, id_bytes });
         let folder = tempfile::tempdir().unwrap();
@@ -168,11 +181,13 @@ impl Cluster {
                 let refuses =
                     self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
                 let has_little_work = exchange.rank() < self.hurried;
-                let (splits, saved) = parts[exchange.rank()].clone();
+                let (mut splits, saved) = parts[exchange.rank()].clone();
+                splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
                 let part = Load {
                     source: Arc::new(source.clone()).share(&splits),
                     splits,
                     earlier: earlier.clone(),
+                    origins: origins.clone(),
                     saved,
                     may_read: true,
                     address: format!("node{}:1", exchange.rank()).into(),
@@ -187,7 +202,7 @@ impl Cluster {
                 let sink = Collect {
                     pieces: Arc::clone(&pieces),
                     splits: split_pieces.clone(),
-                    earlier_ids: earlier_ids.clone(),
+                    earlier_pieces: earlier_pieces.clone(),
                     refuses,
                     has_little_work,
                 };
@@ -205,11 +220,24 @@ impl Cluster {
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
         let pieces = std::mem::take(&mut *pieces.lock());
         let splits = std::mem::take(&mut *split_pieces.lock());
-        outcomes.remove(0).map(|summary| Snapshot { summary, pieces, splits })
+        outcomes.remove(0).map(|summary| Snapshot {
+            origins: source.record_origins(&own_origins, &summary.tallies),
+            carried: carried.len(),
+            summary,
+            pieces,
+            splits,
+        })
     }
 }
 
 impl Snapshot {
+    /// What a load of `source` can carry over from it.
+    fn lend(&self, source: &Source) -> Option<Carry> {
+        let origins = source.match_origins(&source.origins(), &self.origins);
+        let shards = self.summary.shards.iter().map(|it| (it.vertices, it.origin_pieces as u32)).collect();
+        origins.iter().any(Option::is_some).then_some(Carry { origins, shards })
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         (0..self.summary.shards.len() as u32).map(ShardId)
     }
