@@ -29,6 +29,9 @@ pub struct Args {
     /// Use UUIDs as ids
     #[arg(long)]
     string_ids: bool,
+    /// Give each vertex 96 properties, of about 1 kB together
+    #[arg(long)]
+    wide: bool,
     /// Write night N of consecutive nights of payments, from 0. Each has another day of thirty, and some new accounts
     #[arg(long, value_name = "N")]
     night: Option<u64>,
@@ -57,7 +60,12 @@ impl Args {
         let Details { pad_bytes, seed, vertex_count: vertices, exponent } = self.details;
         let spec = Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent };
         let [edges, vertices, jobs] = ["edges", "vertices", "jobs.jsonl"].map(|name| self.out.join(name));
-        let variant = Variant { has_amounts: self.amounts, has_uuids: self.string_ids, night: self.night };
+        let variant = Variant {
+            has_amounts: self.amounts,
+            has_uuids: self.string_ids,
+            is_wide: self.wide,
+            night: self.night,
+        };
         if self.jobs_only {
             spec.write_nights(variant, &self.out)?;
             console.answer(&json!({ "jobs": jobs }), format!("Wrote {}.", jobs.display()));

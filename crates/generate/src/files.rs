@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use crate::graph::Graph;
 use crate::night_files::NightFiles;
-use crate::{Spec, Split, Variant};
+use crate::{Spec, Split, Table, Variant};
 use phantom_tables::{Error, ParquetWriter};
 
 /// A file holds at least this many splits, so that its row groups are of a usual size.
@@ -77,7 +77,12 @@ fn write_part(path: &Path, variant: Variant, splits: &[Split], count_one: &impl 
     let Split { spec, table, .. } = &splits[0];
     let graph = Graph::new(spec);
     let step = spec.chunk_rows(*table);
-    let mut writer = ParquetWriter::new(fs::File::create(path)?, &variant.fields(spec, *table))?;
+    let start = if variant.is_wide && *table == Table::Vertices {
+        ParquetWriter::for_wide_table
+    } else {
+        ParquetWriter::new
+    };
+    let mut writer = start(fs::File::create(path)?, &variant.fields(spec, *table))?;
     for Split { rows, .. } in splits {
         for start in rows.clone().step_by(step as usize) {
             writer.write(variant.columns(&graph, *table, start..rows.end.min(start + step)))?;

@@ -54,6 +54,15 @@ pub trait Sink: Send + Sync + 'static {
         false
     }
 
+    /// One piece of such a split.
+    fn stored_piece(
+        &self,
+        _split: usize,
+        _number: u64,
+    ) -> impl Future<Output = Result<Bytes, String>> + Send {
+        std::future::ready(Err("it has no split".into()))
+    }
+
     /// Is told how far this node has come, from 0 to 1.
     fn progress(&self, fraction: f64);
 
@@ -79,6 +88,7 @@ trait AnySink: Send + Sync {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
     fn store_split(&self, split: usize, piece: SplitPiece) -> BoxFuture<'_, Result<(), String>>;
     fn has_split(&self, split: usize) -> bool;
+    fn stored_piece(&self, split: usize, number: u64) -> BoxFuture<'_, Result<Bytes, String>>;
     fn earlier_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>>;
     fn progress(&self, fraction: f64);
     fn note_edges(&self, rows: u64);
@@ -99,6 +109,10 @@ impl<S: Sink> AnySink for S {
 
     fn has_split(&self, split: usize) -> bool {
         Sink::has_split(self, split)
+    }
+
+    fn stored_piece(&self, split: usize, number: u64) -> BoxFuture<'_, Result<Bytes, String>> {
+        Box::pin(Sink::stored_piece(self, split, number))
     }
 
     fn earlier_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>> {
@@ -170,16 +184,19 @@ impl Output {
     }
 
     /// Queues a piece for [`Sink::store_split`].
-    #[allow(dead_code, reason = "no vertex table is stored in splits yet")]
     pub fn push_split(&self, split: usize, number: u64, bytes: Vec<u8>) {
         self.queued_bytes.fetch_add(PIECE_BYTES + bytes.len(), Relaxed);
         self.split_queue.lock().push((split, Some((number, bytes))));
     }
 
     /// Queues the [end](Sink::end_split) of a split.
-    #[allow(dead_code, reason = "no vertex table is stored in splits yet")]
     pub fn end_split(&self, split: usize) {
         self.split_queue.lock().push((split, None));
+    }
+
+    /// See [`Sink::stored_piece`].
+    pub async fn stored_piece(&self, split: usize, number: u64) -> Result<Bytes> {
+        self.sink.stored_piece(split, number).await.map_err(Error::Disk)
     }
 
     /// See [`Sink::has_split`].

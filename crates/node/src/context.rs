@@ -20,6 +20,7 @@ use crate::keeping::Keeping;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
+use crate::reshape::Reshaping;
 use crate::running::{ComputingRuns, StoppedRuns};
 use crate::witness::Witness;
 
@@ -69,6 +70,7 @@ pub struct Context {
     pub replicas: Replicas,
     pub workers: Workers,
     pub cache: Cache,
+    pub reshaping: Reshaping,
     pub open_loads: OpenLoads,
     pub input_turns: Mounts,
     pub destinations: Destinations,
@@ -112,6 +114,7 @@ impl Context {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
+            reshaping: Reshaping::new(shares, workers.threads()),
             open_loads: OpenLoads::default(),
             destinations: Destinations::new(&workers),
             input_turns: workers.mount_turns(),

@@ -10,7 +10,7 @@
 //! - A `build` makes the `local_graph` again from the stored `topology`, after a failure or to form a group.
 //! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
-//!   are in the `directory`. `holders` sends such questions to the right nodes.
+//!   are in the `directory`. `holders` sends such questions to the right nodes. The first to name a column has to `reshape` it.
 //!
 //! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. An export's bytes leave
 //! through an `outlet`. Picking a few `rows` is only a request, within an `allowance` of bytes.
@@ -52,6 +52,7 @@ mod outlet;
 mod pass;
 mod probe;
 mod reports;
+mod reshape;
 mod routes;
 mod row_totals;
 mod rows;
@@ -74,13 +75,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{Blobs, ErrorKind, async_trait};
-use phantom_protocol::{CutBlob, parse_blob_name};
-use phantom_runtime::Workers;
+use phantom_format::graph::Piece;
+use phantom_protocol::{CutBlob, Fault, RunId, parse_blob_name};
+use phantom_runtime::{Workers, checksum};
 use phantom_storage::{BlobId, Disk, Store};
 use phantom_transport::{Listener, Network, Server};
 
 pub use crate::context::Config;
 use crate::context::Context;
+use crate::reshape::ShardColumn;
 use crate::session::Ending;
 
 /// A running node. It hands out the [`Blobs`] of results.
@@ -102,6 +105,7 @@ pub async fn start(
     let server = rows::serve(&node, directory::serve(&node, server));
     let server = phantom_delegate::serve(server, &node.workers, &node.destinations.turns, &node.input_turns);
     let server = edges::serve(&node, server);
+    let server = reshape::serve(&node, server);
     let server = probe::serve(server).known_as(node.config.address.clone());
     let handle = Node(node.clone());
     let work = {
@@ -124,6 +128,7 @@ pub async fn start(
             () = work => {}
             () = upkeep::run(&node.store) => {}
             () = upkeep::measure_free_space(&node) => {}
+            () = reshape::tidy(&node) => {}
             () = watchdog::run(&node) => {}
         }
     };
@@ -178,6 +183,23 @@ impl Node {
     pub fn has_refused_a_checkpoint(&self) -> bool {
         self.0.has_refused_a_checkpoint.load(Relaxed)
     }
+
+    /// A blob and its checksum, if it is of those that are made on demand.
+    async fn made_blob(&self, name: &str) -> phantom_api::Result<Option<(Bytes, u32)>> {
+        if let Some(blob) = CutBlob::named(name) {
+            return cut_blobs::get(&self.0, blob).await.map(Some);
+        }
+        let BlobId { object, shard, piece } = blob_named(name)?;
+        let snapshot = RunId(object.run);
+        let Some((chunk, column)) = Piece::reshaped_at(piece).filter(|_| object == snapshot.body()) else {
+            return Ok(None);
+        };
+        match self.0.reshaping.chunk(ShardColumn { snapshot, shard, column }, chunk).await {
+            Ok(bytes) => Ok(Some((bytes.clone(), checksum(&bytes)))),
+            Err(fault @ Fault::Input(_)) => Err(ErrorKind::Refused.because(fault)),
+            Err(fault) => Err(ErrorKind::Unavailable.because(fault)),
+        }
+    }
 }
 
 /// Copies all that a store has to a disk that is blank, or of the same cluster.
@@ -202,8 +224,7 @@ impl Blobs for Node {
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
     async fn read(&self, name: &str, offset: u64, most: usize) -> phantom_api::Result<(Bytes, u32)> {
-        if let Some(blob) = CutBlob::named(name) {
-            let (bytes, checksum) = cut_blobs::get(&self.0, blob).await?;
+        if let Some((bytes, checksum)) = self.made_blob(name).await? {
             let start = bytes.len().min(offset as usize);
             return Ok((bytes.slice(start..bytes.len().min(start.saturating_add(most))), checksum));
         }
@@ -212,8 +233,8 @@ impl Blobs for Node {
     }
 
     async fn size(&self, name: &str) -> phantom_api::Result<u64> {
-        if let Some(blob) = CutBlob::named(name) {
-            return Ok(cut_blobs::get(&self.0, blob).await?.0.len() as u64);
+        if let Some((bytes, _)) = self.made_blob(name).await? {
+            return Ok(bytes.len() as u64);
         }
         self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
     }

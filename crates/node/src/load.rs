@@ -6,22 +6,23 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::channel::oneshot;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, NumberedRows, PropertyLoad, Saved, Sink, Source, StoredProperties, Summary};
+use phantom_ingest::{Error, Saved, Sink, Source, StoredProperties, Summary, VertexTable};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Allowance, Build, Event, Fault, Like, Load, Peers, Route, Snapshot, Usage};
+use phantom_protocol::{
+    Allowance, Build, Event, Fault, HeldSplit, Like, Load, Peers, Route, Snapshot, Usage,
+};
 use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
-use phantom_transport::Exchange;
 use tokio::sync::mpsc;
 use tracing::debug;
 
@@ -112,13 +113,6 @@ struct Attempt<'a> {
     writer: Arc<ShardWriter>,
 }
 
-/// How far the properties have come when the topology is stored.
-enum Properties {
-    Stored(StoredProperties),
-    /// The columns that waiting jobs name are stored. The rest would have held the topology up.
-    Divided(Box<PropertyLoad>),
-}
-
 /// What has become of the layout when the topology is stored.
 enum LayoutStep {
     Built(Arc<LocalGraph>),
@@ -132,7 +126,6 @@ impl Attempt<'_> {
     async fn store_and_lay_out(self) -> Result<(Option<LocalGraph>, Summary), Fault> {
         let Self { run, order, open, .. } = self;
         let Load { mirroring, peers, routes, .. } = order;
-        let for_properties = LazyLock::new(|| run.exchange(peers, Channel::Properties));
         let saved = if order.may_read {
             open.saved.clone()
         } else {
@@ -158,22 +151,14 @@ impl Attempt<'_> {
         };
 
         // Neither is given up when the other fails, or the other nodes would blame the network.
-        let (numbered, properties) = oneshot::channel();
+        let (hand_over, table) = oneshot::channel();
         let (room_made, has_room) = oneshot::channel();
         let (topology, properties) = futures::join!(
-            self.store_topology(load, numbered, room_made),
-            self.begin_properties(properties, has_room, || for_properties.clone())
+            self.store_topology(load, hand_over, room_made),
+            self.store_properties(table, has_room)
         );
         let (layout, summary) = topology?;
-        let stored = match properties?.expect("they begin unless the topology fails") {
-            Properties::Stored(stored) => stored,
-            Properties::Divided(rest) => {
-                self.finish_properties(*rest).await.map_err(|fault| match fault {
-                    Fault::NoRoom(reason) => Fault::OutOfMemory(reason),
-                    fault => fault,
-                })?
-            }
-        };
+        let stored = properties?.expect("they are stored unless the topology fails");
         let stored_bytes = |summary: &Summary| summary.shards.iter().map(|shard| shard.bytes).sum::<u64>();
         let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
@@ -189,7 +174,7 @@ impl Attempt<'_> {
         check_room(run, &summary, peers, *mirroring)?;
 
         let build = self.build(&summary);
-        let mut graph = match layout {
+        let graph = match layout {
             LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
             LayoutStep::LeftToJobs => return Ok((None, summary)),
             LayoutStep::Postponed => {
@@ -197,9 +182,6 @@ impl Attempt<'_> {
                 build::fetch_and_lay_out(run, build).await?
             }
         };
-        if *mirroring == Mirroring::FullRecords {
-            graph = build::add_records(run, graph, routes, for_properties.clone()).await?;
-        }
         Ok((Some(graph), summary))
     }
 
@@ -213,20 +195,22 @@ impl Attempt<'_> {
     async fn store_topology(
         &self,
         load: phantom_ingest::Load,
-        numbered: oneshot::Sender<NumberedRows>,
+        hand_over: oneshot::Sender<VertexTable>,
         room_made: oneshot::Sender<()>,
     ) -> Result<(LayoutStep, Summary), Fault> {
         let Self { run, order, open, writer, .. } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
-        let summary = phantom_ingest::load_topology(load, sink, numbered).await.map_err(fault_of)?;
+        let summary = phantom_ingest::load_topology(load, sink, hand_over).await.map_err(fault_of)?;
         let spare = check_room(run, &summary, &order.peers, order.mirroring)?;
 
         // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in
         // memory until the layout is built.
         let kept = std::mem::take(&mut *writer.kept.lock());
         let has_room = order.memory.is_none() || size(&kept) + property_bytes + open.saved.memory() <= spare;
-        let gives_way = !order.has_ample_memory && open.awaited.lock().is_some();
+        // Under `full-records` a layout holds the properties, which cannot be read before the load has ended.
+        let gives_way = order.mirroring == Mirroring::FullRecords
+            || (!order.has_ample_memory && open.awaited.lock().is_some());
         let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
         let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
         let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
@@ -258,40 +242,28 @@ impl Attempt<'_> {
         let (graph, ()) = futures::try_join!(lay_out, store)?;
         let graph = Arc::new(graph);
         *open.layout.lock() = Arc::downgrade(&graph);
-        // Under `full-records` the layout has yet to grow.
-        let is_whole = order.mirroring != Mirroring::FullRecords;
-        report(is_whole.then(|| property_bytes + open.saved.memory() + graph.census.bytes));
+        report(Some(property_bytes + open.saved.memory() + graph.census.bytes));
         Ok((LayoutStep::Built(graph), summary))
     }
 
-    /// Stores the columns that waiting jobs name, or else all. Returns nothing if the topology fails before they begin.
-    async fn begin_properties(
+    /// Returns nothing if the topology fails first.
+    async fn store_properties(
         &self,
-        properties: oneshot::Receiver<NumberedRows>,
+        table: oneshot::Receiver<VertexTable>,
         has_room: oneshot::Receiver<()>,
-        exchange: impl FnOnce() -> Exchange,
-    ) -> Result<Option<Properties>, Fault> {
-        let Ok(properties) = properties.await else { return Ok(None) };
-        if !self.order.has_ample_memory && has_room.await.is_err() {
+    ) -> Result<Option<StoredProperties>, Fault> {
+        let Self { run, order, writer, .. } = self;
+        let Ok(table) = table.await else { return Ok(None) };
+        if !order.has_ample_memory && has_room.await.is_err() {
             return Ok(None);
         }
-        let named = self.open.awaited.lock().as_ref().and_then(|awaited| awaited.columns.clone());
-        let named = named.filter(|_| !self.open.has_divided_columns.load(Relaxed));
-        let (rest, first) = properties.over(exchange()).store_first(named).await.map_err(fault_of)?;
-        let Some(first) = first else {
-            return Ok(Some(Properties::Stored(self.finish_properties(rest).await?)));
-        };
-        self.open.has_divided_columns.store(true, Relaxed);
-        self.writer.properties.finish().await?;
-        debug!(?first, "the first columns are stored");
-        self.run.report(Event::ColumnsStored(first));
-        Ok(Some(Properties::Divided(rest.into())))
-    }
-
-    async fn finish_properties(&self, properties: PropertyLoad) -> Result<StoredProperties, Fault> {
-        let stored = properties.finish().await.map_err(fault_of)?;
-        self.writer.properties.finish().await?;
-        debug!("the properties are stored");
+        let stored =
+            table.store(|| run.exchange(&order.peers, Channel::Properties)).await.map_err(fault_of)?;
+        if stored.is_some() {
+            futures::try_join!(writer.splits.finish(), writer.properties.finish().err_into())?;
+            debug!("the properties are stored");
+            run.report(Event::ColumnsStored);
+        }
         Ok(stored)
     }
 
@@ -361,7 +333,7 @@ struct ShardWriter {
     topology: Upload,
     properties: Upload,
     splits: SplitWriter,
-    stored_splits: Vec<usize>,
+    stored_splits: BTreeMap<usize, HeldSplit>,
     kept: Mutex<Kept>,
     /// The most that may be kept. With more, there would be no room to lay it out while it is stored.
     room: u64,
@@ -397,7 +369,11 @@ impl ShardWriter {
             like: order.like.clone(),
             topology: upload(),
             splits: SplitWriter::new(run, order, properties.another()),
-            stored_splits: order.stored_splits.clone(),
+            stored_splits: order
+                .stored_splits
+                .iter()
+                .map(|held| (held.0.split as usize, held.clone()))
+                .collect(),
             properties,
             kept: Mutex::default(),
             room: shares.work / 4,
@@ -441,8 +417,11 @@ impl ShardWriter {
 
     /// Ends the attempt if `work` fails. An error would end the load on every node as hopeless. The coordinator can do better
     /// with the fault itself, which says whose disk or link to avoid.
-    async fn or_end_attempt(&self, work: impl Future<Output = Result<(), Fault>>) -> Result<(), String> {
-        let Err(fault) = work.await else { return Ok(()) };
+    async fn or_end_attempt<T>(&self, work: impl Future<Output = Result<T, Fault>>) -> Result<T, String> {
+        let fault = match work.await {
+            Ok(value) => return Ok(value),
+            Err(fault) => fault,
+        };
         let _ = self.faults.try_send(fault);
         std::future::pending().await
     }
@@ -470,7 +449,12 @@ impl Sink for SharedWriter {
     }
 
     fn has_split(&self, split: usize) -> bool {
-        self.0.stored_splits.binary_search(&split).is_ok()
+        self.0.stored_splits.contains_key(&split)
+    }
+
+    async fn stored_piece(&self, split: usize, number: u64) -> Result<Bytes, String> {
+        let (stored, holders) = &self.0.stored_splits[&split];
+        self.0.or_end_attempt(self.0.run.node.replicas.fetch(stored.blob(number), holders).err_into()).await
     }
 
     async fn earlier_piece(&self, ShardId(shard): ShardId, piece: Piece) -> Option<Bytes> {

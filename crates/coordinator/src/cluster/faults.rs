@@ -38,11 +38,6 @@ impl Cluster {
                 self.loads.get_mut(key).splits.distrusts_earlier = true;
                 self.release_splits_of_load(key);
             }
-            // The nodes do this in only one attempt at a load.
-            (Work::Load(_), Fault::OutOfMemory(reason)) if attempt.has_divided_columns() => {
-                warn!(%run, reason, "a load is tried again, with all its columns together");
-                self.runs.stop(run, self.members.roster(), &mut self.cx);
-            }
             (Work::Load(key), Fault::NoRoom(_))
                 if self.loads.get_mut(key).outgrow_estimate(group.nodes().len(), limit) =>
             {

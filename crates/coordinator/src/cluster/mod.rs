@@ -44,6 +44,7 @@ mod splits;
 #[cfg(test)]
 mod tests;
 mod uses;
+mod whereabouts;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use std::ops::{Index, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{Error, Graph, JobId, Property, Reused};
+use phantom_api::{Error, Graph, Property, Reused};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
@@ -67,8 +67,6 @@ pub struct Load {
     /// The [sweeps](crate::effort) of those jobs, and whether any of them is its owner's.
     pub sweeps: f64,
     pub is_awaited_by_owner: bool,
-    /// The columns that each of those jobs names, if it has a filter and was submitted to this leader.
-    pub named_columns: BTreeMap<JobId, Vec<usize>>,
     pub preview: Option<Preview>,
     /// Whether an attempt at it has been stopped to make room for other work.
     pub was_suspended: bool,
@@ -157,7 +155,6 @@ impl Load {
             awaited: None,
             sweeps: 0.0,
             is_awaited_by_owner: false,
-            named_columns: BTreeMap::new(),
             preview: None,
             was_suspended: false,
             has_yielded_rows: false,

@@ -38,7 +38,7 @@ impl Rig {
             let report = self.finish_load(run, order);
             self.tell(node, report);
         }
-        orders.values().any(|order| order.stored_splits == [0])
+        orders.values().any(|order| order.stored_splits.iter().map(|(it, _)| it.split).eq([0]))
     }
 
     fn nodes_with(&self, object: Object) -> Vec<usize> {

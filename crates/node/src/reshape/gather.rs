@@ -1,0 +1,181 @@
+//! The asker's part in reshaping a column: it pulls one shard's rows from every source in order, and cuts them into chunks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use phantom_format::columns::{Column, Kind};
+use phantom_format::graph::{Order, Piece, decode_column};
+use phantom_protocol::{Fault, Route, Snapshot};
+use phantom_runtime::memory::with_room;
+use phantom_transport::Address;
+use tokio::time::timeout;
+
+use super::scatter::{Pull, Pulled};
+use super::shelf::{Kept, Making, ShelfFile};
+use super::{ShardColumn, mismatch};
+use crate::context::Context;
+use crate::holders::{self, HEAD_START, ask_holders};
+
+/// How many holders are asked before the first has answered.
+const ASKED_AHEAD: usize = 8;
+/// How many are told at once to begin on a column.
+const TOLD_AT_ONCE: usize = 32;
+
+/// The bounds on the size of one answer.
+const SMALLEST_ANSWER: usize = 32 << 10;
+const LARGEST_ANSWER: usize = 2 << 20;
+
+/// About how many bytes of chunks go to the shelf together.
+const KEPT_AT_ONCE: usize = 256 << 10;
+
+/// One shard's chunks of a column, which are encoded.
+pub fn chunks(node: &Arc<Context>, wanted: ShardColumn) -> Making<Vec<Kept>> {
+    let shelf = node.reshaping.shelves.of(wanted.snapshot);
+    let work =
+        || gather(node.clone(), shelf.file.clone(), wanted, shelf.announced.lock().insert(wanted.column));
+    shelf.gathered.make(node, wanted, &node.reshaping.gather_turns, work)
+}
+
+async fn gather(
+    node: Arc<Context>,
+    file: Arc<ShelfFile>,
+    wanted: ShardColumn,
+    is_first_of_column: bool,
+) -> Result<Vec<Kept>, Fault> {
+    let node = &node;
+    let sources = node.reshaping.whereabouts.sources(wanted.snapshot).await?;
+    let Some(own) = sources.routes.get(wanted.shard as usize) else { return Err(mismatch()) };
+    let order = Snapshot::blob(wanted.snapshot, wanted.shard, Piece::ORDER);
+    let mut chunks = Chunks {
+        kind: sources.snapshot.fields.get(wanted.column).ok_or_else(mismatch)?.kind,
+        lengths: Order::decode_lengths(&node.replicas.fetch(order, &own.sources).await?)?.into(),
+        parts: Vec::new(),
+        encoded: Vec::new(),
+    };
+    let routes =
+        Vec::from_iter(sources.routes.iter().filter(|route| sources.snapshot.is_source(route.shard)));
+    let runs = Vec::from_iter(routes.chunk_by(|a, b| a.sources.first() == b.sources.first()));
+    // All nodes may be asking the same holder, since all begin with the first.
+    let enough = (node.reshaping.window / runs.len().max(1)).clamp(SMALLEST_ANSWER, LARGEST_ANSWER);
+    let suppliers = Vec::from_iter(runs.into_iter().map(|routes| Supplier::new(routes, wanted, enough)));
+    if is_first_of_column {
+        tokio::spawn(announce(node.clone(), suppliers.iter().skip(ASKED_AHEAD).cloned().collect()));
+    }
+
+    let mut kept = Vec::new();
+    let begin = |mut supplier: Supplier| async move { (supplier.next(node).await, supplier) };
+    let mut begun = stream::iter(suppliers).map(begin).buffered(ASKED_AHEAD);
+    while let Some((mut answer, mut supplier)) = begun.next().await {
+        loop {
+            let Rows { mut repeated, are_last, bulk } = answer?;
+            for bytes in bulk {
+                let rows = with_room(bytes.len(), || decode_column(&bytes))?;
+                let new = rows.len().checked_sub(repeated).ok_or_else(mismatch)?;
+                chunks.add(rows.slice(std::mem::take(&mut repeated), new))?;
+                supplier.pull.after += new;
+            }
+            if chunks.encoded.iter().map(Vec::len).sum::<usize>() >= KEPT_AT_ONCE {
+                kept.extend(file.keep(node, std::mem::take(&mut chunks.encoded)).await);
+            }
+            if are_last {
+                break;
+            }
+            answer = supplier.next(node).await;
+        }
+    }
+    // A shard that has no rows still has a chunk.
+    chunks.add(Column::new(chunks.kind))?;
+    if !chunks.lengths.is_empty() {
+        return Err(mismatch());
+    }
+    kept.extend(file.keep(node, chunks.encoded).await);
+    Ok(kept)
+}
+
+/// Has holders begin to scatter, which they would otherwise do one after another as their turns came.
+async fn announce(node: Arc<Context>, suppliers: Vec<Supplier>) {
+    let node = &node;
+    let tell = |Supplier { pull, holders }| async move {
+        if let Some(holder) = holders.first() {
+            let _ = timeout(HEAD_START, node.client.call(holder, &Pull { enough: 0, ..pull })).await;
+        }
+    };
+    stream::iter(suppliers).for_each_concurrent(TOLD_AT_ONCE, tell).await;
+}
+
+/// Consecutive sources that have the same first holder. Any node can scatter any source, so any of their holders will do.
+#[derive(Clone)]
+struct Supplier {
+    pull: Pull,
+    holders: Vec<Address>,
+}
+
+/// See [`Pulled::Rows`].
+struct Rows {
+    repeated: usize,
+    are_last: bool,
+    bulk: Vec<Bytes>,
+}
+
+impl Supplier {
+    fn new(routes: &[&Route], wanted: ShardColumn, enough: usize) -> Self {
+        let sources = routes.iter().map(|route| route.shard).collect();
+        Self { pull: Pull { wanted, sources, after: 0, enough }, holders: routes[0].sources.clone() }
+    }
+
+    async fn next(&mut self, node: &Arc<Context>) -> Result<Rows, Fault> {
+        let Self { pull, holders } = self;
+        let pull = &*pull;
+        let whereabouts = &node.reshaping.whereabouts;
+        let ask = |holder: Address, _| async move {
+            let answer = match holder == node.config.address {
+                true => pull.answer(node).await?,
+                false => holders::call(node, &holder, pull, &[]).await?,
+            };
+            Ok(vec![(holder, answer)])
+        };
+        loop {
+            let route = Route { shard: pull.sources[0], sources: holders.clone(), replicas: Vec::new() };
+            let answers = ask_holders(vec![route], Some(HEAD_START), ask).await;
+            let (holder, (pulled, bulk)) = answers.inspect_err(|_| whereabouts.doubt())?.remove(0);
+            if let Pulled::Rows { repeated, are_last } = pulled {
+                holders.sort_by_key(|other| *other != holder);
+                return Ok(Rows { repeated, are_last, bulk });
+            }
+            // A holder whose disk hangs would never be done, but the leader comes to name it last.
+            let sources = whereabouts.sources(pull.wanted.snapshot).await?;
+            holders.clone_from(&sources.routes[pull.sources[0] as usize].sources);
+        }
+    }
+}
+
+/// Cuts rows into chunks as they come.
+struct Chunks {
+    kind: Kind,
+    /// How many more rows each chunk needs that is not whole yet.
+    lengths: VecDeque<u32>,
+    /// What the first of those has.
+    parts: Vec<Column>,
+    encoded: Vec<Vec<u8>>,
+}
+
+impl Chunks {
+    fn add(&mut self, mut rows: Column) -> Result<(), Fault> {
+        while let Some(missing) = self.lengths.front_mut().filter(|_| rows.kind() == self.kind) {
+            let taken = rows.len().min(*missing as usize);
+            self.parts.push(rows.slice(0, taken));
+            rows = rows.slice(taken, rows.len() - taken);
+            *missing -= taken as u32;
+            if *missing > 0 {
+                break;
+            }
+            self.lengths.pop_front();
+            let parts = std::mem::take(&mut self.parts);
+            let bytes: usize = parts.iter().map(Column::memory).sum();
+            self.encoded.push(with_room(2 * bytes, || Column::concat(self.kind, &parts).encode()));
+        }
+        if rows.is_empty() { Ok(()) } else { Err(mismatch()) }
+    }
+}
