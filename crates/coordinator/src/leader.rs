@@ -506,7 +506,9 @@ pub fn refusal_of(order: &Order, error: &io::Error) -> Option<Report> {
     let (run, fault) = match *order {
         // After this fault a pass's jobs run one by one, and the order for one job is short enough.
         Order::Pass(run, _) => (run, Fault::OutOfMemory(reason)),
-        Order::Load(run, _) | Order::Build(run, _) | Order::Export(run, _) => (run, Fault::Input(reason)),
+        Order::Load(run, _) | Order::CompleteLoad(run, _) | Order::Build(run, _) | Order::Export(run, _) => {
+            (run, Fault::Input(reason))
+        }
         _ => return None,
     };
     Some(Report::Run(run, Event::Failed(fault)))

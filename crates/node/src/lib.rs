@@ -37,6 +37,7 @@ mod gauges;
 mod health;
 mod holders;
 mod hung_mounts;
+mod inherited;
 mod inputs;
 mod join;
 mod keeping;

@@ -26,13 +26,13 @@ use phantom_storage::{Failure, Upload};
 use tokio::sync::mpsc;
 use tracing::debug;
 
-use crate::build;
 use crate::context::Context;
 use crate::hung_mounts::report_hung_mounts;
 use crate::local_graph::LocalGraph;
 use crate::open_loads::OpenLoad;
 use crate::run::{Channel, Run};
-use crate::split_writer::{SplitWriter, complete_copies};
+use crate::split_writer::SplitWriter;
+use crate::{build, inherited};
 
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
@@ -71,7 +71,8 @@ pub async fn load(
     );
     let attempt = Attempt { run, order: &order, open: &open, input: &input, writer: writer.clone() };
     let work = async {
-        let (loaded, ()) = futures::try_join!(attempt.store_and_lay_out(), complete_copies(run, &order))?;
+        let (loaded, ()) =
+            futures::try_join!(attempt.store_and_lay_out(), inherited::check_splits(run, &order))?;
         writer.splits.finish().await?;
         Ok::<_, Fault>(loaded)
     };
@@ -125,7 +126,7 @@ enum LayoutStep {
 impl Attempt<'_> {
     async fn store_and_lay_out(self) -> Result<(Option<LocalGraph>, Summary), Fault> {
         let Self { run, order, open, .. } = self;
-        let Load { mirroring, peers, routes, .. } = order;
+        let Load { peers, routes, .. } = order;
         let saved = if order.may_read {
             open.saved.clone()
         } else {
@@ -153,12 +154,31 @@ impl Attempt<'_> {
         // Neither is given up when the other fails, or the other nodes would blame the network.
         let (hand_over, table) = oneshot::channel();
         let (room_made, has_room) = oneshot::channel();
-        let (topology, properties) = futures::join!(
-            self.store_topology(load, hand_over, room_made),
-            self.store_properties(table, has_room)
-        );
-        let (layout, summary) = topology?;
-        let stored = properties?.expect("they are stored unless the topology fails");
+        let (topology_stored, topology_summary) = oneshot::channel();
+        let rest = async {
+            let Some(stored) = self.store_properties(table, has_room).await? else { return Ok(None) };
+            topology_summary.await.ok().map(|summary| self.report_all_stored(summary, stored)).transpose()
+        };
+        let (layout, summary) =
+            futures::join!(self.store_topology(load, hand_over, room_made, topology_stored), rest);
+        let layout = layout?;
+        let summary = summary?.expect("all is stored unless the topology fails");
+
+        let build = self.build(&summary);
+        let graph = match layout {
+            LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
+            LayoutStep::LeftToJobs => return Ok((None, summary)),
+            LayoutStep::Postponed => {
+                self.spill_saved_work().await;
+                build::fetch_and_lay_out(run, build).await?
+            }
+        };
+        Ok((Some(graph), summary))
+    }
+
+    /// Lets the leader keep the snapshot if a node is lost while the layout is built, unless it is too large. Returns its summary.
+    fn report_all_stored(&self, summary: Summary, stored: StoredProperties) -> Result<Summary, Fault> {
+        let Self { run, order, .. } = self;
         let stored_bytes = |summary: &Summary| summary.shards.iter().map(|shard| shard.bytes).sum::<u64>();
         let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
@@ -171,18 +191,9 @@ impl Attempt<'_> {
                 scratch_bytes: 0,
             })?;
         }
-        check_room(run, &summary, peers, *mirroring)?;
-
-        let build = self.build(&summary);
-        let graph = match layout {
-            LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
-            LayoutStep::LeftToJobs => return Ok((None, summary)),
-            LayoutStep::Postponed => {
-                self.spill_saved_work().await;
-                build::fetch_and_lay_out(run, build).await?
-            }
-        };
-        Ok((Some(graph), summary))
+        check_room(run, &summary, &order.peers, order.mirroring)?;
+        run.report(Event::AllStored((order.peers.rank == 0).then(|| summary.clone())));
+        Ok(summary)
     }
 
     async fn spill_saved_work(&self) {
@@ -197,7 +208,8 @@ impl Attempt<'_> {
         load: phantom_ingest::Load,
         hand_over: oneshot::Sender<VertexTable>,
         room_made: oneshot::Sender<()>,
-    ) -> Result<(LayoutStep, Summary), Fault> {
+        stored: oneshot::Sender<Summary>,
+    ) -> Result<LayoutStep, Fault> {
         let Self { run, order, open, writer, .. } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
@@ -221,6 +233,7 @@ impl Attempt<'_> {
             }
             writer.topology.finish().await?;
             debug!("the topology is stored");
+            let _ = stored.send(summary.clone());
             Ok::<_, Fault>(())
         };
         let report = |needed| {
@@ -233,7 +246,7 @@ impl Attempt<'_> {
             store.await?;
             let _ = room_made.send(());
             report(gives_way.then(|| property_bytes + open.saved.memory()));
-            return Ok((if gives_way { LayoutStep::LeftToJobs } else { LayoutStep::Postponed }, summary));
+            return Ok(if gives_way { LayoutStep::LeftToJobs } else { LayoutStep::Postponed });
         };
         let _ = room_made.send(());
         let builder = Run::clone(run);
@@ -243,7 +256,7 @@ impl Attempt<'_> {
         let graph = Arc::new(graph);
         *open.layout.lock() = Arc::downgrade(&graph);
         report(Some(property_bytes + open.saved.memory() + graph.census.bytes));
-        Ok((LayoutStep::Built(graph), summary))
+        Ok(LayoutStep::Built(graph))
     }
 
     /// Returns nothing if the topology fails first.

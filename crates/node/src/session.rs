@@ -29,7 +29,7 @@ use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
 use crate::run::Run;
 use crate::running::{RunHandle, with_its_drivers};
-use crate::{export, load, memory, pass, sum, upkeep};
+use crate::{export, inherited, load, memory, pass, sum, upkeep};
 
 /// How a session ended.
 pub enum Ending {
@@ -173,6 +173,9 @@ impl Session {
                 });
                 self.runs.get_mut(&id).expect("it has just started").input = Some(input);
             }
+            Order::CompleteLoad(id, copies) => self.start(id, |run| async move {
+                inherited::complete(&run, &copies).await.map(|()| Event::Loaded(None, None))
+            }),
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {
                 if let Some(open) = self.node.open_loads.remove(load) {

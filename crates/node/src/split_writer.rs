@@ -88,26 +88,3 @@ impl State {
         Ok(())
     }
 }
-
-/// Makes this node's copies whole of the splits that were stored before this attempt.
-pub async fn complete_copies(run: &Run, order: &Load) -> Result<(), Fault> {
-    let store = &run.node.store;
-    // What is older than the load may have rotted unseen, and a new snapshot must not begin with that damage.
-    for want in order.copies.iter().filter(|want| want.object.run < order.load.0) {
-        for piece in store.pieces(want.object, want.shard).await.unwrap_or_default() {
-            // A piece that fails is withheld, and so is fetched below.
-            let _ = store.check(want.object.blob(want.shard, piece)).await;
-        }
-    }
-    let mut lacking = Vec::new();
-    // Repair may be at the same work, from the other end.
-    for want in order.copies.iter().rev() {
-        let here = store.pieces(want.object, want.shard).await.map_or(0, |pieces| pieces.len());
-        lacking.extend((here < want.pieces as usize).then(|| want.clone()));
-    }
-    // Each few are synced by themselves, so that they outlast this attempt.
-    for wants in lacking.chunks(MOST_SYNCING) {
-        run.repair(wants).await?;
-    }
-    Ok(())
-}

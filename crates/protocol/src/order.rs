@@ -28,6 +28,8 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
+    /// Ends a load of which an earlier attempt has stored everything, by making these copies whole.
+    CompleteLoad(RunId, Vec<Want>),
     /// Jobs wait for this [load](Load::load).
     Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.

@@ -110,6 +110,8 @@ pub enum Event {
     TopologyStored(Option<u64>, Option<Summary>),
     /// So is its share of the vertex table.
     ColumnsStored,
+    /// All that the node stores is fsynced at all its replicas, and only the layout is left. Rank 0 adds the summary.
+    AllStored(Option<Summary>),
     /// The node's shards are fsynced at all their replicas, and its layout is built, unless that was left to the jobs.
     /// Rank 0 adds the summary.
     Loaded(Option<Census>, Option<Summary>),

@@ -102,6 +102,9 @@ impl Cluster {
     fn start_load(&mut self, key: LoadKey, replicas: ByShard, memory: Option<u64>) {
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
+        if self.start_completion(&key, &group) {
+            return;
+        }
         let nodes_by_rank = group.nodes().to_vec();
         let nodes = nodes_by_rank.len();
         let (offer, offered) = like::Offer::new(self.view(), &self.loads[&key], replicas.len());

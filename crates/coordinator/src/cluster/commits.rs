@@ -49,6 +49,7 @@ impl Cluster {
                 (Work::Load(_), Milestone::Topology(bytes)) => {
                     self.runs.lower_promise(run, bytes, &mut self.cx)
                 }
+                (Work::Load(key), Milestone::Stored) => self.note_stored_snapshot(run, &key),
                 (Work::Load(key), Milestone::Hung) => self.on_hung_input(run, &key),
                 (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
@@ -83,8 +84,13 @@ impl Cluster {
         }
         let lost = self.tables.snapshots.named(&load.name).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
-        let Progress::Load(LoadProgress { summary: Some(summary), .. }) = &attempt.progress else {
-            unreachable!("rank 0 has reported the summary");
+        let stored = self.loads.get_mut(key).stored.take();
+        let (run, summary) = match (&attempt.progress, &stored) {
+            (Progress::Load(LoadProgress { summary: Some(summary), .. }), _) => (run, summary),
+            (_, Some(stored)) => (stored.id, &stored.summary),
+            _ => unreachable!(
+                "rank 0 has reported the summary, in this attempt or in the one that it completes"
+            ),
         };
         self.forget_saved_work(key);
         self.note_inherited_copies(key);

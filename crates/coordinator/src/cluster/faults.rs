@@ -13,6 +13,12 @@ use crate::tables::records::End;
 
 impl Cluster {
     pub(super) fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
+        // A snapshot that cannot be laid out must not be committed without its layout.
+        if let (Work::Load(key), Fault::Unreadable(_) | Fault::NoRoom(_) | Fault::OutOfMemory(_)) =
+            (&work, fault)
+        {
+            self.forget_stored_snapshot(key);
+        }
         let attempt = self.runs.get(run).expect("it has just reported");
         let group = attempt.group.clone();
         let limit = memory::limit(group.nodes(), self.members.roster());

@@ -14,6 +14,7 @@
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
+//! - [`completion`]: ending a load that lost a node after all of it was stored;
 //! - [`splits`]: what loads and snapshots share of their vertex tables;
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
@@ -26,6 +27,7 @@ mod answers;
 mod attempts;
 mod commands;
 mod commits;
+mod completion;
 mod early_jobs;
 mod exports;
 mod faults;

@@ -397,6 +397,7 @@ fn is_garbage(view: View, object: Object) -> bool {
     run.term() <= Term::of(view.members.epoch())
         && !view.replication.lists(object)
         && view.runs.get(run).is_none()
+        && !view.loads.iter().any(|load| load.stored.as_ref().is_some_and(|stored| stored.id == run))
         && !view.tables.may_be_unlisted(object)
 }
 

@@ -179,13 +179,10 @@ impl Replication {
         let id = record.id();
         self.remove_preview(id);
         let shards = &record.shape.shards;
-        for (object, pieces) in record.shape.objects() {
+        for (object, pieces) in record.series() {
             if object == id.ids() || !record.removed {
                 self.inventory.insert(object, id, pieces.into(), holders);
             }
-        }
-        if !record.origin_pieces.is_empty() {
-            self.inventory.insert(id.origins(), id, record.origin_pieces[..].into(), holders);
         }
         record.splits.iter().for_each(|split| self.hold(split));
         let splits = record.splits.iter().map(StoredSplit::object).collect();

@@ -89,6 +89,8 @@ pub struct LoadProgress {
     early_summary: Option<Summary>,
     /// How many members have stored their share of the vertex table.
     with_columns: usize,
+    /// How many members have stored everything.
+    with_all_stored: usize,
     /// From rank 0.
     pub summary: Option<Summary>,
     /// What a user's load may take, and what each member has said that it takes.
@@ -292,6 +294,11 @@ impl Attempt {
                 load.with_columns += 1;
                 return (load.with_columns == members).then_some(Milestone::Columns);
             }
+            (Progress::Load(load), Event::AllStored(summary)) => {
+                load.with_all_stored += 1;
+                load.summary = load.summary.take().or(summary);
+                return (load.with_all_stored == members).then_some(Milestone::Stored);
+            }
             (Progress::Load(load), Event::TopologyStored(needed, summary)) => {
                 load.topologies += 1;
                 load.needed_memory = load.needed_memory.max(needed.unwrap_or(self.memory));
@@ -355,6 +362,12 @@ impl Attempt {
         }
         self.unfinished.remove(&node);
         self.unfinished.is_empty().then_some(Milestone::Complete)
+    }
+
+    /// The summary of a load whose members have stored everything.
+    pub fn stored_snapshot(&self) -> Option<&Summary> {
+        let Progress::Load(load) = &self.progress else { return None };
+        load.summary.as_ref().filter(|_| load.with_all_stored == self.group.nodes().len())
     }
 
     /// The layout that a complete attempt leaves on its members, if it leaves one.

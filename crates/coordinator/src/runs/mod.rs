@@ -262,8 +262,8 @@ impl Runs {
         self.stops.insert(attempt.work.clone(), (attempt.group.clone(), cx.now()));
         for &node in attempt.group.nodes() {
             roster.send(node, Order::Stop(run), cx);
-            // What a load has stored is too large to wait for the next sweep of garbage.
-            if let Work::Load(_) = attempt.work {
+            // Part of a snapshot is of no use, and too large to wait for the next sweep of garbage.
+            if matches!(attempt.work, Work::Load(_)) && attempt.stored_snapshot().is_none() {
                 roster.send(node, Order::Delete(run.all_series().into()), cx);
             }
         }

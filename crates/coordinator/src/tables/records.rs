@@ -251,6 +251,13 @@ impl SnapshotRecord {
         self.shape.id
     }
 
+    /// The series that its shards are stored as, each with the number of pieces in every shard.
+    pub fn series(&self) -> impl Iterator<Item = (Object, Vec<u32>)> {
+        let origins =
+            (!self.origin_pieces.is_empty()).then(|| (self.id().origins(), self.origin_pieces.clone()));
+        self.shape.objects().chain(origins)
+    }
+
     /// Whether it is this user's own. With no user it is the operator who asks.
     pub fn may_be_removed_by(&self, user: Option<&str>) -> bool {
         user.is_none() || self.graph.user.as_deref() == user

@@ -23,6 +23,7 @@ use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Membership;
 use crate::origin::{Asked, Origin};
+use crate::placement::ByShard;
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::Ticket;
@@ -60,6 +61,7 @@ pub struct Load {
     /// Known from its first attempt on.
     pub division: Option<Division>,
     pub splits: Splits,
+    pub stored: Option<StoredSnapshot>,
     /// The [room](crate::queries::users::room) on the disks when its first attempt began.
     pub room_at_start: Option<u64>,
     /// What its nodes are told, once any job has been submitted to it.
@@ -92,6 +94,15 @@ pub struct Preview {
     pub snapshot: RunId,
     /// What the passes on it have reported stored. They are heard when the snapshot has been committed.
     pub held_reports: Vec<(RunId, NodeId, Event)>,
+}
+
+/// The snapshot of an attempt that has stored all of it, and may yet be interrupted while it builds the layout.
+pub struct StoredSnapshot {
+    pub id: RunId,
+    pub summary: Summary,
+    /// Where it was stored, and where later attempts may have copied it since.
+    pub replicas: Arc<ByShard>,
+    pub possible_holders: ByShard,
 }
 
 /// How a load's work is divided. Each attempt keeps what it can of the last one's, so that the nodes' saved work fits.
@@ -150,6 +161,7 @@ impl Load {
             input,
             id,
             division: None,
+            stored: None,
             room_at_start: None,
             splits: Splits::new(planned.identities),
             awaited: None,

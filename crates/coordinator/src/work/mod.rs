@@ -17,7 +17,7 @@ mod splits;
 pub use self::dependants::Dependants;
 pub use self::exports::{Export, Exports};
 pub use self::followers::Follower;
-pub use self::loads::{Load, Loads, Preview};
+pub use self::loads::{Load, Loads, Preview, StoredSnapshot};
 pub use self::offered::{NOT_PLACED, Offered};
 pub use self::parsed::Parsed;
 pub use self::passes::{Checkpoint, Pass, Passes};

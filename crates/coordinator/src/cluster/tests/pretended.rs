@@ -9,6 +9,10 @@ impl Rig {
         match order {
             Order::Load(run, load) if !self.loads_hang => return Some(self.finish_load(run, &load)),
             Order::Load(run, load) => drop(self.loads.entry(run).or_default().insert(node, load)),
+            Order::CompleteLoad(run, copies) => {
+                let event = self.fetch(node, copies).map_or(Event::Loaded(None, None), Event::Failed);
+                return Some(Report::Run(run, event));
+            }
             Order::Build(run, build) => {
                 let census = self.realistic_census(build.peers.members.len()).unwrap_or(self.census);
                 let built = Report::Run(run, Event::Built(census, FETCHED_BYTES));
@@ -58,23 +62,27 @@ impl Rig {
             Order::Repair(task) => {
                 self.tasks.push(task.clone());
                 self.disks[node].retain(|copy, _| task.drop.iter().all(|it| (it.object, it.shard) != *copy));
-                let mut fault = None;
-                for want in task.fetch {
-                    let copy = (want.object, want.shard);
-                    let sources =
-                        (0..self.disks.len()).filter(|&other| want.holders.contains(&address(other)));
-                    let found = sources.chain([node]).filter_map(|other| self.disks[other].get(&copy));
-                    let pieces = found.fold(0, |pieces, more| pieces | more);
-                    self.disks[node].extend((pieces != 0).then_some((copy, pieces)));
-                    if pieces.count_ones() < want.pieces {
-                        fault = Some(Fault::Unreadable("pieces are missing".into()));
-                    }
-                }
+                let fault = self.fetch(node, task.fetch);
                 return Some(Report::Stock(self.stock(node), fault));
             }
             _ => {}
         }
         None
+    }
+
+    fn fetch(&mut self, node: usize, wants: Vec<phantom_storage::Want>) -> Option<Fault> {
+        let mut fault = None;
+        for want in wants {
+            let copy = (want.object, want.shard);
+            let sources = (0..self.disks.len()).filter(|&other| want.holders.contains(&address(other)));
+            let found = sources.chain([node]).filter_map(|other| self.disks[other].get(&copy));
+            let pieces = found.fold(0, |pieces, more| pieces | more);
+            self.disks[node].extend((pieces != 0).then_some((copy, pieces)));
+            if pieces.count_ones() < want.pieces {
+                fault = Some(Fault::Unreadable("pieces are missing".into()));
+            }
+        }
+        fault
     }
 
     pub(super) fn finish_load(&mut self, run: RunId, load: &Load) -> Report {

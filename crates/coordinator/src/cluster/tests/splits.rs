@@ -1,4 +1,4 @@
-//! The splits of vertex tables, which attempts, leaders and snapshots share.
+//! What attempts, leaders and snapshots share: the splits of vertex tables, and a snapshot that lacks only its layout.
 
 use phantom_protocol::StoredSplit;
 
@@ -159,4 +159,32 @@ fn a_cancelled_load_leaves_no_split() {
     rig.act(|cluster| cluster.remove_graph("h", None)).unwrap();
     assert_eq!(rig.nodes_with(object), [0; 0]);
     assert!(!rig.has_records_of_splits());
+}
+
+#[test]
+fn a_load_that_has_stored_everything_only_replaces_its_lost_copies_unless_some_are_gone_for_good() {
+    for (reporters, lost, is_rotten, is_kept) in
+        [(6, 1, false, true), (5, 1, false, false), (6, 2, false, false), (6, 1, true, false)]
+    {
+        let mut rig = Rig::new(6, None);
+        let split = rig.store_split("h");
+        let (run, orders) = rig.latest_attempt();
+        for (&node, order) in orders.iter().take(reporters) {
+            rig.finish_load(run, order);
+            rig.tell(node, Report::Run(run, Event::AllStored(rig.summary(order))));
+        }
+        let holders = rig.nodes_with(run.body());
+        rig.disks[holders[1]].retain(|&copy, _| !is_rotten || copy != (run.body(), 0));
+        rig.destroy(&holders[..lost]);
+        while rig.cluster.loads.named("h").is_some() && rig.latest_attempt().0 == run {
+            rig.tick_after(Duration::from_millis(100));
+        }
+        assert_eq!(rig.cluster.tables.snapshots.get(run).is_some(), is_kept);
+        if is_kept {
+            assert!([run.ids(), run.body(), split].iter().all(|&object| rig.nodes_with(object).len() == 2));
+        } else {
+            rig.wait(60);
+            assert_eq!(rig.nodes_with(run.ids()), [0; 0]);
+        }
+    }
 }
