@@ -1,0 +1,56 @@
+# Columns that no job names
+
+## The problem
+
+An account table has about a hundred columns, and a night names a few. The load decoded every one, sent it to its vertex's shard, and sent
+it again for the second copy. On 2e7 edges with 1 kB a vertex that was 14 of 23 core-seconds and 1,160 of 1,629 MB, for files of 305 MB.
+At 6e9 edges the properties filled the links for the last 41 s of the load, and PageRank could not start before they ended.
+
+## What is stored
+
+Each split stays with its reader and one partner. A Parquet column keeps its pages, cut into small Parquet files, so the stored form is a standard one
+and the ordinary reader decodes it. Text, generated rows and columns that might be refused are decoded and stored in the same order,
+so there is one path after that. A shard stores only the *shard* of each row, since the destination's order lists its rows as they will come.
+
+A column is also decoded at once if a row may take over 256 bytes and 16 times its stored size, or if a page is too large for a thread's share of memory.
+Otherwise a small file could pass a quota and swell later, or load and then never be readable. The page headers give each row's width, so
+chunks stay bounded where a few rows are far wider than the rest. The old load had to start again in that case.
+
+## Who reshapes a column
+
+| | for | against |
+|---|---|---|
+| a run that the leader starts, whose chunks are committed | counted in quotas, and kept through a restart | Jobs, exports, picked rows and downloads would each need a way to wait for it. The column crosses twice more, and is a new thing to repair |
+| the load, for columns that a waiting batch names or that are narrow | a first filter costs nothing | Two paths, of which tests would seldom take the one that matters |
+| **whichever node first needs it, by pulling** | One function below every reader. Nothing to commit, fence or repair | A first use needs a leader, to say where the holders are, and every holder or its partner. A restart forgets it |
+
+Only the last was built. The others were weighed on paper.
+
+Three things were needed to make pulling work. A holder says *not yet* every half second, or one that is decoding would look frozen and its partner would
+do the same work. The work belongs to no request, or a client that gives up after 20 s would never see a large column. And all holders are told at once
+to begin, since every asker starts with the first of them.
+
+## Figures
+
+`generate --model payments --edges 2e7 --wide`, and `benchmarks/load.py` with 8 nodes of one thread on four busy cores. One run each.
+The new build also has a cheaper placement, which is worth about 1.5 core-seconds of this.
+
+| | core-seconds | sent | stored, one copy | summed peak |
+|---|---|---|---|---|
+| 4da87425 | 23.3 | 1,629 MB | 665 MB | 949 MiB |
+| this | 9.7 | 773 MB | 399 MB | 657 MiB |
+
+The table itself now takes about 1 core-second and sends its own size. Tying the rows to their vertices takes 0.3 core-seconds and 9 MB.
+
+## Wrong guesses
+
+- We first began the copy after the ids were read, since one load had only ever read one table at a time. The links are idle before that, so it now runs beside the edges.
+- The simulation of a crash between a job's start and its load's end then never reached that moment. Its links were one queue, so the topology could not overtake the table.
+
+## What is left
+
+- A table that is one split, such as one gzip file, lies on two nodes, and one thread reshapes it.
+- Scratch files of reshaped columns count in no quota. They take at most half of a disk's free room.
+- Picking ten rows `--with` a column decodes all of that column once.
+- Decoded columns are stored uncompressed, so a text table halves its bytes and no more.
+- The message for a damaged column does not name the file.
