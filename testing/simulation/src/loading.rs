@@ -29,13 +29,24 @@ const BYTES_A_SECOND: f64 = 2e6;
 
 /// Loads a random graph beside a batch, and cuts one host's power on the way.
 pub fn crash_during_load(seed: u64) -> Result<Tally> {
-    let (_, load_time) = night(seed, None)?;
-    let (tally, _) = night(seed, Some(load_time))?;
-    Ok(tally)
+    let run = |limited| {
+        let (_, load_time) = night(seed, limited, None)?;
+        night(seed, limited, Some(load_time)).map(|(tally, _)| tally)
+    };
+    Ok(run(Limited::Links)?.merge(run(Limited::Connections)?))
+}
+
+/// What carries only [`BYTES_A_SECOND`].
+#[derive(Clone, Copy)]
+enum Limited {
+    /// The topology then waits behind the vertex table.
+    Links,
+    /// The topology then overtakes a wide table, and jobs begin before the load ends.
+    Connections,
 }
 
 /// With the time that the healthy load took, a host fails within it. Returns the time that this load took.
-fn night(seed: u64, healthy_load_time: Option<Duration>) -> Result<(Tally, Duration)> {
+fn night(seed: u64, limited: Limited, healthy_load_time: Option<Duration>) -> Result<(Tally, Duration)> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let nodes = random.random_range(3..=6);
     let network_model =
@@ -60,8 +71,12 @@ fn night(seed: u64, healthy_load_time: Option<Duration>) -> Result<(Tally, Durat
     let adversary = CrashOnce { host, crash_at: crash_at.clone(), outage, back_at: None };
     let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary);
     client.wait(Duration::from_secs(15))?;
-    // On links without a limit, the last columns would be stored before any job could begin.
-    client.world.network.lock().bandwidths.extend((0..nodes).map(|node| (node, BYTES_A_SECOND)));
+    match limited {
+        Limited::Links => {
+            client.world.network.lock().bandwidths.extend((0..nodes).map(|node| (node, BYTES_A_SECOND)))
+        }
+        Limited::Connections => client.world.network.lock().connection_bandwidth = Some(BYTES_A_SECOND),
+    }
 
     let jobs = batch()?;
     let mut workload = Workload::new(client, spec, mirroring, &jobs)?;

@@ -63,6 +63,10 @@ pub struct State {
     pub replayed: u64,
     /// The hosts whose links have a limit, and each limit in bytes a second, each way.
     pub bandwidths: BTreeMap<HostId, f64>,
+    /// The bytes a second of each connection by itself. A short message then overtakes a long upload, as it does with TCP.
+    pub connection_bandwidth: Option<f64>,
+    /// When each pipe will have passed its bytes at that rate.
+    pipe_free_at: BTreeMap<PipeId, Duration>,
     /// When each of those links will have passed all that is queued for it, outwards and inwards.
     free_at: BTreeMap<HostId, [Duration; 2]>,
     pub random: SmallRng,
@@ -120,6 +124,8 @@ impl Network {
             work: 0,
             replayed: 0,
             bandwidths: BTreeMap::new(),
+            connection_bandwidth: None,
+            pipe_free_at: BTreeMap::new(),
             free_at: BTreeMap::new(),
             random,
             pipes: BTreeMap::new(),
@@ -286,6 +292,11 @@ impl State {
     fn occupy_links(&mut self, id: PipeId, bytes: usize) -> Duration {
         let Pipe { from, to, .. } = self.pipes[&id];
         let mut passed_at = self.now;
+        if let Some(bandwidth) = self.connection_bandwidth {
+            let free_at = self.pipe_free_at.entry(id).or_default();
+            *free_at = self.now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / bandwidth);
+            passed_at = *free_at;
+        }
         for (direction, host) in [from, to].into_iter().enumerate() {
             if let Some(bandwidth) = self.bandwidths.get(&host) {
                 let free_at = &mut self.free_at.entry(host).or_default()[direction];
