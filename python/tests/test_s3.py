@@ -4,13 +4,16 @@ import io
 import json
 import re
 import urllib.request
+from pathlib import Path
 
 import boto3
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
 from moto.s3.responses import S3Response
 from moto.server import ThreadedMotoServer
+from pyiceberg.catalog.sql import SqlCatalog
 
 import phantom
 from phantom._command import Command
@@ -301,7 +304,26 @@ def test_an_export_to_an_endpoint_that_has_never_answered_fails(s3, monkeypatch)
             batch.export("s3://graphs/nowhere")
 
 
-def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):
+def test_delta_and_iceberg_tables_are_read_through_their_logs(s3, cluster, tmp_path):
+    rows = pa.table({"src": [1, 2, 3], "dst": [4, 5, 6], "place": ["a b", "a b", "c=d"]})
+    write_deltalake(tmp_path / "delta", rows, partition_by="place")
+    DeltaTable(tmp_path / "delta").create_checkpoint()
+    DeltaTable(tmp_path / "delta").delete("src = 1")
+    write_deltalake(tmp_path / "young", rows[:1])
+    catalog = SqlCatalog("lake", uri="sqlite:///:memory:", warehouse=tmp_path.as_uri())
+    catalog.create_namespace("bank")
+    table = catalog.create_table("bank.payments", rows.schema, (tmp_path / "iceberg").as_uri())
+    table.append(rows)
+    table.delete("src = 1")
+    for file in filter(Path.is_file, tmp_path.rglob("*")):
+        s3.put_object(Bucket="graphs", Key=f"logged/{file.relative_to(tmp_path)}", Body=file.read_bytes())
+        file.unlink()
+    first = table.snapshots()[0].snapshot_id
+    for path, edges in {"delta": 2, "delta@0": 3, "young": 1, "iceberg": 2, f"iceberg@{first}": 3}.items():
+        assert cluster.load(path.replace("@", "-"), f"s3://graphs/logged/{path}").edges == edges, path
+
+
+def test_a_delta_table_with_a_broken_log_is_refused_at_its_root_and_from_inside(s3, cluster):
     s3.put_object(Bucket="graphs", Key="lake/_delta_log/00000000000000000000.json", Body=b"{}")
     s3.put_object(Bucket="graphs", Key="lake/day=1/part.csv", Body=b"1,2")
     for url in ["s3://graphs/lake", "s3://graphs/lake/day=1"]:

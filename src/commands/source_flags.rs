@@ -11,7 +11,7 @@ use crate::units::parse_count;
 
 #[derive(clap::Args)]
 pub struct SourceFlags {
-    /// A Parquet or CSV file, a folder of them, a glob, or s3://BUCKET/PREFIX; may be repeated. With --model, how many edges
+    /// A Parquet or CSV file, a folder of them, a glob, a Delta or Iceberg table, or s3://BUCKET/PREFIX; may be repeated. With --model, how many edges
     #[arg(long, value_name = "PATH", required = true)]
     edges: Vec<String>,
     #[command(flatten)]

@@ -1,5 +1,6 @@
 //! What made a snapshot, and when. A repeated load and a batch that awaits a load are judged by it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::Source;
@@ -35,9 +36,19 @@ impl Asked {
         if let Some(files) = flags.get_mut("files").and_then(Value::as_object_mut) {
             files.retain(|field, _| field != "edges" && field != "vertices");
         }
-        let is_long = source.to_string().len() > MOST_SHOWN_BYTES;
-        Self { flags: Fingerprint::of(&flags), source: if is_long { abridge(&source) } else { source } }
+        Self { flags: Fingerprint::of(&flags), source: shown(source) }
     }
+
+    /// Adds which version of each table was read, if any has a log.
+    pub fn note_versions(&mut self, versions: &BTreeMap<String, i64>) {
+        if !versions.is_empty() {
+            self.source["versions"] = shown(json!(versions));
+        }
+    }
+}
+
+fn shown(value: Value) -> Value {
+    if value.to_string().len() > MOST_SHOWN_BYTES { abridge(&value) } else { value }
 }
 
 /// Whatever is cut ends in `…`.

@@ -74,7 +74,7 @@ pub fn plan_by(
     source: api::Source,
     survey: impl FnOnce(&Input) -> Result<phantom_tables::Plan, phantom_tables::Error>,
 ) -> Result<Planned, String> {
-    let asked = Asked::new(&source);
+    let mut asked = Asked::new(&source);
     let mut missing_header = None;
     let mut text = TextOptions::default();
     let source = match source {
@@ -82,7 +82,9 @@ pub fn plan_by(
             missing_header = files.missing_header.clone();
             let input = input(files)?;
             text = input.text.clone();
-            survey(&input).map(Source::Files).map_err(|error| error.to_string())?
+            let plan = survey(&input).map_err(|error| error.to_string())?;
+            asked.note_versions(&plan.versions);
+            Source::Files(plan)
         }
         api::Source::Generated(generated) => {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?

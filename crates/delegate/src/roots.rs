@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use phantom_runtime::mounts::{LazyRoots, MountTable};
 use phantom_store::{Cause, Error};
-use phantom_tables::fixed_part;
+use phantom_tables::{fixed_part, split_version};
 use serde::{Deserialize, Serialize};
 
 /// The folders and `s3://` prefixes that the operator has opened to users. By default there are none.
@@ -35,6 +35,11 @@ impl Roots {
 
     /// Of a glob only the folder that it starts in is judged here. Its listing keeps to the roots, as every listing does.
     fn admit_on_disk(path: &str, roots: &LazyRoots, folders: &mut BTreeSet<PathBuf>) -> Option<String> {
+        if let Some((table, version)) = split_version(path).filter(|_| fs::symlink_metadata(path).is_err())
+            && let Some(table) = Self::resolve(Path::new(table), roots, 0, folders)
+        {
+            return Some(format!("{}@{version}", table.to_str()?));
+        }
         let base = fixed_part(path);
         let resolved = Self::resolve(Path::new(path), roots, 0, folders).or_else(|| {
             let folder = Path::new(base).canonicalize().ok().filter(|it| roots.holding(it).is_some())?;

@@ -144,6 +144,7 @@ impl Spec {
             property_bytes: vertices * self.row_bytes(Table::Vertices),
             checks: Default::default(),
             warnings: Vec::new(),
+            versions: Default::default(),
         })
     }
 

@@ -75,6 +75,7 @@ impl Source {
             fields: whole.fields.clone(),
             edge_fields: whole.edge_fields.clone(),
             warnings: Vec::new(),
+            versions: Default::default(),
             ..*whole
         };
         let mut vertex_files: Vec<_> = whole.vertices.iter().enumerate().collect();

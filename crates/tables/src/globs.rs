@@ -34,8 +34,7 @@ pub fn fixed_part(path: &str) -> &str {
 pub fn expand(path: &str, walk: &Walk) -> Result<Option<Vec<Match>>, Error> {
     let store = phantom_store::of(path);
     let base = fixed_part(path);
-    let has_children = |path: &str| is_so(path, store.names(path, "", 1).map(|names| !names.is_empty()));
-    if base == path || has_children(path)? || is_so(path, store.has(path))? {
+    if base == path || exists(path)? {
         return Ok(None);
     }
     let mut names = Vec::from_iter(path[base.len()..].split('/').filter(|name| !["", "."].contains(name)));
@@ -73,6 +72,12 @@ pub fn expand(path: &str, walk: &Walk) -> Result<Option<Vec<Match>>, Error> {
         return Err(Error::at(path, Cause::Store("this glob matches nothing".into(), None)));
     }
     Ok(Some(matches))
+}
+
+/// Whether a file or a folder has this very name.
+pub fn exists(path: &str) -> Result<bool, Error> {
+    let store = phantom_store::of(path);
+    Ok(is_so(path, store.names(path, "", 1).map(|names| !names.is_empty()))? || is_so(path, store.has(path))?)
 }
 
 /// A question about `path` that could not be answered counts as a no, unless that may pass.

@@ -2,7 +2,7 @@
 //!
 //! Delta, Iceberg, Hudi and their likes keep deleted rows, old versions and uncommitted writes in ordinary
 //! Parquet files, and only a log says which of them count. Reading all the files would give a wrong graph
-//! with no error, so such a table is refused, as is any folder or file inside one.
+//! with no error, so any folder or file inside one is refused. So is the table itself, unless its log can be read.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::io;
@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 /// The folders that hold a table's log, directly below its root, and what they make of the table.
 const LOG_FOLDERS: [(&str, &str); 4] = [
-    ("_delta_log", "a Delta table"),
+    ("_delta_log", DELTA),
     (".hoodie", "a Hudi table"),
     ("_spark_metadata", "the output of a Spark streaming query"),
     ("_versions", "a Lance dataset"),
@@ -24,6 +24,7 @@ const LOG_FOLDERS: [(&str, &str); 4] = [
 pub const LOG_NAMES: [&str; 6] =
     [LOG_FOLDERS[0].0, LOG_FOLDERS[1].0, LOG_FOLDERS[2].0, LOG_FOLDERS[3].0, "metadata", "manifest"];
 
+const DELTA: &str = "a Delta table";
 const ICEBERG: &str = "an Iceberg table";
 const PAIMON: &str = "a Paimon table";
 
@@ -71,10 +72,12 @@ impl Logs {
 }
 
 fn refusal(place: &str, table: &str) -> Error {
-    let reason = format!(
-        "this belongs to {table}, whose files also hold deleted and uncommitted rows, and Phantom cannot \
-         read its log; write the table's current rows to plain Parquet, and load that"
-    );
+    let advice = match table {
+        DELTA | ICEBERG => "give the path of the table itself, and choose its rows with --edge-where",
+        _ => "Phantom cannot read its log, so write the table's current rows to plain Parquet, and load that",
+    };
+    let reason =
+        format!("this belongs to {table}, whose files also hold deleted and uncommitted rows; {advice}");
     Error::at(place, reason)
 }
 

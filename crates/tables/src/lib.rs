@@ -2,7 +2,7 @@
 //!
 //! Reading has two steps, and every call blocks.
 //!
-//! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read, as
+//! 1. [`Input::plan`] runs once. `listing` finds the files, and `logged` those that a Delta or Iceberg log lists. `lake` refuses any other folder that needs a log, as
 //!    `unfinished` does those that are still being written.
 //!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
 //!    into [`Split`]s, and `ambiguities` refuses columns that could be read in two ways.
@@ -19,6 +19,7 @@ mod globs;
 mod identity;
 mod lake;
 mod listing;
+mod logged;
 mod memory;
 mod notes;
 mod original;
@@ -48,6 +49,7 @@ pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
+pub use phantom_lake::split_version;
 pub use phantom_store::{Digest, Error};
 pub use split::Split;
 pub use text_options::TextOptions;
@@ -154,6 +156,8 @@ pub struct Plan<S = Split> {
     pub checks: Checks,
     /// For the user: what is left out, which changes no answer.
     pub warnings: Vec<String>,
+    /// By path, the version that is read of each table that has a log.
+    pub versions: BTreeMap<String, i64>,
 }
 
 /// Mistakes that only all of a graph's ids together can show.

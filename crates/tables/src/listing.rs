@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+use phantom_lake::{Log, split_version};
 use phantom_store::file::{File, is_hidden};
 use phantom_store::{Cause, Error, Walk};
 
 use crate::globs::{self, Match};
 use crate::lake::{self, Logs};
+use crate::logged::LoggedTable;
 use crate::unfinished::{self, Drafts};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
@@ -23,15 +25,26 @@ const FOLDER_MARKER: &str = "_$folder$";
 /// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
 /// data get a line in `warnings`.
 pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<String>) -> Result<Listed, Error> {
-    let mut listing = Listing { walk: Walk::within(roots), ..Listing::default() };
+    let mut listing = Listing { walk: Walk::within(roots), roots, ..Listing::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
     for path in paths.iter().filter(|&path| listed.insert(Path::new(path))) {
+        // A file or a folder may have such a name itself.
+        if let Some((table, version)) = split_version(path)
+            && !globs::exists(path)?
+        {
+            let files = phantom_store::of(table).files_below(table, &mut listing.walk)?;
+            let log = Log::at(table, &files);
+            let log = log
+                .ok_or_else(|| Error::at(table, "it is no Delta or Iceberg table, so it has no versions"))?;
+            listing.add_table(log, table, Some(version), files)?;
+            continue;
+        }
         let found = match globs::expand(path, &listing.walk)? {
             Some(matches) => listing.add_matches(matches)?,
             None => {
                 let files = phantom_store::of(path).files_below(path, &mut listing.walk)?;
-                listing.add(path, files)?
+                listing.add(path, files, true)?
             }
         };
         if found == 0 {
@@ -46,7 +59,7 @@ pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<Strin
         let count = listing.passed_over.len();
         format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
     }));
-    Ok(Listed { files: listing.files, emptied: listing.emptied })
+    Ok(Listed { files: listing.files, emptied: listing.emptied, tables: listing.tables })
 }
 
 /// The files of one table.
@@ -54,10 +67,14 @@ pub struct Listed {
     pub files: Vec<File>,
     /// Those that have no bytes though their format needs some. Each must be [refused](refuse_emptied) unless it is ruled out.
     pub emptied: Vec<File>,
+    /// The tables with logs that are part of it. Their files are not among the others.
+    pub tables: Vec<LoggedTable>,
 }
 
 #[derive(Default)]
-struct Listing {
+struct Listing<'a> {
+    roots: Option<&'a [String]>,
+    tables: Vec<LoggedTable>,
     walk: Walk,
     drafts: Drafts,
     logs: Logs,
@@ -71,7 +88,28 @@ struct Listing {
     passed_over: Vec<File>,
 }
 
-impl Listing {
+impl Listing<'_> {
+    /// Adds one `version` of the table at `path`, at or below which these `files` are.
+    fn add_table(
+        &mut self,
+        log: Log,
+        path: &str,
+        version: Option<i64>,
+        files: Vec<File>,
+    ) -> Result<(), Error> {
+        let table = LoggedTable::read(log, path, version, files, self.roots)?;
+        if self.seen.insert(identity(path)) {
+            self.tables.push(table);
+        } else if self
+            .tables
+            .iter()
+            .any(|it| it.version() != table.version() && identity(&it.path) == identity(path))
+        {
+            return Err(Error::at(path, "it is named at two versions; choose one"));
+        }
+        Ok(())
+    }
+
     /// Adds what a glob has matched, and returns how many data files that is. A folder is judged as if it had been named, and
     /// files together with the hidden names beside them, which may show that others are still being written.
     fn add_matches(&mut self, matches: Vec<Match>) -> Result<usize, Error> {
@@ -83,20 +121,24 @@ impl Listing {
                 let mut below = known.map_or_else(&mut list, |file| Ok(vec![file]))?;
                 match &below[..] {
                     [file] if file.path == path => files.append(&mut below),
-                    _ => found += self.add(&path, below)?,
+                    _ => found += self.add(&path, below, true)?,
                 }
             }
             if let Some(first) = files.first() {
                 self.logs.refuse_enclosed(&first.path)?;
                 files.extend(hidden);
-                found += self.add(&folder, files)?;
+                found += self.add(&folder, files, false)?;
             }
         }
         Ok(found)
     }
 
-    /// Adds the data among `files`, which were found at or below `path`, and returns how many those are.
-    fn add(&mut self, path: &str, mut files: Vec<File>) -> Result<usize, Error> {
+    /// Adds the data among `files`, which were found at or below `path`, and returns how many those are. Unless the folder
+    /// `is_whole`, a glob has picked them.
+    fn add(&mut self, path: &str, mut files: Vec<File>, is_whole: bool) -> Result<usize, Error> {
+        if let Some(log) = Log::at(path, &files).filter(|_| is_whole) {
+            return self.add_table(log, path, None, files).map(|()| 1);
+        }
         files.sort();
         lake::refuse_tables(path, &files, &mut self.logs)?;
         unfinished::refuse(path, &files, &mut self.drafts)?;

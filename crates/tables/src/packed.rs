@@ -26,6 +26,7 @@ struct PackedPlan {
     property_bytes: u64,
     checks: Checks,
     warnings: Vec<String>,
+    versions: BTreeMap<String, i64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -91,6 +92,7 @@ impl PackedSplits {
 fn names_of(format: &mut Format) -> Option<&mut Arc<Vec<String>>> {
     match format {
         Format::Csv(dialect) => Some(&mut Arc::make_mut(dialect).names),
+        Format::Logged(entry) => Some(&mut Arc::make_mut(entry).names),
         Format::Parquet => None,
     }
 }
@@ -108,6 +110,7 @@ impl Serialize for Plan {
             property_bytes: self.property_bytes,
             checks: self.checks,
             warnings: self.warnings.clone(),
+            versions: self.versions.clone(),
         };
         packed.serialize(serializer)
     }
@@ -126,6 +129,7 @@ impl<'de> Deserialize<'de> for Plan {
             property_bytes,
             checks,
             warnings,
+            versions,
         } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
@@ -140,6 +144,7 @@ impl<'de> Deserialize<'de> for Plan {
             property_bytes,
             checks,
             warnings,
+            versions,
         })
     }
 }

@@ -77,7 +77,7 @@ impl Partitions {
     /// needs its columns. The folders' columns are added to the surveys.
     pub fn survey(
         &self,
-        Listed { files, emptied }: &Listed,
+        Listed { files, emptied, .. }: &Listed,
         filter: Option<&Filter>,
         mut survey: impl FnMut(&[File]) -> Result<Vec<Survey>, Error>,
     ) -> Result<(Vec<Survey>, Pruning), Error> {
@@ -127,7 +127,7 @@ fn candidates<'f>(files: &'f [File], filter: Option<&Filter>, fields: &[Field]) 
     kept.into()
 }
 
-/// A file's rows, with its folders' values in the columns that it lacks.
+/// A file's rows, with its partition's values in the columns that it lacks.
 pub struct Filled {
     batches: Box<dyn Batches>,
     /// The number of each such column, and its one value.
@@ -135,18 +135,15 @@ pub struct Filled {
 }
 
 impl Filled {
-    /// Fills those of the `fields` that are among the `keys`.
+    /// Fills those of the `fields` that have a `constant`.
     pub fn wrap(
         batches: Box<dyn Batches>,
-        path: &str,
         fields: &[Field],
-        keys: &BTreeSet<String>,
+        constant: impl Fn(&Field) -> Result<Option<Column>, Error>,
     ) -> Result<Box<dyn Batches>, Error> {
         let mut constants = Vec::new();
-        for (number, field) in fields.iter().enumerate() {
-            if keys.contains(&field.name) && !batches.has(number) {
-                constants.extend(constant(path, field)?.map(|column| (number, column)));
-            }
+        for (number, field) in fields.iter().enumerate().filter(|&(number, _)| !batches.has(number)) {
+            constants.extend(constant(field)?.map(|column| (number, column)));
         }
         Ok(if constants.is_empty() { batches } else { Box::new(Self { batches, constants }) })
     }

@@ -7,6 +7,7 @@ use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::csv::sample::{Sample, wider};
 use crate::edge_columns::{self, EdgeRows};
+use crate::logged::LoggedTable;
 use crate::partitions::{Partitions, Pruning};
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
@@ -43,10 +44,19 @@ impl Input {
         filtered.extend(self.edge_columns.iter().map(String::as_str));
         let mut warnings = Vec::new();
         let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
-        let edge_files = list(&self.edges)?;
+        let mut edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
         let edge_folders = Partitions::of(&self.edges, &edge_files.files, &self.types)?;
         let vertex_folders = Partitions::of(&self.vertices, &vertex_files.files, &self.types)?;
+        let mut not_in_files = edge_folders.keys();
+        not_in_files.extend(edge_files.tables.iter().flat_map(LoggedTable::names).cloned());
+        let mut has_pruned_logs = false;
+        if let Some(filter) = &filter {
+            edge_files
+                .tables
+                .iter_mut()
+                .for_each(|table| has_pruned_logs |= table.prune(filter, &self.types));
+        }
         let survey_both = |has_no_headers| {
             let Self { missing_header, ref text, undirected, .. } = *self;
             let reading =
@@ -55,7 +65,7 @@ impl Input {
             let is_filtered = |name: &str| filtered.contains(&name);
             let (edges, pruning) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
                 room = MOST_COLUMN_BYTES;
-                survey_table(files, &reading(&ends), is_filtered, (&needed, &edge_folders.keys()), &mut room)
+                survey_table(files, &reading(&ends), is_filtered, (&needed, &not_in_files), &mut room)
             })?;
             let survey = |files: &[File]| {
                 survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room)
@@ -70,7 +80,17 @@ impl Input {
             drop((edges, vertices));
             (edges, vertices, pruning) = survey_both(true)?;
         }
-        let Pruning { is_pruned, in_folders } = pruning;
+        let Pruning { is_pruned, mut in_folders } = pruning;
+        let is_pruned = is_pruned || has_pruned_logs;
+        for table in &edge_files.tables {
+            edges.extend(table.survey(&ends, &needed)?);
+            in_folders.clear();
+        }
+        for table in &vertex_files.tables {
+            vertices.extend(table.survey(&id, &[])?);
+        }
+        let tables = edge_files.tables.iter().chain(&vertex_files.tables);
+        let versions = tables.filter_map(|table| Some((table.path.clone(), table.version()?))).collect();
         crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
@@ -153,6 +173,7 @@ impl Input {
             edge_fields: kept,
             vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
+            versions,
         })
     }
 

@@ -9,8 +9,9 @@ use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
 use crate::edge_columns::EdgeRows;
-use crate::partitions::Filled;
-use crate::{Chunk, Chunks, Error, Excerpt, Extents, Ids, Notes, Plan, Stream, csv, parquet};
+use crate::logged::Entry;
+use crate::partitions::{self, Filled};
+use crate::{Chunk, Chunks, Error, Excerpt, Extents, Identity, Ids, Notes, Plan, Stream, csv, parquet};
 use phantom_filter::{Filter, Predicate};
 use phantom_store::file::File;
 
@@ -30,6 +31,8 @@ pub struct Split {
 pub(crate) enum Format {
     Parquet,
     Csv(Arc<csv::Dialect>),
+    /// Parquet, as a table's log describes it.
+    Logged(Arc<Entry>),
 }
 
 /// What to read from every file of a table.
@@ -107,7 +110,7 @@ impl Split {
 
     /// Streams those properties of a vertex table that need not be decoded yet, one after another. The others have no excerpt.
     pub fn excerpts(&self, allowance: usize, notes: &Notes) -> Stream<Excerpt> {
-        if self.format != Format::Parquet {
+        if matches!(self.format, Format::Csv(_)) || self.entry().is_some_and(Entry::has_deletions) {
             return Box::new(std::iter::empty());
         }
         let open = |file| parquet::Excerpts::open(&Self { file, ..self.clone() }, allowance);
@@ -144,13 +147,28 @@ impl Split {
         &self.file.path
     }
 
+    /// What a log says of its file, if one does.
+    pub(crate) fn entry(&self) -> Option<&Entry> {
+        if let Format::Logged(entry) = &self.format { Some(entry) } else { None }
+    }
+
     fn open(&self, allowance: usize, notes: &Notes) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
         let pinned = Self { file: notes.pin(&self.file)?, ..self.clone() };
         let batches: Box<dyn Batches> = match &self.format {
             Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect)?),
+            Format::Logged(entry) => {
+                Box::new(parquet::Reader::open(&pinned, allowance)?.without(entry.deleted_rows(allowance)?))
+            }
         };
-        let batches = Filled::wrap(batches, &self.file.path, &self.table.fields, &self.table.partitions)?;
+        let constant = |field: &Field| match self.entry() {
+            Some(entry) => entry.constant(&self.file, field),
+            None if self.table.partitions.contains(&field.name) => {
+                partitions::constant(&self.file.path, field)
+            }
+            None => Ok(None),
+        };
+        let batches = Filled::wrap(batches, &self.table.fields, constant)?;
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
         Ok((batches, self.table.filter.as_deref().map(bind).transpose().map_err(bad_filter)?))
     }
@@ -229,12 +247,17 @@ impl Plan {
     /// hash is stored, so its JSON must not change from one release to the next.
     pub fn identity(&self) -> impl Serialize {
         [&self.edges, &self.vertices].map(|splits| {
-            let mut files = Vec::from_iter(splits.iter().map(|split| &split.file));
-            files.dedup();
-            let files = Vec::from_iter(files.into_iter().map(|file| (&file.path, file.len, &file.version)));
+            let mut files = Vec::from_iter(splits);
+            files.dedup_by_key(|split| &split.file);
+            // A log can change a file's rows and leave the file as it is.
+            let version = |split: &Split| match split.entry() {
+                Some(entry) => format!("{} {:?}", split.file.version, Identity::of(entry)),
+                None => split.file.version.clone(),
+            };
+            let files = Vec::from_iter(files.into_iter().map(|it| (&it.file.path, it.file.len, version(it))));
             let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
                 Format::Csv(dialect) => Some(&dialect.names),
-                Format::Parquet => None,
+                Format::Parquet | Format::Logged(_) => None,
             }));
             let table = splits.first().map(|Split { table, .. }| {
                 let columns = table.fields.iter().map(|field| (&field.name, field.kind.to_string()));
@@ -260,7 +283,7 @@ impl Plan {
         let mut plan = self.clone();
         for splits in [&mut plan.edges, &mut plan.vertices] {
             splits.dedup_by(|later, first| {
-                let is_joined = first.format != Format::Parquet && first.file == later.file;
+                let is_joined = matches!(first.format, Format::Csv(_)) && first.file == later.file;
                 if is_joined {
                     first.range.end = later.range.end;
                 }

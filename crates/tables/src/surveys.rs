@@ -17,7 +17,7 @@ use phantom_store::file::File;
 /// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
 const SAMPLE_BYTES: u64 = 32 << 20;
 /// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
-const SURVEY_THREADS: usize = 16;
+pub const SURVEY_THREADS: usize = 16;
 /// What the columns of a load's tables may take. One heavy survey fits beside this in the 128 MiB of a load's request.
 pub const MOST_COLUMN_BYTES: usize = 40 << 20;
 /// What a short string takes apart from its letters.
@@ -84,15 +84,18 @@ pub fn survey_table(
     }
     // A column that no file has is a mistake in the filter, and is reported as one.
     match lacking.filter(|(_, name)| found(&surveys, name).next().is_some() || in_folders.contains(*name)) {
-        Some((file, name)) => Err(Error::at(
-            file,
-            format!(
-                "it has no column `{name}`, which --edge-where reads; say what becomes of its rows, as with \
-                 '\"{name}\" IS NULL OR …' to keep them, or '\"{name}\" IS NOT NULL AND …'"
-            ),
-        )),
+        Some((file, name)) => Err(lacks_filtered(&file, name)),
         None => Ok(surveys),
     }
+}
+
+/// The error for a file or a table that has no column with this `name`, though others have.
+pub fn lacks_filtered(place: &str, name: &str) -> Error {
+    let reason = format!(
+        "it has no column `{name}`, which --edge-where reads; say what becomes of its rows, as with \
+         '\"{name}\" IS NULL OR …' to keep them, or '\"{name}\" IS NOT NULL AND …'"
+    );
+    Error::at(place, reason)
 }
 
 /// Notes the first file that has rows, and among whose `names` one of the `needed` is `lacking`.
@@ -183,7 +186,7 @@ impl Found {
     }
 }
 
-fn check_names<'a>(
+pub fn check_names<'a>(
     file: &File,
     names: impl Iterator<Item = &'a String>,
     ids: &[IdColumn],

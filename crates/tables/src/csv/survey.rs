@@ -63,7 +63,7 @@ pub fn survey(
 pub fn agree_on_quotes(surveys: &mut [Survey]) {
     let dialects = surveys.iter_mut().filter_map(|survey| match &mut survey.format {
         Format::Csv(dialect) => Some(Arc::make_mut(dialect)),
-        Format::Parquet => None,
+        Format::Parquet | Format::Logged(_) => None,
     });
     let dialects = Vec::from_iter(dialects);
     let has_other_null = dialects.iter().any(|dialect| dialect.quotes_first_line && !dialect.quotes_nulls);

@@ -88,6 +88,11 @@ impl Footer {
         columns.iter().position(|column| column.path().parts() == [name])
     }
 
+    /// The same for the column at this `place` in the file's schema.
+    pub fn column_at(&self, place: usize) -> Option<usize> {
+        self.column(self.schema.fields().get(place)?.name())
+    }
+
     /// Fails if this is the footer of the last of several files that were joined into one.
     pub fn refuse_joined(&self, file: &File, handle: &Handle) -> Result<(), Error> {
         let chunks = self.metadata.row_groups().iter().flat_map(|group| group.columns());
@@ -166,6 +171,11 @@ fn outline<'a>(file: &File, footer: &'a Bytes) -> Result<Outline<'a>, Error> {
 
 /// Surveys a file from its footer alone. A coordinator does this, so only the schema is ever held in parsed form.
 pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
+    survey_with_ids(file, weight).map(|(survey, _)| survey)
+}
+
+/// The same, with the field id of each column that has one.
+pub fn survey_with_ids(file: &File, weight: &Weight) -> Result<(Survey, Vec<Option<i32>>), Error> {
     let handle = file.open()?;
     let place = locate(file, &handle)?;
     if place.end - place.start > LIGHT_BYTES as u64 {
@@ -234,14 +244,17 @@ pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
                 .map_or(Evidence::Unsupported, Evidence::Declared),
         },
     });
-    Ok(Survey {
+    let infos = stored.root_schema().get_fields().iter().map(|field| field.get_basic_info());
+    let ids = infos.map(|info| info.has_id().then(|| info.id())).collect();
+    let survey = Survey {
         file: file.clone(),
         format: Format::Parquet,
         columns: columns.collect(),
         ranges,
         rows,
         bytes,
-    })
+    };
+    Ok((survey, ids))
 }
 
 /// The label and the columns' names of a file that Phantom wrote as a result, or `None` for any other file.

@@ -30,7 +30,7 @@ mod slicer;
 mod verbatim;
 mod write;
 
-pub use footer::{LABEL_KEY, result_label, survey};
-pub use read::Reader;
+pub use footer::{LABEL_KEY, result_label, survey, survey_with_ids};
+pub use read::{Reader, read_whole};
 pub use verbatim::{Excerpt, Excerpts, decode_excerpt};
 pub use write::{ColumnwiseWriter, ParquetWriter, RowGroup};

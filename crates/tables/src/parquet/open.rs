@@ -35,11 +35,15 @@ impl OpenSplit {
             footer.refuse_joined(&split.file, &handle)?;
         }
         let schema = footer.metadata.file_metadata().schema_descr();
+        let column = |name: &str| match split.entry() {
+            Some(entry) => footer.column_at(entry.names.iter().position(|own| own == name)?),
+            None => footer.column(name),
+        };
         let position = |field: &Field| match decimal::owner(&field.name) {
-            Some(owner) => footer
-                .column(owner)
-                .filter(|&at| convert::most_digits(&schema.column(at)) > decimal::FLOAT_DIGITS),
-            None => footer.column(&field.name),
+            Some(owner) => {
+                column(owner).filter(|&at| convert::most_digits(&schema.column(at)) > decimal::FLOAT_DIGITS)
+            }
+            None => column(&field.name),
         };
         let positions = split.table.fields.iter().map(position).collect();
         Ok(Self { split: split.clone(), handle, footer, positions })

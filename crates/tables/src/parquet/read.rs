@@ -3,15 +3,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use phantom_format::columns::{Column, Value};
+use phantom_format::columns::{Bitmap, Column, Field, Value};
+use phantom_lake::RowSet;
 use phantom_runtime::memory::safe_point;
+use phantom_store::file::{File, Handle};
 
 use super::column::{ColumnReader, Grant, ROW_BYTES, Residence, Widths};
 use super::contain::damaged;
 use super::convert::Target;
+use super::footer::Footer;
 use super::open::OpenSplit;
 use super::pages::ColumnChunk;
-use crate::split::Batches;
+use crate::split::{Batches, Format, Table};
 use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
 /// Pages up to this size are never sliced. Most writers end a page soon after its first mebibyte.
@@ -32,6 +35,22 @@ pub struct Reader {
     rows_left: usize,
     /// How many rows of the file come before the next chunk.
     row: usize,
+    /// The rows of the file that are left out.
+    deleted: RowSet,
+}
+
+/// Some columns of all of a file that is no table of a graph, a chunk at a time. Stop at the first error.
+pub fn read_whole(
+    file: File,
+    handle: Handle,
+    fields: Vec<Field>,
+    allowance: usize,
+) -> Result<impl Iterator<Item = Result<Vec<Column>, Error>> + Send, Error> {
+    let range = 0..Footer::read(&file, &handle)?.metadata.num_row_groups() as u64;
+    let table = Arc::new(Table { fields, ..Table::default() });
+    let open = OpenSplit::new(&Split { file, format: Format::Parquet, range, table }, handle)?;
+    let mut reader = Reader::new(open, allowance);
+    Ok(std::iter::from_fn(move || reader.next_batch().transpose()))
 }
 
 impl Reader {
@@ -43,7 +62,21 @@ impl Reader {
         let groups = open.groups();
         let earlier = open.footer.metadata.row_groups()[..groups.start].iter();
         let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
-        Self { open, allowance, groups, columns: Vec::new(), chunk_rows: 0, rows_left: 0, row }
+        Self {
+            open,
+            allowance,
+            groups,
+            columns: Vec::new(),
+            chunk_rows: 0,
+            rows_left: 0,
+            row,
+            deleted: RowSet::new(),
+        }
+    }
+
+    /// Has it leave out the rows of the file with these numbers.
+    pub fn without(self, deleted: RowSet) -> Self {
+        Self { deleted, ..self }
     }
 
     fn begin_group(&mut self, group: usize) -> Result<(), Error> {
@@ -156,7 +189,13 @@ impl Batches for Reader {
                     None => Column::nulls(field.kind, rows),
                 },
             );
-        let columns: Vec<_> = columns.collect();
+        let mut columns: Vec<_> = columns.collect();
+        if !self.deleted.is_empty() {
+            let kept = Bitmap::from_iter(
+                (0..rows).map(|row| !self.deleted.contains(self.row.saturating_add(row) as u64)),
+            );
+            columns = columns.iter().map(|column| column.filter(&kept)).collect();
+        }
         self.check_ids(&columns)?;
         self.rows_left -= rows;
         self.row = self.row.saturating_add(rows);

@@ -28,8 +28,7 @@ use super::footer::{Footer, MAGIC};
 use super::layout::PageSpan;
 use super::open::OpenSplit;
 use super::pages::ColumnChunk;
-use super::read::{Reader, USUAL_PAGE};
-use crate::split::{Batches, Format, Table};
+use super::read::{USUAL_PAGE, read_whole};
 use crate::{Error, Split};
 
 /// An excerpt ends with the page that takes it past this size.
@@ -250,9 +249,8 @@ pub fn decode_excerpt(
 ) -> Result<impl Iterator<Item = Result<Column, Error>> + Send + use<>, Error> {
     let file = File::unpinned(field.name.clone(), bytes.len() as u64);
     let handle = Handle::Fetched(0, bytes);
-    let range = 0..Footer::read(&file, &handle)?.metadata.num_row_groups() as u64;
-    let table = Arc::new(Table { fields: vec![field.clone()], ..Table::default() });
-    let open = OpenSplit::new(&Split { file, format: Format::Parquet, range, table }, handle)?;
-    let mut reader = Reader::new(open, READING_ALLOWANCE);
-    Ok(std::iter::from_fn(move || reader.next_batch().transpose()).map(|batch| Ok(batch?.remove(0))))
+    // The column has the name that its file gave it, which its table's log may have changed.
+    let name = Footer::read(&file, &handle)?.schema.fields().iter().map(|it| it.name().as_str()).collect();
+    let batches = read_whole(file, handle, vec![Field { name, ..field.clone() }], READING_ALLOWANCE)?;
+    Ok(batches.map(|batch| Ok(batch?.remove(0))))
 }

@@ -1,0 +1,104 @@
+//! Delta Lake. The kernel replays the log, and refuses a protocol or a feature that it does not know.
+
+mod engine;
+
+use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
+use delta_kernel::scan::state::{DvInfo, ScanFile};
+use delta_kernel::schema::{DataType, PrimitiveType, StructField};
+use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::{Engine, Snapshot};
+use phantom_format::columns::Kind;
+use url::Url;
+
+use self::engine::{StoreEngine, path_at, url_of};
+use crate::vectors::FRAME_BYTES;
+use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
+
+pub const LOG_FOLDER: &str = "_delta_log";
+
+pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+    let engine = StoreEngine(storage.clone());
+    let root = url_of(&format!("{path}/"))?;
+    let mut builder = Snapshot::builder_for(&root);
+    if let Some(version) = version {
+        builder = builder.at_version(version.try_into().map_err(|_| format!("it has no version {version}"))?);
+    }
+    let snapshot = builder.build(&engine)?;
+    let schema = snapshot.schema();
+    let mapping = snapshot.table_configuration().column_mapping_mode();
+    let partitioned_by = snapshot.table_configuration().logical_partition_columns();
+    let is_of_partition = |field: &&StructField| partitioned_by.contains(field.name());
+
+    let column = |field: &StructField| {
+        let is_stored = !is_of_partition(&field);
+        let id = field.column_mapping_id().filter(|_| is_stored && mapping == ColumnMappingMode::Id);
+        Column {
+            name: field.name().clone(),
+            declared: type_of(field.data_type()),
+            id: id.and_then(|id| id.try_into().ok()),
+            stored_names: Vec::from_iter(is_stored.then(|| field.physical_name(mapping).to_owned())),
+        }
+    };
+    let data_file = |file: ScanFile| {
+        // The protocol has an empty string stand for NULL, whatever the type.
+        let value = |field: &StructField| {
+            let text =
+                file.partition_values.get(field.physical_name(mapping)).filter(|text| !text.is_empty());
+            (field.name().clone(), text.cloned())
+        };
+        Ok::<_, Reason>(DataFile {
+            path: path_at(&root.join(&file.path)?)?,
+            len: file.size.try_into()?,
+            partition: schema.fields().filter(is_of_partition).map(value).collect(),
+            deletions: Vec::from_iter(deletion(&file.dv_info, &root, &engine)?),
+            ..DataFile::default()
+        })
+    };
+    let mut files = Vec::new();
+    for found in snapshot.clone().scan_builder().build()?.scan_metadata(&engine)? {
+        for file in found?.visit_scan_files(Vec::new(), Vec::push)? {
+            files.push(data_file(file)?);
+        }
+    }
+    Ok(Table {
+        version: Some(snapshot.version().try_into()?),
+        columns: schema.fields().map(column).collect(),
+        files,
+    })
+}
+
+/// Only the place of a vector is wanted here, since the node that reads its file reads it too.
+fn deletion(info: &DvInfo, root: &Url, engine: &StoreEngine) -> Result<Option<Deletion<String>>, Reason> {
+    if !info.has_vector() {
+        return Ok(None);
+    }
+    // The kernel gives the descriptor out only in this form, which is meant for sending it to other machines.
+    let vector: DeletionVectorDescriptor =
+        serde_json::from_value(serde_json::to_value(info)?["deletion_vector"].take())?;
+    if let Some(url) = vector.absolute_path(root)? {
+        // A file begins with a byte for its version.
+        let range =
+            range_at(vector.offset.unwrap_or(1).into(), i64::from(vector.size_in_bytes) + FRAME_BYTES)?;
+        return Ok(Some(Deletion::Vector(path_at(&url)?, range)));
+    }
+    let mut bytes = Vec::new();
+    vector.read(engine.storage_handler(), root)?.serialize_into(&mut bytes)?;
+    Ok(Some(Deletion::Inline(bytes)))
+}
+
+fn type_of(declared: &DataType) -> Type {
+    use PrimitiveType::*;
+    Type::Plain(match declared.as_primitive_opt() {
+        Some(Boolean) => Kind::Bool,
+        Some(Byte | Short | Integer | Long) => Kind::Int,
+        Some(Decimal(decimal)) if decimal.scale() == 0 => Kind::Int,
+        Some(Decimal(_)) => return Type::Decimal,
+        Some(Float) => return Type::Float32,
+        Some(Double) => Kind::Float,
+        Some(String) => Kind::Text,
+        Some(Binary) => Kind::Bytes,
+        Some(Date) => Kind::Date,
+        Some(Timestamp | TimestampNtz) => Kind::Timestamp,
+        _ => return Type::Unsupported,
+    })
+}

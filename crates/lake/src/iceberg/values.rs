@@ -1,0 +1,63 @@
+//! Iceberg's types, and the values of its partitions as text.
+
+use iceberg::spec::{self, Literal, PrimitiveLiteral, PrimitiveType, Transform};
+use phantom_format::columns::{Kind, time};
+use serde_json::Value;
+
+use crate::Type;
+
+const HOUR: i64 = time::DAY / 24;
+
+pub fn type_of(declared: &spec::Type) -> Type {
+    use PrimitiveType::*;
+    Type::Plain(match declared.as_primitive_type() {
+        Some(Boolean) => Kind::Bool,
+        Some(Int | Long | Decimal { scale: 0, .. }) => Kind::Int,
+        Some(Decimal { .. }) => return Type::Decimal,
+        Some(Float) => return Type::Float32,
+        Some(Double) => Kind::Float,
+        Some(String) => Kind::Text,
+        Some(Uuid) => return Type::Uuid,
+        Some(Binary | Fixed(_)) => Kind::Bytes,
+        Some(Date) => Kind::Date,
+        Some(Timestamp | Timestamptz | TimestampNs | TimestamptzNs) => Kind::Timestamp,
+        Some(Time) | None => return Type::Unsupported,
+    })
+}
+
+/// A value as a text file would have it. Bytes have no such form.
+pub fn text_of(value: &Literal, declared: &spec::Type) -> Option<String> {
+    match value.as_primitive_literal()? {
+        PrimitiveLiteral::Binary(_) => None,
+        PrimitiveLiteral::Float(number) => Some(f64::from(number.0).to_string()),
+        PrimitiveLiteral::Double(number) => Some(number.to_string()),
+        _ => match value.clone().try_into_json(declared).ok()? {
+            Value::String(text) => Some(text),
+            other => Some(other.to_string()),
+        },
+    }
+}
+
+/// The first and the last date or time in a partition, if its `transform` counts hours, days, months or years since 1970.
+pub fn bounds_of(transform: Transform, value: &Literal, declared: &spec::Type) -> Option<[String; 2]> {
+    let PrimitiveLiteral::Int(count) = value.as_primitive_literal()? else { return None };
+    let month = |months: i64| {
+        let first_day = format!("{:04}-{:02}-01", 1970 + months.div_euclid(12), 1 + months.rem_euclid(12));
+        time::parse_date(&first_day)?.checked_mul(time::DAY)
+    };
+    let start = |count: i64| match transform {
+        Transform::Hour => count.checked_mul(HOUR),
+        Transform::Day => count.checked_mul(time::DAY),
+        Transform::Month => month(count),
+        Transform::Year => month(12 * count),
+        _ => None,
+    };
+    // Early writers put some times before 1970 in the next partition.
+    let count = i64::from(Some(count).filter(|&count| count > 0)?);
+    let bounds = [start(count)?, start(count + 1)? - 1];
+    match type_of(declared) {
+        Type::Plain(Kind::Date) => Some(bounds.map(|micros| time::format_date(micros / time::DAY))),
+        Type::Plain(Kind::Timestamp) => Some(bounds.map(time::format_timestamp)),
+        _ => None,
+    }
+}

@@ -1,0 +1,107 @@
+//! The files that a log names.
+
+use std::collections::BTreeMap;
+use std::path::{Component, Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use phantom_store::file::File;
+use phantom_store::{Error, Walk};
+
+use crate::Reason;
+
+const S3: &str = "s3://";
+
+/// The most that one file of a log may have, if it is read whole. A coordinator does that, and has no limit that would stop it.
+pub(crate) const LARGEST_WHOLE: u64 = 128 << 20;
+
+/// The way to one table's files. Clones are the same.
+#[derive(Clone)]
+pub struct Storage(Arc<Shared>);
+
+struct Shared {
+    listed: BTreeMap<PathBuf, File>,
+    roots: Option<Vec<String>>,
+    /// The first error of the store itself. The formats' crates would pass it on only as text.
+    failure: OnceLock<Error>,
+}
+
+impl Storage {
+    /// The files that are `listed` already need not be looked for. If there are `roots`, no file outside them is touched.
+    pub fn new(listed: Vec<File>, roots: Option<&[String]>) -> Self {
+        let listed = listed.into_iter().filter(|file| !file.version.is_empty());
+        let listed = listed.map(|file| (file.path.clone().into(), file)).collect();
+        Self(Arc::new(Shared { listed, roots: roots.map(Vec::from), failure: OnceLock::new() }))
+    }
+
+    /// The present version of the file at `path`.
+    pub fn find(&self, path: &str) -> Result<File, Error> {
+        let listed = self.0.listed.get(Path::new(path)).cloned();
+        let found = match listed {
+            None => self.files_below(path)?.into_iter().find(|file| file.path == path),
+            listed => listed,
+        };
+        let mut file =
+            found.ok_or_else(|| Error::at(path, "its table's log names it, but it is not there"))?;
+        self.walk().confine(&mut file).map_err(|error| Error::at(path, error))?;
+        Ok(file)
+    }
+
+    pub(crate) fn files_below(&self, path: &str) -> Result<Vec<File>, Error> {
+        // A log can name any place, and an error must not tell its author what is there.
+        let is_within = |root: &String| {
+            let resolved = || phantom_store::of(root).resolve(root).unwrap_or_else(|_| root.into());
+            Path::new(path).starts_with(root) || Path::new(path).starts_with(resolved())
+        };
+        let climbs = Path::new(path).components().any(|name| name == Component::ParentDir);
+        if self.0.roots.as_ref().is_some_and(|roots| climbs || !roots.iter().any(is_within)) {
+            return Err(Error::at(
+                path,
+                "a table's log names it, but it is outside the roots that users may load from",
+            ));
+        }
+        phantom_store::of(path).files_below(path, &mut self.walk())
+    }
+
+    /// Those of the listed files that are directly in `folder`.
+    pub(crate) fn listed_in<'a>(&'a self, folder: &'a str) -> impl Iterator<Item = &'a File> {
+        self.0
+            .listed
+            .iter()
+            .filter(move |(path, _)| path.parent() == Some(folder.as_ref()))
+            .map(|(_, file)| file)
+    }
+
+    pub(crate) fn read(&self, path: &str) -> Result<Bytes, Error> {
+        let read = |file: File| match file.len {
+            ..=LARGEST_WHOLE => file.head(file.len),
+            _ => Err(Error::at(file, format!("a file of a log may have at most {LARGEST_WHOLE} bytes"))),
+        };
+        self.noting(self.find(path).and_then(read))
+    }
+
+    pub(crate) fn noting<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
+        if let Err(error @ (Error::Access { .. } | Error::Busy(_))) = &outcome {
+            self.0.failure.get_or_init(|| error.clone());
+        }
+        outcome
+    }
+
+    pub(crate) fn failure(&self) -> Option<Error> {
+        self.0.failure.get().cloned()
+    }
+
+    fn walk(&self) -> Walk {
+        Walk::within(self.0.roots.as_deref())
+    }
+}
+
+/// A place as a log spells it, without any escapes, as a path or `s3://bucket/key`.
+pub(crate) fn path_of(location: &str) -> Result<String, Reason> {
+    match location.split_once(":/") {
+        _ if location.starts_with('/') => Ok(location.to_owned()),
+        Some(("file", path)) => Ok(format!("/{}", path.trim_start_matches('/'))),
+        Some(("s3" | "s3a" | "s3n", path)) => Ok(format!("{S3}{}", path.trim_start_matches('/'))),
+        _ => Err(format!("it names {location}, which is neither on a disk nor in S3").into()),
+    }
+}

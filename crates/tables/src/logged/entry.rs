@@ -1,0 +1,92 @@
+//! What a table's log says of one of its files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use phantom_format::columns::{Column, Field, Kind, Value, decimal};
+use phantom_lake::{DataFile, Deletion, RowSet, Storage, read_inline_vector, read_vector};
+use phantom_store::file::File;
+use serde::{Deserialize, Serialize};
+
+use crate::csv::value;
+use crate::{Error, parquet};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Entry {
+    /// What the table calls each of the file's columns. Most files share one list.
+    pub names: Arc<Vec<String>>,
+    /// By column, the value of every row if the file lacks that column.
+    constants: BTreeMap<String, Option<String>>,
+    deletions: Vec<Deletion>,
+}
+
+impl Entry {
+    pub fn new(names: Arc<Vec<String>>, listed: &DataFile, storage: &Storage) -> Result<Self, Error> {
+        let defaults = listed.defaults.iter().map(|(name, text)| (name.clone(), Some(text.clone())));
+        // A stamp differs from machine to machine, and would make an unchanged file look new.
+        let find = |path: &String| storage.find(path).map(|file| File { stamp: None, ..file });
+        Ok(Self {
+            names,
+            constants: defaults.chain(listed.partition.clone()).collect(),
+            deletions: listed.deletions.iter().map(|it| it.try_map(find)).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// The value of a `field` that its `file` lacks, as one row, if the log gives one.
+    pub fn constant(&self, file: &File, field: &Field) -> Result<Option<Column>, Error> {
+        let name = decimal::owner(&field.name).unwrap_or(&field.name);
+        let Some(text) = self.constants.get(name) else { return Ok(None) };
+        let misfit = || {
+            let text = text.as_deref().unwrap_or_default();
+            Error::at(
+                file,
+                format!("its table's log gives `{name}` the value {text:?}, which is no {}", field.kind),
+            )
+        };
+        value_of(text.as_deref(), field).ok_or_else(misfit).map(Some)
+    }
+
+    pub fn has_deletions(&self) -> bool {
+        !self.deletions.is_empty()
+    }
+
+    /// The numbers of the file's rows that do not count.
+    pub fn deleted_rows(&self, allowance: usize) -> Result<RowSet, Error> {
+        let mut rows = RowSet::new();
+        for deletion in &self.deletions {
+            rows |= match deletion.clone() {
+                Deletion::Inline(bytes) => read_inline_vector(&bytes),
+                Deletion::Vector(file, range) => read_vector(&file, range)?,
+                Deletion::Positions(file, of) => read_positions(file, &of, allowance)?,
+            };
+        }
+        Ok(rows)
+    }
+}
+
+/// The rows that a `file` of Iceberg's deletes lists for the data file at one `path`.
+fn read_positions(file: File, path: &str, allowance: usize) -> Result<RowSet, Error> {
+    let fields = vec![Field::new("file_path", Kind::Text), Field::new("pos", Kind::Int)];
+    let mut rows = RowSet::new();
+    for columns in parquet::read_whole(file.clone(), file.open()?, fields, allowance)? {
+        let columns = columns?;
+        for pair in columns[0].iter().zip(columns[1].iter()) {
+            let (Value::String(of), Value::Int(row @ 0..)) = pair else {
+                return Err(Error::at(
+                    file,
+                    "it should list deleted rows by `file_path` and `pos`, and does not",
+                ));
+            };
+            rows.extend((of == path.as_bytes()).then_some(row as u64));
+        }
+    }
+    Ok(rows)
+}
+
+/// A value that a log gives as `text`, as one row of a `field`, if it fits.
+pub fn value_of(text: Option<&str>, field: &Field) -> Option<Column> {
+    let digits = text.filter(|_| !field.is_visible()).map(decimal::digits);
+    let text = digits.as_ref().map_or(text, Option::as_deref);
+    let value = text.map_or(Some(Value::Null), |text| value::parse(text.as_bytes(), field.kind))?;
+    Some(Column::from_values(field.kind, [value]))
+}

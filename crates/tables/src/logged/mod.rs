@@ -1,0 +1,194 @@
+//! Tables that are read through their logs, which `phantom_lake` interprets.
+//!
+//! Their files are surveyed and read as any Parquet is, but each has an [`Entry`] that says what its log adds: what its columns
+//! are called now, the values of those that it lacks, and which of its rows are deleted. The log's schema is the table's.
+
+mod entry;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_filter::Filter;
+use phantom_format::columns::{Column, Field, Kind};
+use phantom_lake::{DataFile, Log, Storage, Type};
+use phantom_store::at_once;
+use phantom_store::file::File;
+
+pub use self::entry::Entry;
+use self::entry::value_of;
+use crate::split::Format;
+use crate::survey::{Evidence, Found, IdColumn, Survey, Weight};
+use crate::surveys::{SURVEY_THREADS, check_names, lacks_filtered};
+use crate::{Error, parquet};
+
+/// One version of one table.
+pub struct LoggedTable {
+    /// As its user gave it, without the version.
+    pub path: String,
+    table: phantom_lake::Table,
+    storage: Storage,
+}
+
+/// The survey of a file, and the field id of each of its columns.
+type Footer = (Survey, Vec<Option<i32>>);
+
+impl LoggedTable {
+    /// Reads the log of the table at `path`, at or below which these `files` are.
+    pub fn read(
+        log: Log,
+        path: &str,
+        version: Option<i64>,
+        files: Vec<File>,
+        roots: Option<&[String]>,
+    ) -> Result<Self, Error> {
+        let storage = Storage::new(files, roots);
+        Ok(Self { path: path.to_owned(), table: log.read(path, version, &storage)?, storage })
+    }
+
+    pub fn version(&self) -> Option<i64> {
+        self.table.version
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.table.columns.iter().map(|column| &column.name)
+    }
+
+    /// Leaves out the files that `filter` rules out by their partitions, and says whether there were any.
+    pub fn prune(&mut self, filter: &Filter, types: &BTreeMap<String, Kind>) -> bool {
+        let named = filter.columns();
+        let field = |column: &phantom_lake::Column| match column.declared {
+            Type::Plain(kind)
+                if named.contains(&&*column.name) && types.get(&column.name).is_none_or(|it| *it == kind) =>
+            {
+                Some(Field::new(&column.name, kind))
+            }
+            _ => None,
+        };
+        let fields = Vec::from_iter(self.table.columns.iter().filter_map(field));
+        let before = self.table.files.len();
+        let mut verdicts = BTreeMap::new();
+        self.table.files.retain(|file| {
+            let verdict = verdicts.entry((file.partition.clone(), file.bounds.clone()));
+            !*verdict.or_insert_with(|| is_ruled_out(file, filter, &fields))
+        });
+        self.table.files.len() < before
+    }
+
+    /// A survey with the table's columns and no rows, and then one for each file. It must have the `ids` and what is `needed`.
+    pub fn survey(&self, ids: &[IdColumn], needed: &[&str]) -> Result<Vec<Survey>, Error> {
+        let whole = File::unpinned(self.path.clone(), 0);
+        check_names(&whole, self.names(), ids)?;
+        if let Some(name) = needed.iter().find(|&name| !self.names().any(|own| own == name)) {
+            return Err(lacks_filtered(&self.path, name));
+        }
+        let found = |column: &phantom_lake::Column| Found {
+            name: column.name.clone(),
+            kind: evidence(column.declared),
+        };
+        let columns = self.table.columns.iter().map(found).collect();
+        let mut surveys = vec![Survey {
+            file: whole,
+            format: Format::Parquet,
+            columns,
+            ranges: Vec::new(),
+            rows: 0,
+            bytes: 0,
+        }];
+
+        let naming = Naming::of(&self.table);
+        let mut lists = BTreeSet::<Arc<Vec<String>>>::new();
+        let survey_if_light = |listed: &DataFile| {
+            let weight = Weight::light();
+            Ok::<_, Error>(Some(self.footer(listed, &weight)).filter(|_| !weight.was_exceeded()))
+        };
+        for files in self.table.files.chunks(SURVEY_THREADS) {
+            for (listed, outcome) in files.iter().zip(at_once(SURVEY_THREADS, files, survey_if_light)?) {
+                let footer = outcome.unwrap_or_else(|| self.footer(listed, &Weight::any()))?;
+                let names = Arc::new(naming.present_names(&footer));
+                lists.insert(names.clone());
+                let entry = Entry::new(lists.get(&names).cloned().unwrap_or(names), listed, &self.storage)?;
+                surveys.push(Survey {
+                    format: Format::Logged(entry.into()),
+                    columns: Vec::new(),
+                    ..footer.0
+                });
+            }
+        }
+        Ok(surveys)
+    }
+
+    fn footer(&self, listed: &DataFile, weight: &Weight) -> Result<Footer, Error> {
+        let file = self.storage.find(&listed.path)?.with_ends();
+        if file.len != listed.len {
+            return Err(Error::at(
+                &file,
+                format!("it has {} bytes, but its table's log says {}", file.len, listed.len),
+            ));
+        }
+        parquet::survey_with_ids(&file, weight)
+    }
+}
+
+fn evidence(declared: Type) -> Evidence {
+    match declared {
+        Type::Plain(kind) => Evidence::Declared(kind),
+        Type::Float32 => Evidence::Float32,
+        Type::Decimal => Evidence::Decimal,
+        Type::Uuid => Evidence::Uuid,
+        Type::Unsupported => Evidence::Unsupported,
+    }
+}
+
+/// A mistake in the filter or in a value rules nothing out, and is reported once the file is read.
+fn is_ruled_out(file: &DataFile, filter: &Filter, fields: &[Field]) -> bool {
+    let mut bounds = BTreeMap::new();
+    let mut constants = BTreeMap::new();
+    for field @ Field { name, kind, .. } in fields {
+        if let Some([Some(least), Some(most)]) =
+            file.bounds.get(name).map(|it| it.each_ref().map(|text| value_of(Some(text), field)))
+        {
+            bounds.insert(name.as_str(), Column::concat(*kind, &[least, most]));
+        }
+        constants.extend(
+            file.partition
+                .get(name)
+                .and_then(|text| Some((name.as_str(), value_of(text.as_deref(), field)?))),
+        );
+    }
+    let constant_fields =
+        Vec::from_iter(fields.iter().filter(|field| constants.contains_key(&*field.name)).cloned());
+    let predicate = filter.within(fields, &bounds).implied_on(&constant_fields).bind(&constant_fields);
+    predicate.and_then(|it| it.select(1, |name| &constants[name])).is_ok_and(|passing| passing.count() == 0)
+}
+
+/// The present name of a column, by its field id and by its name in a file.
+struct Naming<'t> {
+    by_id: BTreeMap<i32, &'t String>,
+    by_name: BTreeMap<&'t String, &'t String>,
+}
+
+impl<'t> Naming<'t> {
+    fn of(table: &'t phantom_lake::Table) -> Self {
+        let columns = || table.columns.iter();
+        Self {
+            by_id: columns().filter_map(|column| Some((column.id?, &column.name))).collect(),
+            by_name: columns()
+                .flat_map(|it| it.stored_names.iter().map(|stored| (stored, &it.name)))
+                .collect(),
+        }
+    }
+
+    /// That of each of a file's columns. One that has been dropped has the empty name.
+    fn present_names(&self, (survey, ids): &Footer) -> Vec<String> {
+        let goes_by_ids = !self.by_id.is_empty() && ids.iter().any(Option::is_some);
+        let name = |(found, id): (&Found, &Option<i32>)| {
+            let name = if goes_by_ids {
+                id.and_then(|id| self.by_id.get(&id))
+            } else {
+                self.by_name.get(&found.name)
+            };
+            name.map(|&name| name.clone()).unwrap_or_default()
+        };
+        survey.columns.iter().zip(ids).map(name).collect()
+    }
+}

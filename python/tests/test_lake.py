@@ -1,0 +1,274 @@
+"""Delta and Iceberg tables give the rows that the libraries which wrote them read back."""
+
+import datetime
+import decimal
+import json
+import shutil
+import struct
+import uuid
+import zlib
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from pyiceberg import manifest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.table import Table
+from pyiceberg.transforms import DayTransform
+from pyiceberg.typedef import Record
+from pyiceberg.types import LongType, StringType
+from pyroaring import BitMap64
+
+import phantom
+
+pytestmark = pytest.mark.filterwarnings("ignore:The pyarrow engine")
+
+COUNTRIES = ["GB", "NULL", "a/b c%", None, "007"]
+
+
+def accounts(ids: range) -> pa.Table:
+    """Rows that serve as vertices, and as edges from `id` to `payee`."""
+    start = datetime.datetime(2026, 3, 1)
+    return pa.table(
+        {
+            "id": list(ids),
+            "payee": [n + 1000 for n in ids],
+            "country": [COUNTRIES[n % 5] for n in ids],
+            "visits": pa.array([n * n if n % 3 else None for n in ids], pa.int32()),
+            "balance": pa.array([decimal.Decimal(n) / 4 for n in ids], pa.decimal128(20, 2)),
+            "seen": [start + datetime.timedelta(hours=5 * n) for n in ids],
+        }
+    )
+
+
+def plain(value: Any) -> Any:
+    return value.replace(tzinfo=None) if isinstance(value, datetime.datetime) else value
+
+
+def load(cluster: phantom.Cluster, path: Path | str, **options: Any) -> phantom.Graph:
+    return cluster.load(uuid.uuid4().hex, path, src="id", dst="payee", **options)
+
+
+def payers(graph: phantom.Graph, columns: list[str]) -> list[dict[str, Any]]:
+    rows = graph.degree().to_arrow(with_columns=columns).sort_by("id").to_pylist()
+    return [{name: plain(row[name]) for name in ["id", *columns]} for row in rows if row["out_degree"]]
+
+
+def check(cluster: phantom.Cluster, path: Path | str, expected: pa.Table) -> phantom.Graph:
+    graph = load(cluster, path, vertices=path)
+    assert list(graph.columns) == expected.column_names[1:]
+    assert graph.vertices == 2 * len(expected)
+    assert payers(graph, expected.column_names[1:]) == expected.sort_by("id").to_pylist()
+    return graph
+
+
+def commit(table: Path, *actions: dict[str, Any]) -> None:
+    version = len(list(table.glob("_delta_log/*.json")))
+    (table / f"_delta_log/{version:020}.json").write_text("\n".join(map(json.dumps, actions)))
+
+
+def protocol(feature: str) -> dict[str, Any]:
+    features = {side: [feature, "timestampNtz"] for side in ["readerFeatures", "writerFeatures"]}
+    return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}
+
+
+def first_action(table: Path, kind: str) -> Any:
+    lines = (table / f"_delta_log/{0:020}.json").read_text().splitlines()
+    return next(action[kind] for action in map(json.loads, lines) if kind in action)
+
+
+def test_every_version_of_a_delta_table_has_its_own_rows(cluster: phantom.Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "my table"
+    write_deltalake(path, accounts(range(20)), partition_by="country")
+    wider = accounts(range(20, 30)).append_column("note", pa.array(["new"] * 10))
+    write_deltalake(path, wider, mode="append", schema_mode="merge")
+    DeltaTable(path).delete("id % 4 = 0")
+    DeltaTable(path).create_checkpoint()
+    DeltaTable(path).update(updates={"visits": "7"}, predicate="id < 9")
+    DeltaTable(path).optimize.compact()
+    for version in range(5):
+        check(cluster, f"{path}@{version}", DeltaTable(path, version=version).to_pyarrow_table())
+    graph = check(cluster, path, DeltaTable(path).to_pyarrow_table())
+    assert graph.source and graph.source["versions"] == {str(path): 4}
+    with pytest.raises(phantom.InvalidInput, match="Delta table cannot be read"):
+        load(cluster, f"{path}@9")
+    with pytest.raises(phantom.InvalidInput, match="give the path of the table itself"):
+        load(cluster, path / "country=GB")
+
+    shutil.rmtree(path / "country=GB")
+    assert payers(load(cluster, path, edge_where="country IS NULL"), []) == [
+        {"id": n} for n in [3, 13, 18, 23]
+    ]
+    with pytest.raises(phantom.InvalidInput, match="country=GB"):
+        load(cluster, path)
+
+
+def test_a_deletion_vector_removes_rows_from_a_file_that_has_not_changed(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    write_deltalake(tmp_path, accounts(range(20)))
+    before = check(cluster, tmp_path, accounts(range(20)))
+    body = struct.pack("<I", 1681511377) + BitMap64([0, 1, 19]).serialize()
+    vector = tmp_path / "vector.bin"
+    vector.write_bytes(struct.pack(">bI", 1, len(body)) + body + struct.pack(">I", zlib.crc32(body)))
+    place = {"storageType": "p", "pathOrInlineDv": vector.as_uri(), "offset": 1}
+    added = first_action(tmp_path, "add")
+    commit(
+        tmp_path,
+        protocol("deletionVectors"),
+        {"remove": {"path": added["path"], "dataChange": True}},
+        {"add": {**added, "deletionVector": {**place, "sizeInBytes": len(body), "cardinality": 3}}},
+    )
+    check(cluster, tmp_path, accounts(range(2, 19)))
+    assert load(cluster, tmp_path, vertices=tmp_path, like=before).vertices == 34
+    with pytest.raises(phantom.PhantomError):
+        cluster.load(before.name, tmp_path, tmp_path, src="id", dst="payee")
+    vector.write_bytes(vector.read_bytes()[:-6] + bytes(6))
+    with pytest.raises(phantom.InvalidInput, match="deletion vector in it is damaged"):
+        load(cluster, tmp_path)
+
+
+def test_delta_columns_may_be_renamed_and_dropped(cluster: phantom.Cluster, tmp_path: Path) -> None:
+    rows = accounts(range(9)).select(["id", "payee", "country", "visits"])
+    write_deltalake(tmp_path, rows, partition_by="country")
+    metadata = first_action(tmp_path, "metaData")
+    schema = json.loads(metadata["schemaString"])
+    names = {"id": "id", "payee": "payee", "land": "country", "visits": "col-new"}
+    for number, (field, name) in enumerate(zip(schema["fields"], names, strict=True), 1):
+        mapping = {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": names[name]}
+        field.update(name=name, metadata=mapping)
+    settings = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "4"}
+    metadata.update(schemaString=json.dumps(schema), configuration=settings, partitionColumns=["land"])
+    commit(tmp_path, protocol("columnMapping"), {"metaData": metadata})
+    check(cluster, tmp_path, rows.rename_columns(list(names)).set_column(3, "visits", pa.nulls(9)))
+
+
+def test_a_delta_feature_that_is_not_understood_is_refused(cluster: phantom.Cluster, tmp_path: Path) -> None:
+    write_deltalake(tmp_path, accounts(range(5)))
+    commit(tmp_path, protocol("rowsInReverse"))
+    with pytest.raises(phantom.InvalidInput, match="rowsInReverse"):
+        load(cluster, tmp_path)
+    check(cluster, f"{tmp_path}@0", accounts(range(5)))
+
+
+def iceberg_table(folder: Path, **properties: str) -> tuple[Table, Path]:
+    catalog = SqlCatalog("lake", uri="sqlite:///:memory:", warehouse=folder.as_uri())
+    catalog.create_namespace("bank")
+    table = catalog.create_table("bank.accounts", accounts(range(5)).schema, properties=properties)
+    return table, Path(table.location().removeprefix("file://"))
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_every_snapshot_of_an_iceberg_table_has_its_own_rows(
+    cluster: phantom.Cluster, tmp_path: Path, format_version: str
+) -> None:
+    table, path = iceberg_table(tmp_path, **{"format-version": format_version})
+    assert load(cluster, path).vertices == 0
+    table.append(accounts(range(20)))
+    with table.update_spec() as spec:
+        spec.add_identity("country")
+    table.append(accounts(range(20, 30)))
+    table.delete("id >= 5 AND id < 22")
+    with table.update_schema() as schema:
+        schema.rename_column("seen", "last_seen")
+        schema.update_column("visits", LongType())
+        schema.delete_column("balance")
+    with table.update_schema() as schema:
+        schema.add_column("balance", StringType())
+    for snapshot in table.snapshots():
+        check(
+            cluster, f"{path}@{snapshot.snapshot_id}", table.scan(snapshot_id=snapshot.snapshot_id).to_arrow()
+        )
+    current = table.scan().to_arrow()
+    check(cluster, path, current)
+
+    moved = path.rename(tmp_path / "moved")
+    check(cluster, moved, current)
+    latest = moved / "metadata" / Path(table.metadata_location).name
+    shutil.copy(latest, latest.with_name(f"{latest.name[:5]}-{uuid.uuid4()}.metadata.json"))
+    with pytest.raises(phantom.InvalidInput, match="only its catalogue knows"):
+        load(cluster, moved)
+    check(cluster, latest, current)
+
+
+def test_iceberg_files_of_other_days_are_not_opened(cluster: phantom.Cluster, tmp_path: Path) -> None:
+    table, path = iceberg_table(tmp_path)
+    pq.write_table(accounts(range(20, 22)), tmp_path / "adopted.parquet")
+    table.add_files([str(tmp_path / "adopted.parquet")])
+    with table.update_spec() as spec:
+        spec.add_field("seen", DayTransform(), "day")
+    table.append(accounts(range(20)))
+    with table.update_schema() as schema:
+        schema.rename_column("visits", "calls")
+    check(cluster, path, table.scan().to_arrow())
+    shutil.rmtree(path / "data/day=2026-03-01")
+    graph = load(cluster, path, edge_where="seen >= '2026-03-02 03:00'")
+    assert payers(graph, []) == [{"id": n} for n in range(6, 22)]
+
+
+class DeletesWriter(manifest.ManifestWriterV2):
+    """pyiceberg reads files of deletes, but writes none."""
+
+    def content(self) -> manifest.ManifestContent:
+        return manifest.ManifestContent.DELETES
+
+    @property
+    def _meta(self) -> dict[str, str]:
+        return {**super()._meta, "content": "deletes"}
+
+
+def add_deletes(table: Table, folder: Path, content: manifest.DataFileContent, rows: pa.Table) -> None:
+    """Adds a file of deletes to the current snapshot."""
+    path = folder / f"data/{uuid.uuid4()}.parquet"
+    pq.write_table(rows, path)
+    file = manifest.DataFile.from_args(
+        content=content,
+        file_path=path.as_uri(),
+        file_format=manifest.FileFormat.PARQUET,
+        partition=Record(),
+        record_count=len(rows),
+        file_size_in_bytes=path.stat().st_size,
+    )
+    snapshot = table.current_snapshot()
+    assert snapshot
+    output = table.io.new_output(f"{table.location()}/metadata/{uuid.uuid4()}-m0.avro")
+    with DeletesWriter(table.spec(), table.schema(), output, snapshot.snapshot_id, "null") as writer:
+        writer.add(
+            manifest.ManifestEntry.from_args(status=manifest.ManifestEntryStatus.ADDED, data_file=file)
+        )
+    listed = [
+        *manifest.read_manifest_list(table.io.new_input(snapshot.manifest_list)),
+        writer.to_manifest_file(),
+    ]
+    output = table.io.new_output(snapshot.manifest_list)
+    with manifest.write_manifest_list(
+        2, output, snapshot.snapshot_id, None, snapshot.sequence_number, "null"
+    ) as out:
+        out.add_manifests(listed)
+
+
+def test_iceberg_deletes_by_position_are_applied_and_those_by_equality_refused(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, path = iceberg_table(tmp_path)
+    table.append(accounts(range(20)))
+    (data,) = path.glob("data/*.parquet")
+    positions = pa.table({"file_path": [data.as_uri(), data.as_uri(), "file:///other"], "pos": [0, 19, 5]})
+    add_deletes(table, path, manifest.DataFileContent.POSITION_DELETES, positions)
+    check(cluster, path, accounts(range(1, 19)))
+    add_deletes(table, path, manifest.DataFileContent.EQUALITY_DELETES, pa.table({"id": [3]}))
+    with pytest.raises(phantom.InvalidInput, match="equality deletes"):
+        load(cluster, path)
+
+
+def test_a_page_that_fails_its_checksum_fails_the_load(cluster: phantom.Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "accounts.parquet"
+    pq.write_table(
+        accounts(range(9)), path, compression="none", use_dictionary=False, write_page_checksum=True
+    )
+    path.write_bytes(path.read_bytes().replace(b"a/b c%", b"a/b d%", 1))
+    with pytest.raises(phantom.InvalidInput, match="`country` fails its checksum"):
+        load(cluster, path, vertices=path)
