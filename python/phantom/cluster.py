@@ -34,9 +34,10 @@ class Cluster:
     def load(
         self,
         name: str,
-        edges: StrPath | Any,
+        edges: StrPath | Any | None = None,
         vertices: StrPath | Any | None = None,
         *,
+        spec: StrPath | None = None,
         src: str | None = None,
         dst: str | None = None,
         id: str | None = None,
@@ -60,7 +61,7 @@ class Cluster:
         """Loads a snapshot, and returns when it is stored on two machines.
 
         A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
-        or a list of any of these. `edges` may also be a NetworkX graph.
+        or a list of any of these. `edges` may also be a NetworkX graph, or be left to a TOML `spec`.
         The other arguments are the flags of `phantom load`, and `header=False` is `--no-header`.
         If the name is taken, it succeeds only if the same unchanged files and flags made that snapshot.
         """
@@ -81,6 +82,7 @@ class Cluster:
                 name,
                 edges=paths(edges),
                 vertices=paths(vertices),
+                spec=spec,
                 src=src,
                 dst=dst,
                 id=id,

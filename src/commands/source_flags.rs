@@ -1,9 +1,10 @@
 //! The flags that say where a graph comes from, for `load` and `verify`.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use phantom_api::{Files, Generated, Source};
+use phantom_api::{EdgeTable, Files, Generated, Source, VertexTable};
 use phantom_coordinator::{input, spec};
 
 use super::generate::Details;
@@ -12,7 +13,7 @@ use crate::units::parse_count;
 #[derive(clap::Args)]
 pub struct SourceFlags {
     /// A Parquet or CSV file, a folder of them, a glob, a Delta or Iceberg table, or s3://BUCKET/PREFIX; may be repeated. With --model, how many edges
-    #[arg(long, value_name = "PATH", required = true)]
+    #[arg(long, value_name = "PATH", required_unless_present = "spec")]
     edges: Vec<String>,
     #[command(flatten)]
     tables: Tables,
@@ -26,6 +27,9 @@ pub struct SourceFlags {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading tables")]
 struct Tables {
+    /// A TOML file that lists several kinds of table, in place of --edges, --vertices and the flags for their columns
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["edges", "vertices", "src", "dst", "id", "edge_where", "edge_columns"])]
+    spec: Option<PathBuf>,
     /// The vertex table, with an id and any properties; may be repeated
     #[arg(long, value_name = "PATH")]
     vertices: Vec<String>,
@@ -114,7 +118,9 @@ impl Tables {
             ensure!(!types.contains_key(&column), "--type is given twice for the column `{column}`");
             types.insert(column, kind);
         }
-        Ok(Files {
+        let mut files = Files {
+            edge_tables: Vec::new(),
+            vertex_tables: Vec::new(),
             edges: edges.iter().map(|path| absolute_path(path)).collect::<Result<_>>()?,
             vertices: self.vertices.iter().map(|path| absolute_path(path)).collect::<Result<_>>()?,
             src_column: self.src,
@@ -135,8 +141,35 @@ impl Tables {
             allow_empty: self.allow_empty,
             allow_unmatched: self.allow_unmatched,
             roots: None,
-        })
+        };
+        if let Some(path) = &self.spec {
+            read_spec(path, &mut files).with_context(|| format!("--spec {}", path.display()))?;
+        }
+        Ok(files)
     }
+}
+
+/// Gives `files` the tables of the spec at `path`, whose relative paths start at its own folder.
+fn read_spec(path: &Path, files: &mut Files) -> Result<()> {
+    #[derive(Default, serde::Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Spec {
+        edge_columns: Vec<String>,
+        undirected: bool,
+        edges: Vec<EdgeTable>,
+        vertices: Vec<VertexTable>,
+    }
+
+    let spec: Spec = toml::from_str(&std::fs::read_to_string(path)?)?;
+    ensure!(!spec.edges.is_empty(), "it has no [[edges]] table");
+    files.edge_columns = spec.edge_columns;
+    files.undirected |= spec.undirected;
+    files.edge_tables = spec.edges;
+    files.vertex_tables = spec.vertices;
+    for table in files.paths_mut().filter(|table| !table.contains("://")) {
+        *table = std::path::absolute(path.with_file_name(&*table))?.display().to_string();
+    }
+    Ok(())
 }
 
 /// Nodes do not share the client's working folder.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use crate::spec::{EdgeTable, VertexTable, one_or_many};
 
 /// Asks for a snapshot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -41,11 +43,17 @@ pub enum Source {
 #[serde(deny_unknown_fields)]
 pub struct Files {
     /// The paths that together make the edge table. One path may be given without a list.
-    #[serde(deserialize_with = "one_or_many")]
+    #[serde(default, deserialize_with = "one_or_many")]
     pub edges: Vec<String>,
     /// The paths that together make the vertex table, if there is one.
     #[serde(default, deserialize_with = "one_or_many")]
     pub vertices: Vec<String>,
+    /// Several kinds of edge, in place of `edges`, its two columns and `edge_where`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub edge_tables: Vec<EdgeTable>,
+    /// With those, in place of `vertices` and `id_column`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vertex_tables: Vec<VertexTable>,
     /// The edge table's source column, if not `src`.
     pub src_column: Option<String>,
     /// The edge table's destination column, if not `dst`.
@@ -100,25 +108,19 @@ pub struct Files {
 }
 
 impl Files {
-    /// The paths of both tables.
+    /// The paths of all tables.
     pub fn paths(&self) -> Vec<String> {
-        [&self.edges[..], &self.vertices].concat()
-    }
-}
-
-/// Reads a list of paths, a single path, or `null` for none.
-fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged, expecting = "expected a path or a list of paths")]
-    enum Paths {
-        One(Option<String>),
-        Many(Vec<String>),
+        let of_edges = self.edge_tables.iter().flat_map(|table| &table.path);
+        let of_vertices = self.vertex_tables.iter().flat_map(|table| &table.path);
+        self.edges.iter().chain(&self.vertices).chain(of_edges).chain(of_vertices).cloned().collect()
     }
 
-    Ok(match Paths::deserialize(deserializer)? {
-        Paths::One(path) => path.into_iter().collect(),
-        Paths::Many(paths) => paths,
-    })
+    /// The same, in the same order, to be changed.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let of_edges = self.edge_tables.iter_mut().flat_map(|table| &mut table.path);
+        let of_vertices = self.vertex_tables.iter_mut().flat_map(|table| &mut table.path);
+        self.edges.iter_mut().chain(&mut self.vertices).chain(of_edges).chain(of_vertices)
+    }
 }
 
 /// A synthetic graph.

@@ -16,6 +16,7 @@ mod quotas;
 mod reports;
 mod results;
 mod rows;
+mod spec;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub use quotas::*;
 pub use reports::*;
 pub use results::*;
 pub use rows::*;
+pub use spec::{EdgeTable, VertexTable};
 
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///

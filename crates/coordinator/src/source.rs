@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, Origin, READERS_VERSION, TextOptions};
+use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
@@ -112,6 +112,8 @@ pub fn input(files: Files) -> Result<Input, String> {
     let Files {
         edges,
         vertices,
+        edge_tables,
+        vertex_tables,
         src_column: src,
         dst_column: dst,
         id_column: id,
@@ -135,7 +137,19 @@ pub fn input(files: Files) -> Result<Input, String> {
         Ok(kind) => Ok((column, kind)),
         Err(error) => Err(format!("column {column}: {error}")),
     });
+    let edge_tables = edge_tables.into_iter().map(|table| SpecTable {
+        paths: table.path,
+        ids: vec![(table.src, table.src_prefix), (table.dst, table.dst_prefix)],
+        edge_type: table.edge_type,
+        filter: table.filter,
+    });
+    let vertex_tables = vertex_tables.into_iter().map(|table| SpecTable {
+        paths: table.path,
+        ids: vec![(table.id, table.prefix)],
+        ..SpecTable::default()
+    });
     Ok(Input {
+        spec: edge_tables.chain(vertex_tables).collect(),
         edges,
         vertices,
         src,

@@ -98,7 +98,7 @@ impl Task for Survey {
     type Output = Plan;
 
     fn paths(&self) -> Vec<String> {
-        [&self.0.edges[..], &self.0.vertices].concat()
+        self.0.paths()
     }
 
     fn run(self) -> Result<Plan, Error> {

@@ -145,6 +145,7 @@ impl Spec {
             checks: Default::default(),
             warnings: Vec::new(),
             versions: Default::default(),
+            join: Default::default(),
         })
     }
 

@@ -76,6 +76,7 @@ impl Source {
             edge_fields: whole.edge_fields.clone(),
             warnings: Vec::new(),
             versions: Default::default(),
+            join: whole.join.clone(),
             ..*whole
         };
         let mut vertex_files: Vec<_> = whole.vertices.iter().enumerate().collect();
@@ -152,6 +153,17 @@ impl Source {
     /// What must hold once all ids have been read.
     pub(crate) fn checks(&self) -> Checks {
         with_plan!(self, plan => plan.checks)
+    }
+
+    /// How several vertex tables make one.
+    pub(crate) fn join(&self) -> &phantom_tables::Join {
+        with_plan!(self, plan => &plan.join)
+    }
+
+    /// Which of those one of this node's splits is of.
+    pub(crate) fn table_of(&self, split: usize) -> usize {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return 0 };
+        plan.vertices[self.index_in_plan(split)].table_number()
     }
 
     /// Whether ids are strings.

@@ -6,9 +6,11 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Sums};
+use phantom_format::columns::Column;
 use phantom_tables::Chunk;
 
 use crate::budget::Portion;
+use crate::claims;
 use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
 use crate::reader::{self, ChunkId, SplitReader};
@@ -39,6 +41,7 @@ pub async fn read(loader: &Loader, rounds: &mut Rounds, vertices: &VertexTables<
         reader: SplitReader::new(loader.splits(Table::Vertices)),
         vertices,
         has_row: loader.for_each_local(),
+        claimed: loader.for_each_local(),
         requests: Requests {
             keys: loader.budget.spill_buffer(Portion::Small),
             received: loader.budget.spill_buffer(Portion::Small),
@@ -123,15 +126,49 @@ struct ReadIds<'a> {
     vertices: &'a VertexTables<'a>,
     /// By local shard and ordinal.
     has_row: Vec<Mutex<Vec<bool>>>,
+    /// By local shard, the words of each ordinal's [`claims`].
+    claimed: Vec<Mutex<Vec<u32>>>,
     requests: Requests,
 }
 
 impl ReadIds<'_> {
-    fn next_chunk(&self) -> Result<Option<(ChunkId, IdList)>> {
-        match self.reader.next(|split| reader::open(self.loader, split, Columns::Ids))? {
+    /// Notes that some vertices have a row, whose claims follow in the `message`. Returns the first row that clashes, and why.
+    fn note_rows(
+        &self,
+        local: usize,
+        ordinals: &[u32],
+        message: &mut FrameReader,
+    ) -> Result<Option<(usize, String)>> {
+        let words = claims::words(self.loader);
+        let mut has_row = self.has_row[local].lock();
+        let known = ordinals.iter().map(|&ordinal| ordinal as usize + 1).fold(has_row.len(), usize::max);
+        has_row.resize(known, false);
+        for (row, &ordinal) in ordinals.iter().enumerate() {
+            if std::mem::replace(&mut has_row[ordinal as usize], true) && words == 0 {
+                return Ok(Some((row, claims::REPEATED.to_owned())));
+            }
+        }
+        let mut claimed = self.claimed[local].lock();
+        claimed.resize(known * words, 0);
+        for word in 0..words {
+            for (row, (&ordinal, bits)) in ordinals.iter().zip(message.numbers()?).enumerate() {
+                let earlier = &mut claimed[ordinal as usize * words + word];
+                if let twice @ 1.. = *earlier & bits as u32 {
+                    return Ok(Some((row, claims::describe(self.loader, word, twice))));
+                }
+                *earlier |= bits as u32;
+            }
+        }
+        Ok(None)
+    }
+
+    /// The ids come with the columns that several tables have.
+    fn next_chunk(&self) -> Result<Option<(ChunkId, IdList, Vec<Column>)>> {
+        let shared = Columns::With(&self.loader.source.join().shared);
+        match self.reader.next(|split| reader::open(self.loader, split, shared))? {
             None => Ok(None),
-            Some((chunk, Chunk::Vertices { ids, .. })) => {
-                Ok(Some((chunk, IdList::of_split(self.loader, chunk.split, ids)?)))
+            Some((chunk, Chunk::Vertices { ids, columns })) => {
+                Ok(Some((chunk, IdList::of_split(self.loader, chunk.split, ids)?, columns)))
             }
             Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
         }
@@ -142,12 +179,14 @@ impl Round for ReadIds<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some((chunk, ids)) = self.next_chunk()? else { return Ok(false) };
+        let Some((chunk, ids, shared)) = self.next_chunk()? else { return Ok(false) };
+        let claims = claims::of_rows(self.loader, chunk.split, ids.len(), &shared);
         let keys = &ids.hash_keys;
         self.requests.keys.put(chunk.list(), &Frame::default().numbers(keys.iter().copied()))?;
         let by_shard = by_hash_shard(self.loader, keys, 0usize..);
         self.loader.shards.scatter(outbox, &by_shard, |frame, rows| {
-            ids.write(frame.value((chunk.split, chunk.list())), rows.iter().copied())
+            let frame = ids.write(frame.value((chunk.split, chunk.list())), rows.iter().copied());
+            claims.iter().fold(frame, |frame, word| frame.numbers(rows.iter().map(|&row| word[row])))
         })?;
         Ok(true)
     }
@@ -159,21 +198,10 @@ impl Round for ReadIds<'_> {
         let mut ordinals = Vec::with_capacity(ids.len());
         self.vertices.add(local, &ids, |_, vertex| ordinals.push(vertex.ordinal()))?;
 
-        let mut has_row = self.has_row[local].lock();
-        for (row, &ordinal) in ordinals.iter().enumerate() {
-            let ordinal = ordinal as usize;
-            if has_row.len() <= ordinal {
-                has_row.resize(ordinal + 1, false);
-            }
-            if std::mem::replace(&mut has_row[ordinal], true) {
-                let id = ids.quote(row);
-                let file = self.loader.source.describe(split);
-                return Err(Error::Input(format!(
-                    "{file}: the vertex id {id} is repeated; ids must be unique"
-                )));
-            }
+        if let Some((row, reason)) = self.note_rows(local, &ordinals, message)? {
+            let file = self.loader.source.describe(split);
+            return Err(Error::Input(format!("{file}: the vertex id {} {reason}", ids.quote(row))));
         }
-        drop(has_row);
         self.requests.received.put(local as u64, &Frame::new((from, chunk)).numbers(ordinals.into_iter()))
     }
 }

@@ -22,9 +22,8 @@ impl Server {
     /// later, so the roots go with the load, and each file is checked again whenever it is opened.
     pub(crate) async fn confine(&self, caller: &Caller, files: &mut Files) -> Result<(), Halt> {
         let paths = files.paths();
-        let mut admitted = self.resolve(caller, &paths, Admit(paths.clone(), self.roots.clone())).await?;
-        files.vertices = admitted.split_off(files.edges.len());
-        files.edges = admitted;
+        let admitted = self.resolve(caller, &paths, Admit(paths.clone(), self.roots.clone())).await?;
+        files.paths_mut().zip(admitted).for_each(|(path, admitted)| *path = admitted);
         files.roots = Some(self.roots.0.clone());
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Hashes by which a later load knows that it would read the same rows again.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Plan, READERS_VERSION, Split};
@@ -18,12 +20,24 @@ impl Identity {
     }
 }
 
+/// By its number, that of each table of some `splits`. Only a spec has more than one.
+pub(crate) fn of_tables(splits: &[Split]) -> BTreeMap<usize, Identity> {
+    let firsts = splits.chunk_by(|a, b| a.table_number() == b.table_number()).map(|splits| &splits[0]);
+    firsts.map(|split| (split.table_number(), Identity::of(&split.table))).collect()
+}
+
+/// The same, unless they are of no spec.
+pub(crate) fn of_spec(splits: &[Split]) -> BTreeMap<usize, Identity> {
+    of_tables(if splits.first().is_some_and(|split| split.table.shape.is_some()) { splits } else { &[] })
+}
+
 impl Plan {
     /// That of each split of the vertex table. One has none if nothing would show that its file has changed.
     pub fn vertex_identities(&self) -> Vec<Option<Identity>> {
-        let table = self.vertices.first().map(|split| Identity::of(&split.table));
-        let identity = |Split { file, format, range, table: _ }: &Split| {
-            let description = (&file.path, file.len, &file.version, format, range, table);
+        let tables = of_tables(&self.vertices);
+        let identity = |split @ Split { file, format, range, table: _ }: &Split| {
+            let description =
+                (&file.path, file.len, &file.version, format, range, tables[&split.table_number()]);
             (!file.version.is_empty()).then(|| Identity::of(&description))
         };
         self.vertices.iter().map(identity).collect()

@@ -28,6 +28,7 @@ mod packed;
 mod parquet;
 mod partitions;
 mod plan;
+mod spec;
 mod split;
 mod survey;
 mod surveys;
@@ -51,6 +52,7 @@ pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
 pub use phantom_lake::split_version;
 pub use phantom_store::{Digest, Error};
+pub use spec::{Join, SpecTable};
 pub use split::Split;
 pub use text_options::TextOptions;
 
@@ -62,6 +64,8 @@ pub struct Input {
     pub edges: Vec<String>,
     /// Those that make the vertex table. There may be none.
     pub vertices: Vec<String>,
+    /// Several kinds of table, in place of those two and of the next four.
+    pub spec: Vec<SpecTable>,
     /// The edges' source column, if it is not `src`.
     pub src: Option<String>,
     /// The edges' destination column, if it is not `dst`.
@@ -156,6 +160,8 @@ pub struct Plan<S = Split> {
     pub checks: Checks,
     /// For the user: what is left out, which changes no answer.
     pub warnings: Vec<String>,
+    /// How several vertex tables make one.
+    pub join: Join,
     /// By path, the version that is read of each table that has a log.
     pub versions: BTreeMap<String, i64>,
 }

@@ -39,14 +39,22 @@ impl Plan {
         let files =
             Vec::from_iter(self.edges.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
         let reading = table.identity_without_filter();
+        // Each table of a spec has its own columns and filter, all of which must be as they were.
+        let of_spec = crate::identity::of_spec(&self.edges);
         let mut end = 0;
         let origin = |bounds: &[usize]| {
             let files = &files[bounds[0]..bounds[1]];
             let start = end;
             end += files.iter().map(|splits| splits.len()).sum::<usize>();
             let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
-            let describe = |Split { file, format, range: _, table: _ }: &Split| {
-                Identity::of(&(&file.path, file.len, &file.version, without_own_names(format)))
+            let describe = |split @ Split { file, format, range: _, table: _ }: &Split| {
+                Identity::of(&(
+                    &file.path,
+                    file.len,
+                    &file.version,
+                    without_own_names(format),
+                    of_spec.get(&split.table_number()),
+                ))
             };
             let identity = Identity::of(&(reading, Vec::from_iter(files.iter().copied().map(describe))));
             Origin {
@@ -118,6 +126,7 @@ impl Table {
             filter: _,
             chosen: _,
             in_folders: _,
+            shape: _,
         } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
         Identity::of(&(kept, edge_rows, nulls, doubts_points, partitions))

@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{Checks, IdKind, Plan, Split};
+use crate::{Checks, IdKind, Join, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +27,7 @@ struct PackedPlan {
     checks: Checks,
     warnings: Vec<String>,
     versions: BTreeMap<String, i64>,
+    join: Join,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -111,6 +112,7 @@ impl Serialize for Plan {
             checks: self.checks,
             warnings: self.warnings.clone(),
             versions: self.versions.clone(),
+            join: self.join.clone(),
         };
         packed.serialize(serializer)
     }
@@ -130,6 +132,7 @@ impl<'de> Deserialize<'de> for Plan {
             checks,
             warnings,
             versions,
+            join,
         } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
@@ -145,6 +148,7 @@ impl<'de> Deserialize<'de> for Plan {
             checks,
             warnings,
             versions,
+            join,
         })
     }
 }

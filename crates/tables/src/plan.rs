@@ -20,10 +20,20 @@ use phantom_store::outage;
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
     pub fn plan(&self) -> Result<Plan, Error> {
-        outage::await_descriptors(|| self.plan_once())
+        outage::await_descriptors(|| {
+            if self.spec.is_empty() { self.plan_tables(None) } else { self.plan_spec() }
+        })
     }
 
-    fn plan_once(&self) -> Result<Plan, Error> {
+    /// All paths that it names.
+    pub fn paths(&self) -> Vec<String> {
+        let of_spec = self.spec.iter().flat_map(|table| &table.paths);
+        self.edges.iter().chain(&self.vertices).chain(of_spec).cloned().collect()
+    }
+
+    /// One table of a spec need not have edges, or all columns that are named. It removes its own from the `unused_types`.
+    pub(crate) fn plan_tables(&self, unused_types: Option<&mut BTreeSet<String>>) -> Result<Plan, Error> {
+        let is_of_spec = unused_types.is_some();
         let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
         let id = [IdColumn::new("id", &self.id)];
         if ends[0].name == ends[1].name {
@@ -33,7 +43,7 @@ impl Input {
             return Err(Error::Options(format!("--{}: a column of that name cannot hold ids", column.flag)));
         }
         let filter = self.edge_filter.as_deref().map(Filter::parse).transpose().map_err(bad_filter)?;
-        if self.edges.is_empty() {
+        if self.edges.is_empty() && !is_of_spec {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
         let marks = self.text.marks()?;
@@ -92,9 +102,10 @@ impl Input {
         let tables = edge_files.tables.iter().chain(&vertex_files.tables);
         let versions = tables.filter_map(|table| Some((table.path.clone(), table.version()?))).collect();
         crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
-        if let Some(name) =
-            self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
-        {
+        let is_lacking = |name: &String| found(&edges, name).chain(found(&vertices, name)).count() == 0;
+        if let Some(unused_types) = unused_types {
+            unused_types.retain(is_lacking);
+        } else if let Some(name) = self.types.keys().find(|name| is_lacking(name)) {
             return Err(Error::Options(format!("--type: there is no column `{name}`")));
         }
 
@@ -108,9 +119,11 @@ impl Input {
         let is_typed = id_columns.iter().any(|(_, found)| self.types.contains_key(&found.name));
         let doubts_points = ids == IdKind::Text && !is_typed && ambiguities::may_be_integers(&id_columns);
         let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
-        let kept = match self.edge_columns.is_empty() {
+        let wanted =
+            Vec::from_iter(self.edge_columns.iter().filter(|it| !(is_of_spec && is_lacking(it))).cloned());
+        let kept = match wanted.is_empty() {
             true => Vec::new(),
-            false => edge_columns::choose(&self.edge_columns, self.fields(&edges, &ends, ids)?)?,
+            false => edge_columns::choose(&wanted, self.fields(&edges, &ends, ids)?)?,
         };
         edge_fields.extend(kept.iter().cloned());
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
@@ -154,6 +167,7 @@ impl Input {
                 partitions: if ids == 1 { vertex_folders.keys() } else { edge_folders.keys() },
                 in_folders: if ids == 1 { BTreeSet::new() } else { in_folders.clone() },
                 edge_rows: EdgeRows::default(),
+                shape: None,
             }
         };
         let rows = total(&edges, |survey| survey.rows);
@@ -174,6 +188,7 @@ impl Input {
             vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
             versions,
+            join: Default::default(),
         })
     }
 

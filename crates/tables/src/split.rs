@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::edge_columns::EdgeRows;
 use crate::logged::Entry;
 use crate::partitions::{self, Filled};
+use crate::spec::Shape;
 use crate::{Chunk, Chunks, Error, Excerpt, Extents, Identity, Ids, Notes, Plan, Stream, csv, parquet};
 use phantom_filter::{Filter, Predicate};
 use phantom_store::file::File;
@@ -55,6 +56,8 @@ pub(crate) struct Table {
     pub partitions: BTreeSet<String>,
     /// Those of them that no file of the edge table has.
     pub in_folders: BTreeSet<String>,
+    /// Present if it is one table of a spec.
+    pub shape: Option<Shape>,
 }
 
 /// Rows of one file, as one column for each of a [`Table`]'s fields.
@@ -131,10 +134,12 @@ impl Split {
         if self.table.ids != 1 {
             return self.clone();
         }
-        let (id, properties) = self.table.fields.split_at(1);
-        let fields = id.iter().chain(numbers.iter().map(|&number| &properties[number])).cloned().collect();
-        let table = self.table.with_fields(fields);
-        Self { table: Arc::new(table), ..self.clone() }
+        Self { table: self.table.with_properties(numbers).into(), ..self.clone() }
+    }
+
+    /// Which of a spec's edge tables or vertex tables it is of.
+    pub fn table_number(&self) -> usize {
+        self.table.shape.as_ref().map_or(0, |shape| shape.number)
     }
 
     /// The split's file, as a value that can only be compared with that of another split.
@@ -186,6 +191,28 @@ impl fmt::Display for Split {
 }
 
 impl Table {
+    /// The same vertex table with only the properties that have these `numbers` in its plan.
+    fn with_properties(&self, numbers: &[usize]) -> Self {
+        let (id, own) = self.fields.split_at(1);
+        let all = self.shape.as_ref().map_or(own, |shape| &shape.fields);
+        let wanted = Vec::from_iter(numbers.iter().map(|&number| all[number].clone()));
+        let Some(mut shape) = self.shape.clone() else { return self.with_fields([id, &wanted].concat()) };
+        let names = BTreeSet::from_iter(wanted.iter().map(|field| &field.name));
+        let read = id.iter().chain(own.iter().filter(|field| names.contains(&field.name))).cloned().collect();
+        shape.fields = wanted;
+        Self { shape: Some(shape), ..self.with_fields(read) }
+    }
+
+    /// The number in its plan of the property that is one of its own fields.
+    pub fn property_number(&self, field: usize) -> usize {
+        let Some(shape) = &self.shape else { return field - self.ids };
+        shape
+            .fields
+            .iter()
+            .position(|it| it.name == self.fields[field].name)
+            .expect("the whole has every column")
+    }
+
     fn with_fields(&self, fields: Vec<Field>) -> Self {
         let Self { ids, filter, chosen, nulls, doubts_points, .. } = self;
         Self {
@@ -198,6 +225,7 @@ impl Table {
             edge_rows: self.edge_rows,
             partitions: self.partitions.clone(),
             in_folders: self.in_folders.clone(),
+            shape: None,
         }
     }
 
@@ -235,9 +263,13 @@ impl Table {
             Column::Int(ids) => Ids::Int(ids.into_parts().1.into()),
             ids => Ids::Text(ids.to_strings().expect("ids are planned as integers or text")),
         };
-        Ok(match self.ids {
+        let chunk = match self.ids {
             1 => Chunk::Vertices { ids: next_ids(), columns },
             _ => Chunk::Edges { src: next_ids(), dst: next_ids(), columns },
+        };
+        Ok(match &self.shape {
+            Some(shape) => shape.apply(chunk, &self.fields[self.ids..]),
+            None => chunk,
         })
     }
 }
@@ -249,10 +281,11 @@ impl Plan {
         [&self.edges, &self.vertices].map(|splits| {
             let mut files = Vec::from_iter(splits);
             files.dedup_by_key(|split| &split.file);
-            // A log can change a file's rows and leave the file as it is.
-            let version = |split: &Split| match split.entry() {
-                Some(entry) => format!("{} {:?}", split.file.version, Identity::of(entry)),
-                None => split.file.version.clone(),
+            let of_spec = crate::identity::of_spec(splits);
+            // A log or a spec can change a file's rows and leave the file as it is.
+            let version = |split: &Split| match (split.entry(), of_spec.get(&split.table_number())) {
+                (None, None) => split.file.version.clone(),
+                more => format!("{} {:?}", split.file.version, Identity::of(&more)),
             };
             let files = Vec::from_iter(files.into_iter().map(|it| (&it.file.path, it.file.len, version(it))));
             let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
@@ -295,10 +328,14 @@ impl Plan {
 
     /// Leaves out the properties whose names are not `wanted`, so that they are never read.
     pub fn keep_columns(&mut self, wanted: impl Fn(&str) -> bool) {
-        self.fields.retain(|field| wanted(decimal::owner(&field.name).unwrap_or(&field.name)));
-        let Some(first) = self.vertices.first() else { return };
-        let fields = [&first.table.fields[..1], &self.fields].concat();
-        let table = Arc::new(first.table.with_fields(fields));
-        self.vertices.iter_mut().for_each(|split| split.table = table.clone());
+        let is_wanted = |field: &Field| wanted(decimal::owner(&field.name).unwrap_or(&field.name));
+        let numbers =
+            Vec::from_iter((0..self.fields.len()).filter(|&number| is_wanted(&self.fields[number])));
+        self.fields.retain(is_wanted);
+        self.join.shared = self.join.shared.iter().flat_map(|number| numbers.binary_search(number)).collect();
+        for splits in self.vertices.chunk_by_mut(|a, b| a.table_number() == b.table_number()) {
+            let table = Arc::new(splits[0].table.with_properties(&numbers));
+            splits.iter_mut().for_each(|split| split.table = table.clone());
+        }
     }
 }

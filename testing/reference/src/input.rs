@@ -22,11 +22,13 @@ use crate::{Graph, Value};
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// Builds the graph from the chunks that `read` gives for each split of its two tables. `edge_rows` only reserves memory.
+/// If the vertex table `is_joined` from several, a vertex may have more than one row.
 pub(crate) fn build<S: Sync>(
     [fields, edge_fields]: [&[columns::Field]; 2],
     vertices: &[S],
     edges: &[S],
     edge_rows: u64,
+    is_joined: bool,
     read: impl Fn(&S) -> Chunks + Sync,
 ) -> Result<Graph> {
     let ids = Distinct::new();
@@ -48,7 +50,8 @@ pub(crate) fn build<S: Sync>(
     if !edge_fields.is_empty() {
         read_rows(&mut graph, splits.iter().flat_map(&read), edge_fields)?;
     }
-    let properties = read_properties(vertices.par_iter().flat_map_iter(&read), fields, &graph.numbering)?;
+    let properties =
+        read_properties(vertices.par_iter().flat_map_iter(&read), fields, &graph.numbering, is_joined)?;
     Ok(Graph { columns: fields.iter().map(|field| field.name.clone()).zip(properties).collect(), ..graph })
 }
 
@@ -123,6 +126,7 @@ fn read_properties(
     chunks: impl ParallelIterator<Item = Result<Chunk, Error>>,
     fields: &[columns::Field],
     numbering: &Numbering,
+    is_joined: bool,
 ) -> Result<Vec<Property>> {
     let is_listed = Mutex::new(vec![false; numbering.len()]);
     let properties: Vec<_> = fields
@@ -136,7 +140,10 @@ fn read_properties(
         let vertices = vertices.context("the vertex table changed while it was read")?;
         let mut listed = is_listed.lock();
         for (id, &v) in ids.iter().zip(&vertices) {
-            ensure!(!std::mem::replace(&mut listed[v], true), "{id} is repeated in the vertex table");
+            ensure!(
+                !std::mem::replace(&mut listed[v], true) || is_joined,
+                "{id} is repeated in the vertex table"
+            );
         }
         drop(listed);
         for ((column, field), property) in columns.iter().zip(fields).zip(&properties) {

@@ -81,7 +81,7 @@ fn take(ids: &Ids, rows: &[u32]) -> Ids {
 pub(crate) fn from_chunks<S>(plan: &Plan<S>, chunks: Vec<Chunk>) -> Result<Graph> {
     let (vertices, edges): (Vec<_>, _) =
         chunks.into_iter().partition(|chunk| matches!(chunk, Chunk::Vertices { .. }));
-    build([&plan.fields, &plan.edge_fields], &vertices, &edges, 0, |chunk| {
+    build([&plan.fields, &plan.edge_fields], &vertices, &edges, 0, false, |chunk| {
         Box::new(std::iter::once(Ok(chunk.clone())))
     })
 }

@@ -70,8 +70,17 @@ fn from_plan<S: Sync>(
     read: impl Fn(&S) -> Chunks + Sync,
     within: Option<&str>,
 ) -> Result<Graph> {
-    match within {
+    // No one row of joined tables says whether its vertex passes a filter.
+    let is_joined = plan.join.tables > 0;
+    match within.filter(|_| !is_joined) {
         Some(filter) => build_within(plan, read, filter),
-        None => build([&plan.fields, &plan.edge_fields], &plan.vertices, &plan.edges, plan.edge_rows, read),
+        None => build(
+            [&plan.fields, &plan.edge_fields],
+            &plan.vertices,
+            &plan.edges,
+            plan.edge_rows,
+            is_joined,
+            read,
+        ),
     }
 }

@@ -47,7 +47,7 @@ pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use standing::Standing;
 pub use sum::{NotSummable, PartSum};
 pub use table::{
-    Bundle, DESTINATIONS_A_PIECE, Form, Slab, SplitIndex, decode_destinations, decode_splits,
-    encode_destinations, encode_splits,
+    Bundle, DESTINATIONS_A_PIECE, Form, Slab, SplitIndex, append_repeats, decode_destinations,
+    decode_repeats, decode_splits, encode_destinations, encode_splits,
 };
 pub use topology::Topology;

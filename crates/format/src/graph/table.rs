@@ -13,7 +13,7 @@ use bytes::Bytes;
 use phantom_runtime::varint;
 use phantom_runtime::version::SHARD;
 
-use crate::graph::codec::{Malformed, Reader, put_version};
+use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::packed;
 
 /// How many rows a piece of destinations has, unless it is a source's last.
@@ -125,11 +125,29 @@ pub fn encode_splits(splits: &[(usize, u64)]) -> Vec<u8> {
     out
 }
 
+/// Adds a shard's *repeats* to that, if it has any: the rows that come to it for a vertex that has had one, from another table.
+/// Each has its place among all rows that come, and its vertex's row in the order.
+pub fn append_repeats(splits: &mut Vec<u8>, repeats: &[(u32, u32)]) {
+    if !repeats.is_empty() {
+        put_pairs(splits, repeats.iter().map(|&(place, row)| (place.into(), row.into())));
+    }
+}
+
 /// The inverse of [`encode_splits`].
 pub fn decode_splits(bytes: &[u8]) -> Result<Vec<(usize, u64)>, Malformed> {
+    read_pairs(&mut Reader::of_blob(bytes, SHARD)?, |split, rows| (split as usize, rows))
+}
+
+/// The inverse of [`append_repeats`].
+pub fn decode_repeats(bytes: &[u8]) -> Result<Vec<(u32, u32)>, Malformed> {
     let mut reader = Reader::of_blob(bytes, SHARD)?;
-    let splits = read_pairs(&mut reader, |split, rows| (split as usize, rows))?;
-    reader.finish().map(|()| splits)
+    read_pairs(&mut reader, |_, _| ())?;
+    if reader.remaining() == 0 {
+        return Ok(Vec::new());
+    }
+    let repeats = read_pairs(&mut reader, |place, row| (place as u32, row as u32))?;
+    ensure(repeats.is_sorted(), "repeated rows are out of order")?;
+    reader.finish().map(|()| repeats)
 }
 
 /// The stored form of the shards of up to [`DESTINATIONS_A_PIECE`] rows.

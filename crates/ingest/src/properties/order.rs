@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use phantom_bsp::{Buckets, Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer};
 use phantom_format::graph::{
-    DESTINATIONS_A_PIECE, Order, Piece, ShardId, encode_destinations, encode_splits,
+    DESTINATIONS_A_PIECE, Order, Piece, ShardId, append_repeats, encode_destinations, encode_splits,
 };
 
 use super::{NumberedRows, Widths, largest_chunk};
@@ -34,9 +34,6 @@ pub async fn store(
     for (turn, (&split, stretches)) in widths.iter().enumerate() {
         splits[turn % loader.local_shards()].push((split, stretches.iter().map(|&(rows, _)| rows).sum()));
     }
-    for (local, splits) in splits.iter().enumerate() {
-        loader.output.push(shard_id(loader, local), Piece::SPLITS, encode_splits(splits));
-    }
     let round = SendIndices {
         loader,
         rows,
@@ -50,7 +47,10 @@ pub async fn store(
     let mut chunks = Vec::new();
     for some in Vec::from_iter(0..loader.local_shards()).chunks(loader.workers.threads()) {
         let store = |&local: &usize| {
-            let order = round.order_of(local)?;
+            let (order, repeats) = round.order_of(local)?;
+            let mut listed = encode_splits(&splits[local]);
+            append_repeats(&mut listed, &repeats);
+            loader.output.push(shard_id(loader, local), Piece::SPLITS, listed);
             loader.output.push(shard_id(loader, local), Piece::ORDER, order.encode());
             Ok(order.lengths().count() as u32)
         };
@@ -139,7 +139,8 @@ impl<'a> SendIndices<'a> {
         }
     }
 
-    fn order_of(&self, local: usize) -> Result<Order> {
+    /// A shard's order, and its [repeats](append_repeats).
+    fn order_of(&self, local: usize) -> Result<(Order, Vec<(u32, u32)>)> {
         let loader = self.loader;
         let mut frames = Vec::new();
         self.arrived.take(local as u64, |frame| {
@@ -153,24 +154,33 @@ impl<'a> SendIndices<'a> {
         let affordable = loader.budget.of(Portion::Blocks) / loader.local_shards() / 2;
         let chunk_bytes = largest_chunk(loader.source.fields().len()).min(affordable);
         let mut rows = vec![NO_ROW; self.rows.numbering.size(loader.shards.local()[local])];
-        // There is a chunk even if there are no rows, because a column's kind is read from its chunks.
-        let mut lengths = vec![0];
-        let mut bytes = 0;
-        let mut next_row = 0;
+        let mut widths: Vec<u32> = Vec::new();
+        let mut repeats = Vec::new();
         for (_, frame) in frames {
             let mut frame = FrameReader::new(&frame);
             for (index, width) in frame.numbers()?.into_iter().zip(frame.numbers()?) {
-                if bytes > chunk_bytes {
-                    lengths.push(0);
-                    bytes = 0;
+                let row = rows.get_mut(index as usize).ok_or_else(Error::malformed)?;
+                if *row == NO_ROW {
+                    *row = widths.len() as u32;
+                    widths.push(width as u32);
+                } else {
+                    repeats.push(((widths.len() + repeats.len()) as u32, *row));
+                    widths[*row as usize] = widths[*row as usize].saturating_add(width as u32);
                 }
-                *rows.get_mut(index as usize).ok_or_else(Error::malformed)? = next_row;
-                next_row += 1;
-                *lengths.last_mut().expect("there is a chunk") += 1;
-                bytes += width as usize;
             }
         }
-        Ok(Order::new(&lengths, rows))
+        // There is a chunk even if there are no rows, because a column's kind is read from its chunks.
+        let mut lengths = vec![0];
+        let mut bytes = 0;
+        for width in widths {
+            if bytes > chunk_bytes {
+                lengths.push(0);
+                bytes = 0;
+            }
+            *lengths.last_mut().expect("there is a chunk") += 1;
+            bytes += width as usize;
+        }
+        Ok((Order::new(&lengths, rows), repeats))
     }
 }
 

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use phantom_format::columns::{Column, Kind};
-use phantom_format::graph::{Order, Piece, decode_column};
+use phantom_format::graph::{Order, Piece, decode_column, decode_repeats};
 use phantom_protocol::{Fault, Route, Snapshot};
 use phantom_runtime::memory::with_room;
 use phantom_transport::Address;
 use tokio::time::timeout;
 
+use super::repeats::Repeats;
 use super::scatter::{Pull, Pulled};
 use super::shelf::{Kept, Making, ShelfFile};
 use super::{ShardColumn, mismatch};
@@ -47,10 +48,13 @@ async fn gather(
     let node = &node;
     let sources = node.reshaping.whereabouts.sources(wanted.snapshot).await?;
     let Some(own) = sources.routes.get(wanted.shard as usize) else { return Err(mismatch()) };
-    let order = Snapshot::blob(wanted.snapshot, wanted.shard, Piece::ORDER);
+    let fetch =
+        |piece| node.replicas.fetch(Snapshot::blob(wanted.snapshot, wanted.shard, piece), &own.sources);
+    let lengths = Order::decode_lengths(&fetch(Piece::ORDER).await?)?;
+    let mut repeats = Repeats::new(decode_repeats(&fetch(Piece::SPLITS).await?)?);
     let mut chunks = Chunks {
         kind: sources.snapshot.fields.get(wanted.column).ok_or_else(mismatch)?.kind,
-        lengths: Order::decode_lengths(&node.replicas.fetch(order, &own.sources).await?)?.into(),
+        lengths: lengths.clone().into(),
         parts: Vec::new(),
         encoded: Vec::new(),
     };
@@ -73,7 +77,7 @@ async fn gather(
             for bytes in bulk {
                 let rows = with_room(bytes.len(), || decode_column(&bytes))?;
                 let new = rows.len().checked_sub(repeated).ok_or_else(mismatch)?;
-                chunks.add(rows.slice(std::mem::take(&mut repeated), new))?;
+                chunks.add(repeats.set_aside(rows.slice(std::mem::take(&mut repeated), new)))?;
                 supplier.pull.after += new;
             }
             if chunks.encoded.iter().map(Vec::len).sum::<usize>() >= KEPT_AT_ONCE {
@@ -91,6 +95,7 @@ async fn gather(
         return Err(mismatch());
     }
     kept.extend(file.keep(node, chunks.encoded).await);
+    repeats.fill(node, &file, wanted.snapshot, &lengths, &mut kept).await?;
     Ok(kept)
 }
 

@@ -8,6 +8,7 @@
 //! No run owns this work, and the leader does not know of it. Whatever is lost of it is made again on demand.
 
 mod gather;
+mod repeats;
 mod scatter;
 mod shelf;
 mod whereabouts;

@@ -38,7 +38,7 @@ pub async fn load(
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
     if let Source::Files(files) = &request.source {
-        files.vertices.iter().chain(&files.edges).try_for_each(|path| check_absolute(path))?;
+        files.paths().iter().try_for_each(|path| check_absolute(path))?;
     }
     if let Some(graph) = service.ended_load(&request).await? {
         return Ok(Json(Load::Done { graph }));

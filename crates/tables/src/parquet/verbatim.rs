@@ -84,7 +84,7 @@ impl Excerpts {
             if let Some(stretches) = self.planned.pop_front() {
                 let pages = stretches.iter().flat_map(|stretch| &stretch.pages);
                 return Ok(Some(Excerpt {
-                    column: self.fields.start - 1 - self.open.split.table.ids,
+                    column: self.open.split.table.property_number(self.fields.start - 1),
                     widths: pages.map(|(page, width)| (page.rows, *width)).collect(),
                     bytes: assemble(&stretches)?,
                 }));

@@ -53,10 +53,14 @@ impl Quotient {
             cut(lift.fibres()).map(|rows| (Lift::quotient_vertices as _, rows)).collect();
         let edges: Vec<Split> =
             cut(lift.quotient_rows()).map(|rows| (Lift::quotient_edges as _, rows)).collect();
-        let graph =
-            input::build([&lift.fields(), &[]], &vertices, &edges, lift.quotient_rows(), |(table, rows)| {
-                Box::new(once(Ok(table(&lift, rows.clone()))))
-            })?;
+        let graph = input::build(
+            [&lift.fields(), &[]],
+            &vertices,
+            &edges,
+            lift.quotient_rows(),
+            false,
+            |(table, rows)| Box::new(once(Ok(table(&lift, rows.clone())))),
+        )?;
         let bits = (0..lift.fibres()).map(|fibre| lift.bits_of(fibre) as u8).collect();
         Ok(Self { lift, graph, bits })
     }

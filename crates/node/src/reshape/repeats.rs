@@ -1,0 +1,77 @@
+//! Joins the rows that several vertex tables have for one vertex. The load has made sure that at most one has a value.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use phantom_format::columns::{Bitmap, Column};
+use phantom_format::graph::decode_column;
+use phantom_protocol::{Fault, RunId};
+
+use super::mismatch;
+use super::shelf::{self, Kept, ShelfFile};
+use crate::context::Context;
+
+/// Those of a shard's rows that are not the first of their vertex.
+pub struct Repeats {
+    /// For each that has yet to come, its place among all rows that come, and its vertex's row in the order.
+    awaited: VecDeque<(u32, u32)>,
+    arrived: u32,
+    /// Those that have come with a value, and the row of each.
+    values: Vec<Column>,
+    rows: Vec<u32>,
+}
+
+impl Repeats {
+    pub fn new(awaited: Vec<(u32, u32)>) -> Self {
+        Self { awaited: awaited.into(), arrived: 0, values: Vec::new(), rows: Vec::new() }
+    }
+
+    /// Takes them out of the next `rows` to come, and returns the others.
+    pub fn set_aside(&mut self, rows: Column) -> Column {
+        let first = self.arrived;
+        self.arrived += rows.len() as u32;
+        let count = self.awaited.partition_point(|&(place, _)| place < self.arrived);
+        if count == 0 {
+            return rows;
+        }
+        let mut is_first = vec![true; rows.len()];
+        let mut with_values = Vec::new();
+        for (place, row) in self.awaited.drain(..count).map(|(place, row)| (place - first, row)) {
+            is_first[place as usize] = false;
+            if rows.as_array().is_valid(place as usize) {
+                with_values.push(Some(place));
+                self.rows.push(row);
+            }
+        }
+        self.values.push(rows.take(with_values));
+        rows.filter(&Bitmap::from_iter(is_first))
+    }
+
+    /// Puts their values into the `chunks` of a snapshot, which have these `lengths`.
+    pub async fn fill(
+        self,
+        node: &Context,
+        file: &Arc<ShelfFile>,
+        snapshot: RunId,
+        lengths: &[u32],
+        chunks: &mut [Kept],
+    ) -> Result<(), Fault> {
+        let Some(kind) = self.values.first().map(Column::kind) else { return Ok(()) };
+        let values = Column::concat(kind, &{ self.values });
+        let by_row = BTreeMap::from_iter(self.rows.into_iter().zip(0..));
+        let mut start = 0;
+        for (chunk, &length) in chunks.iter_mut().zip(lengths) {
+            let own = by_row.range(start..start + length);
+            if own.clone().next().is_some() {
+                let before = decode_column(&shelf::read(node, snapshot, vec![chunk.clone()]).await?[0])?;
+                let both =
+                    Column::concat(kind, &[before, values.take(own.clone().map(|(_, &value)| Some(value)))]);
+                let mut taken = Vec::from_iter((0..length).map(Some));
+                own.zip(length..).for_each(|((&row, _), place)| taken[(row - start) as usize] = Some(place));
+                *chunk = file.keep(node, vec![both.take(taken).encode()]).await.pop().ok_or_else(mismatch)?;
+            }
+            start += length;
+        }
+        Ok(())
+    }
+}
