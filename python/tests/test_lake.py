@@ -269,6 +269,6 @@ def test_a_page_that_fails_its_checksum_fails_the_load(cluster: phantom.Cluster,
     pq.write_table(
         accounts(range(9)), path, compression="none", use_dictionary=False, write_page_checksum=True
     )
-    path.write_bytes(path.read_bytes().replace(b"a/b c%", b"a/b d%", 1))
+    path.write_bytes(path.read_bytes().replace(b"a/b c%", b"a/b d%"))
     with pytest.raises(phantom.InvalidInput, match="`country` fails its checksum"):
         load(cluster, path, vertices=path)

@@ -70,9 +70,9 @@ def test_edge_tables_are_united_and_vertex_tables_joined(
             vertices AS (SELECT coalesce(id, account)::TEXT AS id, name, coalesce(a.risk, w.risk) AS risk, reason
                          FROM accounts a FULL JOIN watchlist w ON id = account
                          UNION ALL SELECT 'device:' || id, name, NULL, NULL FROM devices)
-            SELECT id, paid, logins, name, risk, reason FROM vertices LEFT JOIN totals USING (id) ORDER BY id"""
+            SELECT id, logins, paid, name, risk, reason FROM vertices LEFT JOIN totals USING (id) ORDER BY id"""
     ).fetchall()
-    job = graph.aggregate({"paid": "sum(amount)", "logins": "sum(type = 'login')"}, direction="out")
+    job = graph.aggregate({"logins": "sum(type = 'login')", "paid": "sum(amount)"}, direction="out")
     rows = job.to_arrow(with_columns=["name", "risk", "reason"]).sort_by("id").to_pylist()
     assert [tuple(row.values()) for row in rows] == expected
 

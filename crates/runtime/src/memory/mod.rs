@@ -7,6 +7,7 @@
 //! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
 //!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
 //! - `spare` lists the work that was promised no memory, which is stopped before any that was.
+//! - `freed` holds the pages of large arrays until new ones want them, while there is room to spare.
 //! - `heap` keeps the C library from holding on to freed memory, and `code` lets go of unused pages of the program.
 //!
 //! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
@@ -16,13 +17,16 @@ mod allocator;
 mod budget;
 mod code;
 mod count;
+pub(crate) mod freed;
 mod heap;
 mod pages;
 pub(crate) mod spare;
 pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
-pub use budget::{OutOfMemory, Reservation, Usage, check, on_pressure, room_or_refusal, set_limit, usage};
+pub use budget::{
+    OutOfMemory, Reservation, Usage, check, has_to_spare, on_pressure, room_or_refusal, set_limit, usage,
+};
 pub(crate) use budget::{shed_if_short, trim_if_worthwhile};
 pub use code::map_code_sparingly;
 pub use count::{allocated, allocations_of_this_thread};
