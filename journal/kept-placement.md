@@ -50,7 +50,7 @@ of the edges near each other in memory, against 0.79 afresh. It now goes to the 
 
 That is 0.63 of the time and 0.69 of the bytes, and the aims were 0.45 and 0.6. What is left is the rest of a load, and is flat: the readers'
 dictionaries 17%, looking up the ends' values 5% for two passes, sorting the blocks 4%, the kernel 21%, and nothing else over 3%. Most
-of it goes only with not reading unchanged files, which [is designed](stored-rows.md#what-later-work-adds) and not built.
+of it goes only with not reading unchanged files, which [came later](carried-rows.md).
 
 The old shard count is used if the fullest node then has at most a tenth more than with new shards. Asking for the same count would
 have made `--like` useless on a large ring, whose count changes with every node that comes or goes.

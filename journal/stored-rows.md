@@ -84,9 +84,7 @@ a row, and are cut into small Arrow arrays at each of three sorts.
 
 ## What is left
 
-- **Shared blobs and lazily decoded properties are designed above, and not built.** Neither is skipping unchanged files, so
-  `reused.input_bytes` is always 0, and a lost node still makes every row travel again. `generate` has no wide table yet.
-  `Replication::add_snapshot`, `remove_snapshot` and `RunId::all_series` assume that a snapshot's objects are of its own run. They are the places to change.
+- Skipping unchanged files was [built in another way](carried-rows.md) than is planned above.
 - A pass's routes list the holders of `Rows` too, so a job can use `EdgeRows` as it is.
 - Scaling amounts and times to integers at the reader would cut their 16 bytes on the wire and in scratch to about 6.
 - [The kept placement](kept-placement.md) and [string ids](string-ids.md) each end with their own gaps.
