@@ -115,8 +115,10 @@ pub async fn recall(
             return Err(Error::malformed());
         }
         let mut places = places[local].lock();
-        tables
-            .find(local, &ids, |row, ordinal| places[ordinal as usize] = Some((shard, indices[row] as u32)));
+        tables.find(local, &ids, |row, ordinal| {
+            let has_turn = vote::has_turn(ids.hash_keys[row], earlier.record.age);
+            places[ordinal as usize] = Some((shard, indices[row] as u32, has_turn));
+        });
         Ok(())
     };
     rounds.exchange(loader.local_shards(), (), send, receive).await?;

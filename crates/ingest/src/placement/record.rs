@@ -13,8 +13,8 @@ pub const WHOLE: f64 = 1e9;
 /// A shard that has gained more than this is crowded.
 const CROWDED: f64 = 1.02;
 
-/// A vertex's shard and index in the earlier snapshot.
-pub type OldPlace = Option<(u32, u32)>;
+/// A vertex's shard and index in the earlier snapshot, and whether it has its turn to move.
+pub type OldPlace = Option<(u32, u32, bool)>;
 
 /// What a later load must know of a snapshot's placement, besides its ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -86,7 +86,7 @@ pub async fn place(
         let hashed = &graph.vertices.local[local];
         let mut candidates = 0;
         let role = |(rank, place): (usize, &OldPlace)| match *place {
-            Some((shard, index)) if !has_turn(shard, index, hashed.degrees[rank], record.age) => {
+            Some((shard, index, has_turn)) if !has_turn || hashed.degrees[rank] > MOST_DEGREE => {
                 2 * format.pack(hashed.degrees[rank], shard, stretch_of(shard, index))
             }
             _ => {
@@ -162,7 +162,9 @@ pub async fn place(
                         >> STRETCH_BITS;
                     (shard, index as u32)
                 }
-                None => old.unwrap_or((shards.local()[local] as u32, LAST_POSITION)),
+                None => old.map_or((shards.local()[local] as u32, LAST_POSITION), |(shard, index, _)| {
+                    (shard, index)
+                }),
             }
         };
         roles[local].0.iter().zip(&places[local]).map(place).unzip()
@@ -171,11 +173,11 @@ pub async fn place(
     Ok((Placement { shards, positions, hub_degree: None }, inside as f64 / between_voters.max(1) as f64))
 }
 
-/// Whether it is the turn of an old vertex to be a candidate, on the night after a placement has reached this `age`.
-fn has_turn(shard: u32, index: u32, degree: u32, age: u32) -> bool {
-    let hash = (u64::from(age) << 48 ^ u64::from(shard) << 32 ^ u64::from(index))
-        .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    degree <= MOST_DEGREE && hash < u64::MAX / NIGHTS_A_TURN
+/// Whether it is the turn of an old vertex to be a candidate, on the night after a placement has reached this `age`. Turns go
+/// round, since a new vertex would wait twice as long for one that was drawn anew each night.
+pub fn has_turn(hash_key: i64, age: u32) -> bool {
+    let hash = (hash_key as u64).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    hash / (u64::MAX / NIGHTS_A_TURN + 1) == u64::from(age) % NIGHTS_A_TURN
 }
 
 /// Adds a ballot to an ascending list, unless it is there already or all are less.
@@ -204,7 +206,7 @@ fn winner(loader: &Loader, format: Ballots, cast: &[u32], old: OldPlace) -> Opti
     };
     // Of several that are equal, this takes the last.
     let best = cast.iter().rev().copied().max_by_key(|&ballot| support(format.shard(ballot)))?;
-    if old.is_some_and(|(shard, _)| support(shard) >= support(format.shard(best))) {
+    if old.is_some_and(|(shard, ..)| support(shard) >= support(format.shard(best))) {
         return None;
     }
     let mut agreeing =
