@@ -172,6 +172,11 @@ async fn store_topology(
 
     let origins = OriginPieces::new(loader);
     let packed = blocks::store(loader, rounds, &numbering, block_edges, &origins).await?;
+    // Rows that are carried over lack the repeats within a file, which must not pass for decay. A share of no rows
+    // is NaN, and is passed over.
+    let shares_inside =
+        [[inside, all], rounds.sum(origins.rows_inside()).await?].map(|[part, all]| part as f64 / all as f64);
+    let inside = shares_inside.into_iter().fold(1.0, f64::min);
     origins.finish(&edges.findings).await?;
     let tallies = edges.findings.add_up(loader, rounds).await?;
     edges.forget_carried();
@@ -179,7 +184,7 @@ async fn store_topology(
     debug!("the blocks are packed");
     let placement = weights.filter(|_| by_community).map(|weights| match kept_from {
         Some(record) => weights.kept(record),
-        None => weights.searched(inside as f64 / all.max(1) as f64),
+        None => weights.searched(inside),
     });
     // Only a lack of room keeps vertices from migrating.
     let not_kept = not_kept.or(kept_from.filter(|_| !by_community).map(|_| NotKept::NoRoom));

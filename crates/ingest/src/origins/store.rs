@@ -1,6 +1,6 @@
 //! Makes the pieces that hold a shard's [`Origins`].
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use phantom_bsp::{Host, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Kind};
@@ -32,11 +32,14 @@ impl OpenOrigins {
 pub struct OriginPieces<'a> {
     loader: &'a Loader,
     counts: Vec<AtomicUsize>,
+    /// How many rows without columns lie within one shard, and how many there are.
+    inside: AtomicU64,
+    all: AtomicU64,
 }
 
 impl<'a> OriginPieces<'a> {
     pub fn new(loader: &'a Loader) -> Self {
-        Self { loader, counts: loader.for_each_local() }
+        Self { loader, counts: loader.for_each_local(), inside: AtomicU64::new(0), all: AtomicU64::new(0) }
     }
 
     /// Adds all rows of a block that has no columns to `open`, and stores that whenever it is full.
@@ -47,6 +50,10 @@ impl<'a> OriginPieces<'a> {
         links: &[Link],
         origins: &[u8],
     ) {
+        self.all.fetch_add(origins.len() as u64, Relaxed);
+        if other == self.loader.shards.local()[local] {
+            self.inside.fetch_add(origins.len() as u64, Relaxed);
+        }
         let mut first = 0;
         let mut first_edge = 0;
         while first < origins.len() {
@@ -60,6 +67,11 @@ impl<'a> OriginPieces<'a> {
                 self.store(local, open);
             }
         }
+    }
+
+    /// Of the rows that [`add_block`](Self::add_block) was given, how many lie within one shard, and how many there are.
+    pub fn rows_inside(&self) -> [u64; 2] {
+        [&self.inside, &self.all].map(|count| count.load(Relaxed))
     }
 
     /// Stores what is `open`, if anything is, as a shard's next piece.
