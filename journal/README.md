@@ -41,7 +41,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A load never guesses](no-guesses.md)
 - [Reading text many rows at a time](reading-text.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
-- [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), and [columns that no job names](wide-tables.md)
+- [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), [columns that no job names](wide-tables.md), and [the lake](the-lake.md)
 - [Carrying rows over from last night, and objects that snapshots share](carried-rows.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)

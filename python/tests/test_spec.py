@@ -63,14 +63,17 @@ def test_edge_tables_are_united_and_vertex_tables_joined(
     tables = ", ".join(f"{Path(file).stem} AS ({query})" for file, query in TABLES.items())
     expected = duckdb.sql(
         f"""WITH {tables},
-            edges AS (SELECT payer::TEXT AS id, 'payment' AS type, amount FROM payments WHERE day >= '2026-03-02'
+            edges AS (SELECT payer::TEXT AS id, 'payment' AS type, amount
+                      FROM payments WHERE day >= '2026-03-02'
                       UNION ALL SELECT account::TEXT, 'login', NULL FROM logins),
             totals AS (SELECT id, sum(amount) AS paid, sum((type = 'login')::INT)::BIGINT AS logins
                        FROM edges GROUP BY id),
-            vertices AS (SELECT coalesce(id, account)::TEXT AS id, name, coalesce(a.risk, w.risk) AS risk, reason
+            vertices AS (SELECT coalesce(id, account)::TEXT AS id, name,
+                                coalesce(a.risk, w.risk) AS risk, reason
                          FROM accounts a FULL JOIN watchlist w ON id = account
                          UNION ALL SELECT 'device:' || id, name, NULL, NULL FROM devices)
-            SELECT id, logins, paid, name, risk, reason FROM vertices LEFT JOIN totals USING (id) ORDER BY id"""
+            SELECT id, logins, paid, name, risk, reason
+            FROM vertices LEFT JOIN totals USING (id) ORDER BY id"""
     ).fetchall()
     job = graph.aggregate({"logins": "sum(type = 'login')", "paid": "sum(amount)"}, direction="out")
     rows = job.to_arrow(with_columns=["name", "risk", "reason"]).sort_by("id").to_pylist()

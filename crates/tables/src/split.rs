@@ -280,7 +280,7 @@ impl Plan {
     pub fn identity(&self) -> impl Serialize {
         [&self.edges, &self.vertices].map(|splits| {
             let mut files = Vec::from_iter(splits);
-            files.dedup_by_key(|split| &split.file);
+            files.dedup_by_key(|split| (&split.file, split.table_number()));
             let of_spec = crate::identity::of_spec(splits);
             // A log or a spec can change a file's rows and leave the file as it is.
             let version = |split: &Split| match (split.entry(), of_spec.get(&split.table_number())) {
@@ -316,7 +316,9 @@ impl Plan {
         let mut plan = self.clone();
         for splits in [&mut plan.edges, &mut plan.vertices] {
             splits.dedup_by(|later, first| {
-                let is_joined = matches!(first.format, Format::Csv(_)) && first.file == later.file;
+                let is_joined = matches!(first.format, Format::Csv(_))
+                    && first.file == later.file
+                    && first.table_number() == later.table_number();
                 if is_joined {
                     first.range.end = later.range.end;
                 }

@@ -13,6 +13,7 @@ mod parquet_types;
 mod partitions;
 mod runs;
 mod samples;
+mod specs;
 mod versions;
 mod writers;
 
