@@ -66,7 +66,8 @@ impl Args {
     pub async fn run(self, command: Vec<String>, build_id: BuildId, algorithms: Registry) -> Result<()> {
         let threads = self.threads();
         let limit = self.memory.unwrap_or_else(host::spare_memory);
-        memory::tune_heap(threads.min(Shares::of(Some(limit)).threads()), limit);
+        let affordable_threads = threads.min(Shares::of(Some(limit)).threads());
+        memory::tune_heap(affordable_threads, limit);
         memory::set_limit(limit);
         let _claim = self.common.claim(Some("data")).await?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
@@ -77,6 +78,7 @@ impl Args {
             .map(Arc::new)
             .with_context(|| format!("cannot use {}", process.dir))?;
         let workers = Workers::of_node(threads);
+        let network = network.with_link_threads(phantom_runtime::start_link_threads(affordable_threads)?);
         late_mount::uncover_data(&self.common.dir.join("data"), &disk, &workers).await;
         let unusable = format!("cannot use {}", process.dir);
         let identity = identity(&process.id, &self.common.dir.join("data")).context(unusable.clone())?;

@@ -65,7 +65,7 @@ impl Workers {
         }
     }
 
-    /// The runtime of a node with so many compute threads. One thread serves its sockets. Tokio looks up hosts' names
+    /// The runtime of a node with so many compute threads. One thread serves its calls. Tokio looks up hosts' names
     /// on its blocking threads, so there is one more of those than a disk that hangs can hold.
     pub fn node_runtime(threads: usize) -> tokio::runtime::Builder {
         let mut builder = tokio::runtime::Builder::new_current_thread();

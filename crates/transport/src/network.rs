@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::pipes::Pipes;
@@ -54,6 +55,7 @@ pub struct Network {
     traffic: Arc<Traffic>,
     pub(crate) silence_timeout: SilenceTimeout,
     pub(crate) max_strangers: usize,
+    pub(crate) link_threads: Arc<[Handle]>,
 }
 
 impl Network {
@@ -76,12 +78,18 @@ impl Network {
             traffic: Arc::default(),
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
             max_strangers: DEFAULT_MAX_STRANGERS,
+            link_threads: Arc::default(),
         }
     }
 
     /// Requires mutual TLS of every connection, in and out.
     pub fn with_tls(self, tls: Tls) -> Self {
         Self { tls: Some(tls), ..self }
+    }
+
+    /// Deals the links of a [`Mesh`](crate::Mesh) to these runtimes, each of one thread, in place of the mesh's own.
+    pub fn with_link_threads(self, runtimes: Vec<Handle>) -> Self {
+        Self { link_threads: runtimes.into(), ..self }
     }
 
     /// Sets how many incoming connections may be in their handshakes at once: 1,024 by default. Each takes a

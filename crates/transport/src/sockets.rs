@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::Address;
 use crate::frame::Sequence;
+use crate::movable::Movable;
 
 /// Enough to take a small frame in one system call. Longer reads bypass the buffer.
 const READ_AHEAD: usize = 2048;
@@ -30,6 +31,8 @@ pub struct Connection {
     pub(crate) received: Sequence,
     /// The other end's address, if this is a real socket.
     pub(crate) peer: Option<IpAddr>,
+    /// Present if this is a real socket that has not moved.
+    pub(crate) socket: Option<Movable>,
 }
 
 impl Connection {
@@ -45,7 +48,14 @@ impl Connection {
             sent: Sequence::default(),
             received: Sequence::default(),
             peer: None,
+            socket: None,
         }
+    }
+
+    /// Has the current runtime serve it from now on.
+    pub(crate) fn moved_here(mut self) -> io::Result<Self> {
+        self.socket.take().map(Movable::move_here).transpose()?;
+        Ok(self)
     }
 
     fn tcp(stream: TcpStream) -> io::Result<Self> {
@@ -54,7 +64,9 @@ impl Connection {
         if !peer.is_loopback() {
             crate::retransmit::shorten_timers(&stream);
         }
-        Ok(Self { peer: Some(peer), ..Self::new(stream.into_split()) })
+        let socket = Movable::new(stream);
+        let halves = socket.halves();
+        Ok(Self { peer: Some(peer), socket: Some(socket), ..Self::new(halves) })
     }
 }
 

@@ -11,6 +11,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto, ve
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::frame::invalid;
+use crate::read_ahead::ReadAhead;
 use crate::sockets::Connection;
 
 /// One process's certificate, and the authority that it trusts.
@@ -58,10 +59,12 @@ impl Tls {
 
     pub(crate) async fn call(&self, plain: Connection) -> io::Result<Connection> {
         let name = ServerName::try_from(Self::MEMBER_NAME).map_err(invalid)?;
-        Ok(Connection::new(split(self.connector.connect(name, join(plain.reader, plain.writer)).await?)))
+        let stream = self.connector.connect(name, join(ReadAhead::new(plain.reader), plain.writer)).await?;
+        Ok(Connection { socket: plain.socket, ..Connection::new(split(stream)) })
     }
 
     pub(crate) async fn answer(&self, plain: Connection) -> io::Result<Connection> {
-        Ok(Connection::new(split(self.acceptor.accept(join(plain.reader, plain.writer)).await?)))
+        let stream = self.acceptor.accept(join(ReadAhead::new(plain.reader), plain.writer)).await?;
+        Ok(Connection { socket: plain.socket, ..Connection::new(split(stream)) })
     }
 }

@@ -32,7 +32,7 @@ impl Traffic {
     pub(crate) fn count(self: &Arc<Self>, connection: Connection) -> Connection {
         let reader = Counted { stream: connection.reader.into_inner(), traffic: self.clone() };
         let writer = Counted { stream: connection.writer, traffic: self.clone() };
-        Connection { peer: connection.peer, ..Connection::new((reader, writer)) }
+        Connection { peer: connection.peer, socket: connection.socket, ..Connection::new((reader, writer)) }
     }
 }
 

@@ -3,11 +3,17 @@
 //! The sender appends small batches to an *open* bundle. *Sealing* it gives it a sequence number and queues it. It
 //! leaves when the bytes that have been sent and not yet credited are fewer than the window. The receiver returns
 //! credit as its consumer finishes with bundles, so a slow consumer slows its senders and nothing piles up.
+//!
+//! A credit costs a write, a read and a wake-up, as a bundle does. So each bundle names a *step*, a part of the sender's
+//! window, and the receiver is silent until it owes that much.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::pool::{Buffer, CREDIT_STEP, Pool};
+
+/// A step is the largest power of two of which a window holds this many.
+const STEPS_A_WINDOW: usize = 2;
 
 /// A bundle that is ready to leave.
 pub(super) struct Sealed {
@@ -24,6 +30,8 @@ pub(super) struct Outflow {
     next_sequence: u64,
     sent_bytes: u64,
     credited_bytes: u64,
+    /// The step that the latest bundle named, as a power of two.
+    pub step_bits: u8,
 }
 
 impl Outflow {
@@ -54,11 +62,13 @@ impl Outflow {
 
     /// The next bundle, if the window is open. One bundle may overdraw it, or a large one could never leave.
     pub fn release(&mut self, window: usize) -> Option<Sealed> {
-        if self.sent_bytes - self.credited_bytes >= window as u64 {
+        // A window may have shrunk below the step that the receiver knows, and no credit comes for less than that.
+        if self.sent_bytes - self.credited_bytes >= window.max(STEPS_A_WINDOW << self.step_bits) as u64 {
             return None;
         }
         let sealed = self.waiting.pop_front()?;
         self.sent_bytes += sealed.bundle.len() as u64;
+        self.step_bits = (window / STEPS_A_WINDOW).max(CREDIT_STEP).ilog2() as u8;
         Some(sealed)
     }
 
@@ -77,6 +87,8 @@ impl Outflow {
 pub(super) struct Inflow {
     /// The sequence number of the first bundle not yet seen.
     pub next_sequence: u64,
+    /// The step that the latest bundle named, as a power of two.
+    pub step_bits: u8,
     consumed_bytes: u64,
     credited_bytes: u64,
 }
@@ -85,7 +97,7 @@ impl Inflow {
     /// Notes that bytes have been consumed, and returns the credit to send, if one is due.
     pub fn consume(&mut self, bytes: usize) -> Option<u64> {
         self.consumed_bytes += bytes as u64;
-        if self.consumed_bytes - self.credited_bytes < CREDIT_STEP as u64 {
+        if (self.consumed_bytes - self.credited_bytes).unbounded_shr(self.step_bits.into()) == 0 {
             return None;
         }
         self.credited_bytes = self.consumed_bytes;

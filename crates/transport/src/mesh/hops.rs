@@ -115,7 +115,8 @@ impl Hops {
             self.outflows.get_mut(&hop).and_then(|flow| flow.release(shares.window))
         {
             self.backlog[hop.leg as usize] -= bundle.capacity();
-            self.queue(hop.neighbour, Kind::Bundle(hop.leg), superstep, sequence, bundle);
+            let number = sequence << u8::BITS | u64::from(self.outflows[&hop].step_bits);
+            self.queue(hop.neighbour, Kind::Bundle(hop.leg), superstep, number, bundle);
         }
     }
 

@@ -8,7 +8,7 @@
 //!
 //! Start with `exchange`, which is what a pass sees, and then `protocol`, which follows one superstep. The protocol
 //! is made of `route` (which hops a batch takes), `hops`, `flow` and `unwritten` (bundles and credits), and `barrier`
-//! and `tree`. `wire` has the bytes of a frame, and `pool` the buffers that hold them.
+//! and `tree`. `wire` has the bytes of a frame, `pool` the buffers that hold them, and `threads` says who reads them.
 
 mod barrier;
 mod channel;
@@ -22,6 +22,7 @@ mod multiplexer;
 mod pool;
 mod protocol;
 mod route;
+mod threads;
 mod tree;
 mod unwritten;
 mod wire;
@@ -32,12 +33,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
 
 pub use self::config::{MeshConfig, Routing};
 pub use self::exchange::{Broken, Exchange, ExchangeStats, MAX_BATCH, Merge, Received};
 use self::multiplexer::Multiplexer;
 use self::pool::Pool;
+use self::threads::Threads;
 use crate::sockets::Connection;
 use crate::{Address, Network, Secret, Server};
 
@@ -57,7 +58,7 @@ pub struct Mesh {
     network: Network,
     config: MeshConfig,
     pool: Arc<Pool>,
-    runtime: Handle,
+    threads: Arc<Threads>,
     epochs: Arc<Mutex<Epochs>>,
 }
 
@@ -70,10 +71,11 @@ struct Epochs {
 }
 
 impl Mesh {
-    /// A mesh whose sockets are served by the current Tokio runtime. Pass it to [`Server::mesh`].
+    /// A mesh whose links are dialled by the current Tokio runtime. Pass it to [`Server::mesh`].
     pub fn new(network: Network, config: MeshConfig) -> Self {
         let pool = Pool::new(config.buffer_limit);
-        Self { network, config, pool, runtime: Handle::current(), epochs: Arc::default() }
+        let threads = Arc::new(Threads::new(network.link_threads.clone()));
+        Self { network, config, pool, threads, epochs: Arc::default() }
     }
 
     /// Opens this node's end of an exchange, as `members[rank]`. All members must give the same `epoch`,
@@ -117,7 +119,7 @@ impl Mesh {
             self.network.clone(),
             self.config,
             self.pool.clone(),
-            self.runtime.clone(),
+            self.threads.clone(),
         ))
     }
 

@@ -11,11 +11,11 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
 use super::channel::{Channel, Tombstone};
 use super::link::Link;
 use super::pool::Pool;
+use super::threads::Threads;
 use super::wire::{Frame, Header, Kind};
 use super::{Epoch, MeshConfig};
 use crate::network::Purpose;
@@ -29,7 +29,7 @@ pub(super) struct Multiplexer {
     pool: Arc<Pool>,
     network: Network,
     epoch: Epoch,
-    runtime: Handle,
+    threads: Arc<Threads>,
     /// A channel takes this lock while holding its own, so nothing else is ever locked under it.
     links: Mutex<Links>,
     channels: Mutex<BTreeMap<u64, ChannelState>>,
@@ -50,8 +50,14 @@ enum ChannelState {
 }
 
 impl Multiplexer {
-    pub fn new(epoch: Epoch, network: Network, config: MeshConfig, pool: Arc<Pool>, runtime: Handle) -> Self {
-        Self { config, pool, epoch, network, runtime, links: Mutex::default(), channels: Mutex::default() }
+    pub fn new(
+        epoch: Epoch,
+        network: Network,
+        config: MeshConfig,
+        pool: Arc<Pool>,
+        threads: Arc<Threads>,
+    ) -> Self {
+        Self { config, pool, epoch, network, threads, links: Mutex::default(), channels: Mutex::default() }
     }
 
     /// A channel that sends on this epoch's links. It receives nothing unless it is [opened](Self::open).
@@ -75,7 +81,7 @@ impl Multiplexer {
 
         let multiplexer = self.clone();
         let watched = channel.clone();
-        self.runtime.spawn(async move {
+        self.threads.nth(id as usize).spawn(async move {
             multiplexer.retire(id, watched.watch(&multiplexer.network.silence_timeout).await)
         });
         if self.links.lock().superseded {
@@ -109,23 +115,28 @@ impl Multiplexer {
             let multiplexer = self.clone();
             let link = link.clone();
             let purpose = Purpose::Mesh { epoch: self.epoch, caller: caller.clone() };
-            self.runtime.spawn(async move {
-                multiplexer.run(&link, multiplexer.network.call(&link.peer, &purpose)).await
-            });
+            let network = self.network.clone();
+            let peer = peer.clone();
+            let call = async move { network.call(&peer, &purpose).await };
+            self.threads
+                .next()
+                .spawn(async move { multiplexer.run(&link, multiplexer.threads.dial(call)).await });
         }
         link
     }
 
     /// Runs a link that another node has dialled, until it fails.
-    pub async fn accept(&self, caller: Address, connection: Connection) {
+    pub async fn accept(self: Arc<Self>, caller: Address, connection: Connection) {
         let link = Link::new(caller);
         if self.links.lock().admit(&link) {
-            self.run(&link, async { Ok(connection) }).await;
+            let threads = self.threads.clone();
+            threads.serve(async move { self.run(&link, async { Ok(connection) }).await }).await;
         }
     }
 
     /// Runs a link until it fails, and then breaks every channel of which its peer is a member.
     async fn run(&self, link: &Arc<Link>, connection: impl Future<Output = io::Result<Connection>>) {
+        let connection = async { connection.await?.moved_here() };
         let cause = link.run(connection, &self.pool, |frame| self.dispatch(link, frame)).await;
         let reason = match cause.kind() {
             io::ErrorKind::UnexpectedEof => "it closed the connection".into(),

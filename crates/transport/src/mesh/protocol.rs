@@ -256,7 +256,7 @@ impl Protocol {
 
     /// Takes in a neighbour's bundle, credit or barrier frame. Repeated and stale ones have no effect.
     pub fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
-        if frame.header.sender == self.hops.rank {
+        if frame.header.sender == self.hops.rank || frame.header.sender >= self.router.size() {
             return Err("it has a different list of members");
         }
         self.apply(frame)?;
@@ -320,13 +320,15 @@ impl Protocol {
     fn accept_bundle(&mut self, header: Header, leg: Leg, bundle: Buffer) -> Result<(), Violation> {
         let hop = Hop { neighbour: header.sender, leg };
         let inflow = self.hops.inflows.entry(hop).or_default();
-        if header.number < inflow.next_sequence {
+        let sequence = header.number >> u8::BITS;
+        if sequence < inflow.next_sequence {
             return Ok(());
         }
-        if header.number > inflow.next_sequence {
+        if sequence > inflow.next_sequence {
             return Err("a bundle from it was lost");
         }
         inflow.next_sequence += 1;
+        inflow.step_bits = header.number as u8;
         let batches = wire::batches(&bundle, self.router.size()).ok_or("it sent a malformed bundle")?;
         self.state_of(header.superstep)?.store(hop, bundle, batches);
         Ok(())

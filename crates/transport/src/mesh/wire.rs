@@ -29,7 +29,7 @@ pub(super) const MOST_MEMBERS: usize = 1 << 16;
 /// What a frame says, and what the `number` in its header means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// A bundle. `number` is its place in the sequence of its hop.
+    /// A bundle. `number` is its place in the sequence of its hop, above a byte for its [step](super::flow) of credit.
     Bundle(Leg),
     /// `number` bytes of that hop have been consumed since the exchange began.
     Credit(Leg),

@@ -226,6 +226,39 @@ fn a_dense_pass_puts_less_on_the_network_while_another_is_open() {
     assert!(in_flight(1) >= 6 << 20 && in_flight(2) < 2 << 20, "{} and {}", in_flight(1), in_flight(2));
 }
 
+/// Rank 0 sends so many batches to rank 1, which consumes them. `meanwhile` is called after the first few.
+/// Gives how many batches came, and how many credits went back.
+fn stream(batches: usize, meanwhile: impl Fn(&Pool)) -> (usize, usize) {
+    let mut world = World::new(2, Routing::Direct, 0);
+    let pool = Pool::new(2 << 20);
+    world.members[0].protocol = Protocol::new(0, 0, router(2, Routing::Direct), pool.clone());
+    let mut received = 0;
+    for batch in 0..batches {
+        world.members[0].protocol.send(1, vec![0; 32 << 10]);
+        world.collect(0);
+        world.carry_all();
+        while let Some(delivery) = world.members[1].protocol.receive() {
+            world.members[1].protocol.consumed(&delivery);
+            received += 1;
+        }
+        world.collect(1);
+        if batch == 3 {
+            meanwhile(&pool);
+        }
+    }
+    (received, world.history.iter().filter(|(to, _)| *to == 0).count())
+}
+
+#[test]
+fn a_wide_window_takes_a_credit_for_each_half_and_not_for_each_batch() {
+    assert_eq!(stream(100, |_| {}), (100, 6));
+}
+
+#[test]
+fn a_window_that_shrinks_below_what_is_owed_does_not_stop_the_sender() {
+    assert_eq!(stream(100, |pool| (0..100).for_each(|_| pool.exchange_opened())).0, 100);
+}
+
 #[test]
 fn a_little_for_everyone_leaves_in_few_writes() {
     let mut protocol = Protocol::new(0, 0, router(36, Routing::Auto), Pool::new(1 << 24));
