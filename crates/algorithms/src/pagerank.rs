@@ -275,6 +275,11 @@ impl Member {
 /// Iterates until every member is answered or withdrawn, in ever fewer lanes.
 async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut walk: Walk) -> Result<()> {
     let open = |graph: &Graph| Vec::from_iter(members.iter().filter(|member| graph.is_open(member.job)));
+    let steps_of_lane = |leader: usize| {
+        let answered = members.iter().filter(|member| member.leader == leader);
+        answered.map(|member| jobs[member.job].steps()).max().unwrap_or(0)
+    };
+    walk.limit_lanes(steps_of_lane);
     let mut rank = equation(&walk, jobs);
     walk.start(graph, rank, add_to_series(&walk, &open(graph), 0));
     let mut iteration = graph.start_loop(0)?;
@@ -289,6 +294,7 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         let leaders = leaders_of(running.iter().copied());
         if walk.can_narrow(leaders) && last - *iteration >= WORTH_NARROWING {
             walk = walk.narrow(graph, leaders).await?;
+            walk.limit_lanes(steps_of_lane);
             rank = equation(&walk, jobs);
             iteration = graph.start_loop(*iteration)?;
             continue;

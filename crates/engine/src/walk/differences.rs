@@ -1,14 +1,16 @@
 //! The wire form of a run of message slots: each value's difference from the last that its slot carried.
 //!
 //! Both ends know which lanes each slot carries, so only those travel, and nothing says which. As a walk converges its
-//! differences shrink, at a rate of each lane's own. So they are sent lane by lane, and each few of them in as many
-//! bits as the largest needs. Nothing is lost, since the differences are between the stored bits.
+//! differences shrink, at a rate of each lane's own. So they are sent lane by lane, in
+//! [`tiers`]. Nothing is lost, since the differences are between the stored bits.
 
-use phantom_format::groups::{self, GROUP, Group, WINDOW};
+use phantom_format::groups::{self, GROUP, Group};
 
-/// How many groups share one width. Fewer would spend more on widths than they save.
-const GROUPS_A_WIDTH: usize = 2;
-const TOGETHER: usize = GROUPS_A_WIDTH * GROUP;
+use super::MOST_LANES;
+use super::tiers::{self, Cuts};
+
+/// Cuts serve for this many times as many differences as they were chosen from. Choosing takes longer than writing.
+const USES_OF_CUTS: usize = 16;
 
 /// What a thread reuses from run to run.
 #[derive(Default)]
@@ -17,6 +19,8 @@ pub(super) struct Codec {
     carried: Vec<u8>,
     /// For each word of a row, its differences that travel.
     columns: Vec<u32>,
+    /// For each word of a row, how its differences are cut, and for how many more.
+    cuts: [(Cuts, usize); MOST_LANES],
 }
 
 /// A run of slots, each with a row of `WORDS` words. It is filled up to whole groups with slots that carry nothing.
@@ -43,27 +47,16 @@ impl Codec {
             }
         }
 
-        let mut at = out.len();
-        out.resize(at + Self::most_bytes(run.lanes.len(), WORDS), 0);
-        for (word, end) in ends.into_iter().enumerate() {
-            self.columns[end..][..TOGETHER].fill(0);
-            let column = &self.columns[word * stride..end.next_multiple_of(TOGETHER)];
-            for groups in column.as_chunks::<GROUP>().0.as_chunks::<GROUPS_A_WIDTH>().0 {
-                let union = std::array::from_fn(|i| groups.iter().fold(0, |union, group| union | group[i]));
-                let width = groups::width(&union);
-                out[at] = width as u8;
-                at += 1;
-                for group in groups {
-                    groups::pack(
-                        group,
-                        width,
-                        out[at..].first_chunk_mut().expect("there is room for a window"),
-                    );
-                    at += width;
-                }
+        for (word, (end, (cuts, uses))) in ends.into_iter().zip(&mut self.cuts).enumerate() {
+            let column = &mut self.columns[word * stride..];
+            let count = end - word * stride;
+            if *uses < count {
+                *cuts = Cuts::suiting(&column[..count]);
+                *uses = USES_OF_CUTS * count;
             }
+            *uses -= count;
+            tiers::write(column, count, *cuts, out);
         }
-        out.truncate(at);
     }
 
     /// The inverse of [`write`](Self::write). It gives zero for what a slot does not carry, and fails if the bytes end
@@ -73,17 +66,7 @@ impl Codec {
         let carried = self.carried.as_chunks::<WORDS>().0;
         for word in 0..WORDS {
             let count: usize = carried.iter().map(|carried| carried[word].count_ones() as usize).sum();
-            let column = &mut self.columns[word * stride..][..count.next_multiple_of(TOGETHER)];
-            for groups in column.as_chunks_mut::<GROUP>().0.as_chunks_mut::<GROUPS_A_WIDTH>().0 {
-                let width = usize::from(*bytes.split_off_first().filter(|&&width| width <= 32)?);
-                for group in groups {
-                    *group = match bytes.first_chunk() {
-                        Some(window) => groups::unpack(window, width),
-                        None => groups::unpack(&padded(bytes), width),
-                    };
-                    bytes.split_off(..width)?;
-                }
-            }
+            tiers::read(bytes, count, &mut self.columns, word * stride)?;
         }
 
         let mut starts: [usize; WORDS] = std::array::from_fn(|word| word * stride);
@@ -100,11 +83,6 @@ impl Codec {
         Some(())
     }
 
-    /// The room that writing a run may take.
-    pub const fn most_bytes(slots: usize, words: usize) -> usize {
-        words * slots.div_ceil(TOGETHER) * (1 + GROUPS_A_WIDTH * WINDOW) + WINDOW
-    }
-
     /// Finds which words are carried, makes room for the columns, and gives the distance between two of those.
     fn prepare<const WORDS: usize>(&mut self, run: &Run<WORDS>) -> usize {
         self.carried.clear();
@@ -116,15 +94,10 @@ impl Codec {
             };
             self.carried.extend(carried);
         }
-        let stride = (run.lanes.len() + TOGETHER).next_multiple_of(TOGETHER);
+        let stride = run.lanes.len() + 2 * GROUP;
         self.columns.resize(self.columns.len().max(WORDS * stride), 0);
         stride
     }
-}
-
-#[cold]
-fn padded(bytes: &[u8]) -> [u8; WINDOW] {
-    std::array::from_fn(|i| bytes.get(i).copied().unwrap_or(0))
 }
 
 /// Makes small differences of either sign small numbers.
@@ -223,7 +196,7 @@ mod tests {
 
     #[test]
     fn a_small_difference_takes_few_bits_and_a_lane_that_is_not_carried_takes_none() {
-        assert_eq!(round_trip::<16>(&[(1, -4); 160], 1), 160 * 3 / 8 + 10);
+        assert_eq!(round_trip::<16>(&[(1, -4); 160], 1), 160 * 3 / 8 + 1);
         assert_eq!(round_trip::<16>(&[(0, -4); 160], 1), 0);
     }
 

@@ -16,8 +16,10 @@ mod code;
 mod degrees;
 mod differences;
 mod kernel;
+mod precision;
 mod route;
 mod slots;
+mod tiers;
 mod traffic;
 
 use std::sync::Arc;

@@ -18,6 +18,7 @@ use super::amounts::{Amounts, Half};
 use super::blocks;
 use super::code::{Code, Format, for_format};
 use super::differences::{Codec, Run};
+use super::precision::Precision;
 use super::route::{Route, Section};
 use super::slots::SlotRun;
 use crate::cells::AHEAD;
@@ -26,7 +27,7 @@ use crate::scatter::{Sink, Staging, Stripes};
 use crate::vertex::Context;
 
 /// A batch is sent once it has this many bytes.
-const FULL_BATCH: usize = 40 << 10;
+const FULL_BATCH: usize = 44 << 10;
 
 /// One step's traffic.
 pub(super) struct Step<'a> {
@@ -96,6 +97,13 @@ impl Traffic for Step<'_> {
 }
 
 impl Step<'_> {
+    fn precision(&self) -> Precision {
+        match self.format {
+            Format::Narrow => *self.amounts.precision.get_or_init(Precision::default),
+            Format::Double | Format::Count => Precision::default(),
+        }
+    }
+
     /// Appends a section to a batch.
     fn write<C: Code, const W: usize, const WORDS: usize>(
         &self,
@@ -111,6 +119,7 @@ impl Step<'_> {
             return;
         }
         let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
+        let precision = self.precision();
         let less =
             |a: [u32; WORDS], b: [u32; WORDS]| std::array::from_fn(|word| a[word].wrapping_sub(b[word]));
         // SAFETY: nothing writes masters' values before the barrier, and a merging mirror's base is only this section's.
@@ -123,8 +132,9 @@ impl Step<'_> {
             };
             for (&slot, difference) in scratch.live.iter().zip(differences.iter_mut()) {
                 let mark = marks.start + slot as usize;
-                let sum = &sums[slot as usize];
-                *difference = bytemuck::cast(sum.map(|sum| C::of(sum * C::SCALE)));
+                let sum = sums[slot as usize].map(|sum| sum * C::SCALE);
+                let sum = if self.format == Format::Narrow { precision.round(sum) } else { sum };
+                *difference = precision.shorten(bytemuck::cast(sum.map(C::of)));
                 if self.amounts.remembers {
                     let base = rows[self.amounts.row_of_slot(mark)].replace(*difference);
                     *difference = if self.has_bases { less(*difference, base) } else { *difference };
@@ -137,10 +147,10 @@ impl Step<'_> {
             for (i, (&master, difference)) in masters.iter().zip(differences.iter_mut()).enumerate() {
                 let later = masters[(i + AHEAD / 2).min(masters.len() - 1)] as usize;
                 prefetch(now, later);
-                *difference = now[master as usize].get();
+                *difference = precision.shorten(now[master as usize].get());
                 if self.has_bases {
                     prefetch(before, later);
-                    *difference = less(*difference, before[master as usize].get());
+                    *difference = less(*difference, precision.shorten(before[master as usize].get()));
                 }
             }
         }
@@ -162,6 +172,8 @@ impl Step<'_> {
         self.find_live_slots(marks.clone(), WORDS, scratch);
         let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
         scratch.codec.read(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, bytes)?;
+        let precision = self.precision();
+        differences.iter_mut().for_each(|row| *row = precision.lengthen(*row));
 
         let Some(inbox) = &self.route.inbox else {
             let first = self.amounts.row_of_slot(self.route.index_of(layout, marks.start));

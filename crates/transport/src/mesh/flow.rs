@@ -13,7 +13,7 @@ use std::sync::Arc;
 use super::pool::{Buffer, CREDIT_STEP, Pool};
 
 /// A step is the largest power of two of which a window holds this many.
-const STEPS_A_WINDOW: usize = 2;
+const STEPS_A_WINDOW: usize = 4;
 
 /// A bundle that is ready to leave.
 pub(super) struct Sealed {
@@ -63,7 +63,8 @@ impl Outflow {
     /// The next bundle, if the window is open. One bundle may overdraw it, or a large one could never leave.
     pub fn release(&mut self, window: usize) -> Option<Sealed> {
         // A window may have shrunk below the step that the receiver knows, and no credit comes for less than that.
-        if self.sent_bytes - self.credited_bytes >= window.max(STEPS_A_WINDOW << self.step_bits) as u64 {
+        // Besides, its consumer is not woken for less than the smallest step.
+        if self.sent_bytes - self.credited_bytes >= window.max((1 << self.step_bits) + CREDIT_STEP) as u64 {
             return None;
         }
         let sealed = self.waiting.pop_front()?;

@@ -250,8 +250,8 @@ fn stream(batches: usize, meanwhile: impl Fn(&Pool)) -> (usize, usize) {
 }
 
 #[test]
-fn a_wide_window_takes_a_credit_for_each_half_and_not_for_each_batch() {
-    assert_eq!(stream(100, |_| {}), (100, 6));
+fn a_wide_window_takes_a_credit_for_each_quarter_and_not_for_each_batch() {
+    assert_eq!(stream(100, |_| {}), (100, 12));
 }
 
 #[test]
