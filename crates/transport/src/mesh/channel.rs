@@ -123,7 +123,7 @@ impl Channel {
         let result = change(state);
         let links_to_flush = self.queue_frames(state);
 
-        let gained_room = state.wants_room && state.protocol.has_room();
+        let gained_room = state.wants_room && state.protocol.has_room_again();
         if gained_room {
             state.wants_room = false;
         }
@@ -167,7 +167,8 @@ impl Channel {
 
     pub fn has_room(&self) -> bool {
         let mut state = self.state.lock();
-        let has_room = state.broken.is_none() && state.protocol.has_room();
+        let test = if state.wants_room { Protocol::has_room_again } else { Protocol::has_room };
+        let has_room = state.broken.is_none() && test(&state.protocol);
         state.wants_room |= !has_room;
         has_room
     }

@@ -78,6 +78,13 @@ impl Protocol {
         self.hops.has_room(None, self.shares())
     }
 
+    /// Whether a consumer that ran out of room may produce again. Its threads are then woken once for many batches, and
+    /// not for each that leaves, while the other half of the backlog keeps the links busy.
+    pub fn has_room_again(&self) -> bool {
+        let shares = self.shares();
+        self.hops.has_room(None, Shares { backlog: shares.backlog.div_ceil(2), ..shares })
+    }
+
     /// The count of the bundles that have been [taken](Self::take_frames) and not yet written, which their taker keeps.
     pub fn unwritten(&self) -> &Arc<Unwritten> {
         &self.hops.unwritten
