@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use phantom_layout::{Layout, PeerSlots, Piece, Side};
 
+use crate::interleave::interleave;
 use crate::wire::SLOTS_A_BATCH;
 
 /// Rows and entries in one piece: enough to bury the cost of handing it out, and few enough to balance.
@@ -17,7 +18,7 @@ pub(crate) struct Plan {
     pub neighbours: [Vec<Piece>; 2],
     pub terminals_of: [Vec<Piece>; 2],
     pub members: [Vec<Piece>; 2],
-    /// Peers take turns, starting after this node, so that no peer hears from everyone at once.
+    /// The peers' are [interleaved](interleave).
     pub spans: [Vec<Span>; 2],
     /// The [mark](Layout::marks) of each side's first terminal.
     pub first_terminal: [usize; 2],
@@ -51,23 +52,19 @@ impl Plan {
 
 fn spans(side: &Side, rank: usize) -> Vec<Span> {
     let mut spans = Vec::new();
-    for peer in (rank + 1..side.peers.len()).chain(0..rank) {
-        let peer_slots = &side.peers[peer];
+    for (peer, peer_slots) in side.peers.iter().enumerate().filter(|&(peer, _)| peer != rank) {
         let terminals = peer_slots.mirrored.start..peer_slots.phantoms.end;
         let mut mirrors = side.members.pieces(peer_slots.mirrors.clone(), WEIGHT);
         // The last mirrors share a span with the first terminals, so that a few slots are a single batch.
         let mut last = mirrors.pop();
-        let mut of_peer: Vec<_> =
-            mirrors.into_iter().map(|mirrors| Span { peer, mirrors, terminals: 0..0 }).collect();
+        spans.extend(mirrors.into_iter().map(|mirrors| Span { peer, mirrors, terminals: 0..0 }));
         for start in terminals.clone().step_by(SLOTS_A_BATCH) {
             let mirrors = last.take().unwrap_or_else(|| side.members.piece(0..0));
-            of_peer.push(Span { peer, mirrors, terminals: start..terminals.end.min(start + SLOTS_A_BATCH) });
+            spans.push(Span { peer, mirrors, terminals: start..terminals.end.min(start + SLOTS_A_BATCH) });
         }
-        of_peer.extend(last.map(|mirrors| Span { peer, mirrors, terminals: 0..0 }));
-        spans.extend(of_peer.into_iter().enumerate());
+        spans.extend(last.map(|mirrors| Span { peer, mirrors, terminals: 0..0 }));
     }
-    spans.sort_by_key(|&(turn, _)| turn);
-    spans.into_iter().map(|(_, span)| span).collect()
+    interleave(spans, rank, |span| span.peer)
 }
 
 /// A run of a batch's message slots that all end the same way at the receiver.

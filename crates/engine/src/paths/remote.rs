@@ -24,6 +24,7 @@ use super::slots::{Request, Stretch, slot_of};
 use super::sums::{Push, gather};
 use super::workspace::Scratch;
 use crate::channel::{Traffic, WORTH_FORKING};
+use crate::interleave::interleave;
 
 /// The batches of one exchange.
 pub(super) struct Crossing<'a> {
@@ -47,6 +48,13 @@ enum Task {
     Every(usize, Stretch),
     /// Some of a peer's slots in ascending order, each once for each of its masters that is in the party.
     Found(usize, Vec<(u32, Entry)>),
+}
+
+impl Task {
+    fn peer(&self) -> usize {
+        let (Self::Requested(Request { peer, .. }) | Self::Every(peer, _) | Self::Found(peer, _)) = *self;
+        peer
+    }
 }
 
 impl<'a> Carry<'a> {
@@ -86,7 +94,7 @@ impl<'a> Crossing<'a> {
             carry,
             party,
             format,
-            tasks,
+            tasks: interleave(tasks, carry.layout.numbering.rank(), Task::peer),
             weight,
             requests: Mutex::default(),
             arrivals: AtomicUsize::new(0),
@@ -225,7 +233,7 @@ impl Traffic for Crossing<'_> {
     fn produce(&self, task: usize, (): &mut (), exchange: &Exchange) {
         let Carry { lanes, arrays, .. } = *self.carry;
         let task = &self.tasks[task];
-        let (Task::Requested(Request { peer, .. }) | Task::Every(peer, _) | Task::Found(peer, _)) = *task;
+        let peer = task.peer();
         let envelope = Envelope { peer, format: self.format, exchange };
         arrays.with_scratch(|Scratch { chunk, letters, .. }| {
             let mut take = |links: &[Link]| match self.format {

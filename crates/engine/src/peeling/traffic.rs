@@ -15,6 +15,7 @@ use super::lane::{Lane, Notes};
 use super::tell::Teller;
 use crate::channel::Traffic;
 use crate::direction::Direction;
+use crate::interleave::interleave;
 use crate::sparse_push::sort;
 use crate::walk::SlotRun;
 use crate::wire::{BATCH_BYTES, SLOTS_A_BATCH};
@@ -96,8 +97,7 @@ pub(super) struct Removals<'a> {
 
 impl<'a> Removals<'a> {
     pub fn new(layout: &'a Layout, lanes: &'a [Option<Lane>], mut sections: Vec<Section>) -> Self {
-        // Peers take turns, starting after this node, so that none hears from everyone at once.
-        sections.sort_by_key(|&(peer, _)| (peer < layout.numbering.rank(), peer));
+        sections.sort_by_key(|&(peer, _)| peer);
         let mut batches: Vec<Section> = Vec::new();
         for (peer, bytes) in sections {
             match batches.last_mut() {
@@ -105,7 +105,7 @@ impl<'a> Removals<'a> {
                 _ => batches.push((peer, bytes)),
             }
         }
-        Self { layout, lanes, batches }
+        Self { layout, lanes, batches: interleave(batches, layout.numbering.rank(), |&(peer, _)| peer) }
     }
 }
 
