@@ -53,6 +53,31 @@ fn many_peers_passes_loads_and_downloads_at_once_take_few_threads() -> Result<()
     Ok(())
 }
 
+#[test]
+fn a_node_of_eight_threads_deals_its_links_to_two_more() -> Result<()> {
+    const ITERATIONS: u64 = 300;
+    let fixture = &Fixture::start("--nodes 5 --threads 8")?;
+    fixture.load("g", &Sample::skewed(3000, 30_000), "")?;
+    let job = json!({"name": "long", "algorithm": "pagerank", "iterations": ITERATIONS});
+    let jobs = fixture.write("jobs.jsonl", job.to_string())?;
+    fixture.command("submit g --wait --groups 1").arg(jobs).succeed()?;
+
+    let mut busy_threads = Vec::new();
+    for node in fixture.cluster.status()?.nodes {
+        let threads = fs::read_dir(format!("/proc/{}/task", node.pid))?.flatten();
+        let states = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
+        let wakings = |state: String| -> Option<u64> {
+            state.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?.trim().parse().ok()
+        };
+        let wakings = Vec::from_iter(states.filter(|state| state.starts_with("Name:\tlink-")).map(wakings));
+        ensure!(wakings.len() == 2, "a node has {} threads for links", wakings.len());
+        busy_threads.push(wakings.iter().filter(|&&count| count > Some(ITERATIONS / 4)).count());
+    }
+    // Two nodes that dial each other at once may leave a link idle, so not every node need use both.
+    ensure!(busy_threads.contains(&2) && !busy_threads.contains(&0), "{busy_threads:?} were busy");
+    Ok(())
+}
+
 /// The processor time that a process or one of its threads has had, in ticks.
 fn ticks_of(folder: &str) -> Result<u64> {
     let stat = fs::read_to_string(format!("{folder}/stat"))?;
