@@ -10,7 +10,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **The engine**
 - [One program a pass](one-program-a-pass.md), which took the place of tasks in lockstep
-- [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md)
+- [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md), and [fewer bytes for those](pagerank-bytes.md)
 - [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md), [a cheaper level](gathering-paths.md), and [what it keeps](room-for-paths.md)
 - [Passes in scarce memory](scarce-memory.md): turns, and when a thin pass may start
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
@@ -29,7 +29,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
 - [One search on one large node](lone-search.md)
-- [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
+- [Barriers](barriers.md), [flow control](flow-control.md), [threads for links](link-threads.md), [routing](routing.md) and [combining on the way](combining.md)
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
 - [One superstep loop for the engine and the loader](one-superstep-loop.md)

@@ -82,18 +82,13 @@ pub fn load(dir: &Path, name: &str) -> Result<String> {
     Ok(text.trim().to_owned())
 }
 
-/// The curve is as strong as the handshake's key exchange. On P-384, a load's handshakes take ten times as long.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
 /// The authority signs one certificate and its key is then forgotten, so it cannot be stolen.
 fn certificates(hosts: &[String]) -> Result<[String; 3], rcgen::Error> {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, "Phantom cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority_key = new_key()?;
+    let authority_key = KeyPair::generate()?;
     let authority_pem = authority.self_signed(&authority_key)?.pem();
 
     let names = [phantom_client::SERVER_NAME, "localhost", "127.0.0.1"].map(String::from);
@@ -102,7 +97,7 @@ fn certificates(hosts: &[String]) -> Result<[String; 3], rcgen::Error> {
     member.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     member.use_authority_key_identifier_extension = true;
-    let key = new_key()?;
+    let key = KeyPair::generate()?;
     let certificate = member.signed_by(&key, &Issuer::new(authority, authority_key))?;
     Ok([authority_pem, certificate.pem(), key.serialize_pem()])
 }
