@@ -17,8 +17,32 @@ wake-ups, copies and handshakes. On 16 real machines, passes never sent more tha
 - **Peers interleaved.** Beside other passes a hop's window is 256 KiB, which at 2 ms is 130 MB/s. Peeling sent to one peer after another, and betweenness answered requests
   in the order in which they came. The rest took strict turns, which leaves only the fullest peer at the end. `interleave` now spreads each peer's tasks over the whole superstep.
   This is argued, not measured: four shared cores cannot fill such links.
+- **Waking at half.** A sender that ran out of room was woken, with all its threads, for each batch that left. It now waits until half of its backlog has gone.
 
-MEASURED
+## What each part buys
+
+Lifted at 2e7 edges on 4 × 8 with TLS and `--groups 1`, on four cores of a host that was overloaded three times over. Each row is one run, made by
+switching one line off, and before peers were interleaved. The scheduler formed other passes each time, so differences under a tenth mean nothing.
+
+| | sent, GB | main thread, s | the two link threads, s | context switches, thousands | seconds |
+|---|---|---|---|---|---|
+| **the load and 40 PageRanks, on loopback** | | | | | |
+| before | 1.76 | 2.9 | | | 10.1 |
+| after, twice | 1.60, 1.63 | 0.93, 0.85 | 0.82 + 0.44, 0.67 + 0.42 | | 9.9, 8.7 |
+| **the night, at 300 MB/s and 2 ms** | | | | | |
+| before | 2.69 | 8.6 | | 667 | 26.3 |
+| after | 2.65 | 4.8 | 2.3 + 1.6 | 584 | 23.6 |
+| without link threads | 2.53 | 8.3 | | 534 | 29.6 |
+| without long reads | 2.69 | 5.5 | 2.5 + 1.3 | 584 | 25.6 |
+| with a credit for each batch | 2.67 | 4.8 | 2.6 + 1.3 | 673 | 22.6 |
+| without waking at half | 2.52 | 4.3 | 2.1 + 1.0 | 579 | 25.2 |
+| **the night without padding, at 24 MB/s** | | | | | |
+| before | 2.30 | 9.7 | | 533 | 37.7 |
+| after | 2.18 | 4.3 | 2.5 + 1.3 | 502 | 34.5 |
+| without waking at half | 2.15 | 4.4 | 2.5 + 1.6 | 529 | 37.7 |
+
+On loopback the busiest thread went from 1.65 s a gigabyte to 0.52 and 0.58, and all of them together to 1.2 and 1.4. Behind the switch the work is shared out but is no less, probably because so small a
+night is mostly barriers and small frames. All rows but "before" had the P-256 keys of the last section, which flatter the main thread by about 0.3 s. The second loopback run sent PageRank at full precision.
 
 ## Not built
 
