@@ -13,6 +13,7 @@ use super::slots::SlotRun;
 use crate::bits::Bits;
 use crate::cells::Cells;
 use crate::channel::WORTH_FORKING;
+use crate::interleave::interleave;
 use crate::vertex::Context;
 
 /// The most words of values in a block's rows, or in a run of slots. Their sums fit in a core's first cache.
@@ -77,6 +78,7 @@ impl Route {
                 _ => batches.push(vec![section]),
             }
         }
+        let batches = interleave(batches, layout.numbering.rank(), |sections| sections[0].slots.peer);
 
         let has_arrivals = layout.sides[1 - side].slots() > 0;
         let inbox = || Cells::pooled(masters * width, masters * width, &context.workers, &context.pool);
