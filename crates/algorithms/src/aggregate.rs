@@ -19,7 +19,6 @@ pub struct Aggregate {
     direction: Direction,
     #[serde(default)]
     over: Over,
-    edge_where: Option<String>,
 }
 
 impl SharedAlgorithm for Aggregate {
@@ -47,7 +46,7 @@ impl SharedAlgorithm for Aggregate {
                     Direction::Both => vec![true, false],
                 },
                 by_neighbour: self.over == Over::Neighbours,
-                filter: self.edge_where.clone(),
+                filter: None,
                 functions: self.values.functions_of(number).collect(),
             };
             Measure { rows: Some(rows), ..measure }
@@ -56,7 +55,7 @@ impl SharedAlgorithm for Aggregate {
     }
 
     fn needs_stored_rows(&self, snapshot_has_edge_columns: bool) -> bool {
-        self.edge_where.is_some() || (snapshot_has_edge_columns && self.over == Over::Rows)
+        snapshot_has_edge_columns && self.over == Over::Rows
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {

@@ -12,7 +12,6 @@ const COLUMNS: [&str; 6] = ["in_degree", "out_degree", "in_rows", "out_rows", "i
 #[serde(deny_unknown_fields)]
 pub struct Degrees {
     weight: Option<String>,
-    edge_where: Option<String>,
 }
 
 impl Algorithm for Degrees {
@@ -47,19 +46,14 @@ impl Algorithm for Degrees {
                 purpose: if weight.is_some() { Purpose::Weight } else { Purpose::Presence },
                 text: weight.unwrap_or_else(|| "0".into()),
                 is_of_edges: true,
-                rows: Some(OverRows {
-                    roles: vec![is_source],
-                    by_neighbour,
-                    filter: self.edge_where.clone(),
-                    functions,
-                }),
+                rows: Some(OverRows { roles: vec![is_source], by_neighbour, filter: None, functions }),
             }
         };
         [(true, false), (true, true), (false, false), (false, true)].map(measure).into()
     }
 
     fn needs_stored_rows(&self, snapshot_has_edge_columns: bool) -> bool {
-        snapshot_has_edge_columns || self.weight.is_some() || self.edge_where.is_some()
+        snapshot_has_edge_columns || self.weight.is_some()
     }
 
     fn sweeps(&self, _: usize) -> f64 {

@@ -45,11 +45,13 @@ impl Entry {
                 job.columns().iter().map(|&name| name.to_owned()).chain(job.chosen_columns()).collect()
             },
             measures: |job| match job.reads_stored_rows {
-                true => parameters::<A>(job).row_measures(),
+                true => row_measures::<A>(job),
                 false => parameters::<A>(job).measures(),
             },
             needs_stored_rows: |job, has_edge_columns| {
-                parameters::<A>(job).needs_stored_rows(has_edge_columns)
+                let algorithm = parameters::<A>(job);
+                algorithm.needs_stored_rows(has_edge_columns)
+                    || (job.edge_where.is_some() && !algorithm.row_measures().is_empty())
             },
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
@@ -61,9 +63,19 @@ impl Entry {
     }
 }
 
-/// Whether two jobs have the same filter and sources.
+/// A job's measures over the stored rows that pass its `edge_where`.
+fn row_measures<A: SharedAlgorithm>(job: &Job) -> Vec<Measure> {
+    let mut measures = parameters::<A>(job).row_measures();
+    for rows in measures.iter_mut().flat_map(|measure| &mut measure.rows) {
+        rows.filter.clone_from(&job.edge_where);
+    }
+    measures
+}
+
+/// Whether two jobs have the same filters and sources.
 fn has_same_graph(a: &Job, b: &Job) -> bool {
     a.filter == b.filter
+        && a.edge_where == b.edge_where
         && a.sources == b.sources
         && a.sources_where == b.sources_where
         && a.share == b.share
@@ -132,10 +144,6 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
 
 /// Serde names Rust's types, which mean nothing to a job's user.
 fn plainly(error: impl ToString) -> String {
-    if error.to_string().contains("unknown field `edge_where`") {
-        return "only `aggregate` and `degree` take `edge_where` yet; for the others, load with --edge-where"
-            .into();
-    }
     let text = error.to_string().replace("expected u64", "expected a whole number, 0 or more");
     text.replace("expected i128", "expected a whole number").replace("expected f64", "expected a number")
 }

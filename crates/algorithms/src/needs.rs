@@ -17,7 +17,7 @@ const MOST_WORDING: u64 = 64 << 20;
 fn wording(job: &Job) -> u64 {
     let sources = job.sources.as_ref().map_or(0, |list| 160 * list.len() + 3 * list.text_bytes());
     // A filter is kept in the pass's order and in its input, and is copied once more while it is evaluated.
-    (sources + 3 * job.filters().map(str::len).sum::<usize>()) as u64
+    (sources + 3 * job.filters().chain(job.edge_where.as_deref()).map(str::len).sum::<usize>()) as u64
 }
 
 /// What the inputs of some jobs take on a node, apart from the engine's sets of their subgraphs.

@@ -117,6 +117,7 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
             uses: _,
             algorithm,
             filter,
+            edge_where,
             sources,
             sources_where,
             missing_sources,
@@ -126,8 +127,18 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
             reads_stored_rows: _,
             params,
         } = job;
-        let question =
-            (algorithm, filter, sources, sources_where, missing_sources, stop_where, used, share, params);
+        let question = (
+            algorithm,
+            filter,
+            edge_where,
+            sources,
+            sources_where,
+            missing_sources,
+            stop_where,
+            used,
+            share,
+            params,
+        );
         serde_json::to_writer(&mut hasher, &question).expect("a job is JSON");
     }
     let mut digest = JobsDigest::default();

@@ -70,9 +70,9 @@ impl Registry {
         self.checked(job).is_ok_and(|entry| (entry.needs_stored_rows)(job, snapshot_has_edge_columns))
     }
 
-    /// Whether a job has any expression over the vertices' columns.
+    /// Whether a job has any expression over columns.
     pub fn reads_columns(self, job: &Job) -> bool {
-        job.filters().next().is_some() || !self.measures(job).is_empty()
+        job.filters().next().is_some() || job.edge_where.is_some() || !self.measures(job).is_empty()
     }
 
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.

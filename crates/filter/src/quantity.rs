@@ -22,6 +22,7 @@ use crate::expression::{Expression, Operation, with_digits};
 use crate::formula::Formula;
 use crate::operand::Operand;
 use crate::parse::parse;
+use crate::scalar::Operator;
 
 /// A term has two bits in its record's word of flags.
 const NULL: u64 = 1;
@@ -40,6 +41,9 @@ pub struct Quantity {
 }
 
 impl Quantity {
+    /// The name under which it reads the vertices' keys, which are integers that sort as their ids do.
+    pub const KEY: &str = "key\0";
+
     /// Parses a measure, and cuts it into terms.
     pub fn parse(measure: &Measure) -> Result<Self, Error> {
         let whole = match (parse(&measure.text), measure.purpose) {
@@ -72,6 +76,7 @@ impl Quantity {
             }
             None => whole,
         };
+        whole = comparing_keys(whole);
         if measure.purpose == Purpose::Condition {
             whole = Expression::Operation(Operation::Is(Some(true)), vec![whole]);
         }
@@ -93,7 +98,16 @@ impl Quantity {
 
     /// The vertex columns that it reads at either end.
     pub fn columns(&self) -> BTreeSet<&str> {
-        self.whole.columns().into_iter().filter_map(|name| without_prefix(name, self.prefixes)).collect()
+        self.names_at_ends().filter(|&name| name != Self::KEY).collect()
+    }
+
+    /// Whether it also reads [`KEY`](Self::KEY).
+    pub fn reads_keys(&self) -> bool {
+        self.names_at_ends().any(|name| name == Self::KEY)
+    }
+
+    fn names_at_ends(&self) -> impl Iterator<Item = &str> {
+        self.whole.columns().into_iter().filter_map(|name| without_prefix(name, self.prefixes))
     }
 
     /// The edge columns that it reads, and the digits of the decimals among them, if the edges have these `fields`.
@@ -109,8 +123,12 @@ impl Quantity {
 
     /// Checks it against the fields of the vertices and of the edges, and prepares it for the vertices.
     pub fn bind(&self, fields: &[Field], edge_fields: &[Field]) -> Result<Recorder, Error> {
+        let key = self.reads_keys().then(|| Field::new(Self::KEY, Kind::Int));
         let at_end = |prefix| {
-            fields.iter().map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
+            fields
+                .iter()
+                .chain(&key)
+                .map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
         };
         let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end).chain(edge_fields.iter().cloned()));
         let (Formula { of_type, .. }, untyped) =
@@ -192,6 +210,33 @@ impl Quantity {
                 Expression::Operand(Operand::Column(term_name(end, terms.len() - 1)))
             }
         }
+    }
+}
+
+/// The same expression, with keys wherever it compares the ids of an edge's two ends. Packed text has no order.
+fn comparing_keys(expression: Expression) -> Expression {
+    let key_of = |part: &Expression| match part {
+        Expression::Operand(Operand::Column(name)) if matches!(name.as_str(), "self.id" | "other.id") => {
+            Some(Expression::Operand(Operand::Column(name.replace("id", Quantity::KEY))))
+        }
+        _ => None,
+    };
+    let Expression::Operation(operation, parts) = expression else { return expression };
+    match (&operation, &parts[..]) {
+        (Operation::Compare(_), [a, b]) if let (Some(a), Some(b)) = (key_of(a), key_of(b)) => {
+            Expression::Operation(operation, vec![a, b])
+        }
+        (Operation::Between, [it, low, high]) if parts.iter().filter_map(key_of).count() > 1 => {
+            let compare = |(operator, bound): (Operator, &Expression)| {
+                comparing_keys(Expression::Operation(
+                    Operation::Compare(operator),
+                    vec![it.clone(), bound.clone()],
+                ))
+            };
+            let bounds = [(Operator::AT_LEAST, low), (Operator::AT_MOST, high)];
+            Expression::Operation(Operation::All, bounds.map(compare).into())
+        }
+        _ => Expression::Operation(operation, parts.into_iter().map(comparing_keys).collect()),
     }
 }
 

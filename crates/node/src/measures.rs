@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_filter::{Quantity, Recorder};
-use phantom_format::columns::Field;
+use phantom_format::columns::{Column, Field};
 use phantom_format::jobs::{Measure, Measured, UsedResult};
 use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
 use phantom_protocol::{Fault, Route, Snapshot};
@@ -57,8 +57,12 @@ impl Measuring {
         let begin = |fields: &[Field]| {
             quantity.bind(fields, &self.snapshot.edge_fields).map(|it| (it.blank(shard.vertices()), it))
         };
+        let keys = if quantity.reads_keys() { shard.keys().await? } else { Vec::new() };
         let record = |(measured, recorder): &mut (Measured, Recorder), rows: &Rows| {
-            recorder.record(rows.indices, |name| &rows.columns[name], measured)
+            let keys =
+                Column::ints(rows.indices.iter().filter_map(|&it| keys.get(it as usize).copied()).collect());
+            let column = |name: &str| if name == Quantity::KEY { &keys } else { &*rows.columns[name] };
+            recorder.record(rows.indices, column, measured)
         };
         let scanned =
             Scan { shard, elsewhere: &self.elsewhere, used: &self.used, names }.run(begin, record).await?;

@@ -57,6 +57,8 @@ pub(crate) enum Values {
     Communities {
         labels: Vec<Vertex>,
         resolution: f64,
+        /// The job's graph.
+        links: partition::Links,
     },
 }
 
@@ -98,7 +100,7 @@ impl Answer<'_> {
     pub fn check(&self, rows: impl IntoIterator<Item = (Id, Vec<Cell>)>) -> Result<()> {
         let mut unseen = self.table.present.clone();
         let communities = match &self.table.columns[..] {
-            [(_, Values::Communities { labels, resolution })] => Some((labels, *resolution)),
+            [(_, Values::Communities { labels, resolution, links })] => Some((labels, *resolution, links)),
             _ => None,
         };
         let mut found_labels = vec![0; communities.map_or(0, |_| unseen.len())];
@@ -122,8 +124,8 @@ impl Answer<'_> {
             let missing = unseen.iter().filter(|&&unseen| unseen).count();
             bail!("{missing} rows are missing, the first for vertex {}", self.graph.ids()[vertex]);
         }
-        communities.map_or(Ok(()), |(labels, resolution)| {
-            partition::check(self.graph, &self.table.present, &found_labels, labels, resolution)
+        communities.map_or(Ok(()), |(labels, resolution, links)| {
+            partition::check(self.graph, links, &self.table.present, &found_labels, labels, resolution)
         })
     }
 

@@ -45,13 +45,8 @@ impl Graph {
         Self::new(numbering, edges)
     }
 
-    pub(crate) fn new(numbering: Numbering, mut edges: Vec<Edge>) -> Self {
-        edges.retain(|edge| edge.src() != edge.dst());
-        edges.par_sort_unstable();
-        edges.dedup();
-        let successors = Adjacency::from_sorted(numbering.len(), &edges);
-        drop(edges);
-        let predecessors = successors.reversed();
+    pub(crate) fn new(numbering: Numbering, edges: Vec<Edge>) -> Self {
+        let [successors, predecessors] = Adjacency::both_ways(numbering.len(), edges);
         Self {
             numbering,
             successors,
@@ -112,6 +107,17 @@ pub(crate) struct Adjacency {
 }
 
 impl Adjacency {
+    /// The successors and the predecessors, without repeated edges or self-loops.
+    pub fn both_ways(vertices: usize, mut edges: Vec<Edge>) -> [Self; 2] {
+        edges.retain(|edge| edge.src() != edge.dst());
+        edges.par_sort_unstable();
+        edges.dedup();
+        let successors = Self::from_sorted(vertices, &edges);
+        drop(edges);
+        let predecessors = successors.reversed();
+        [successors, predecessors]
+    }
+
     fn from_sorted(vertices: usize, edges: &[Edge]) -> Self {
         let start = |vertex| edges.partition_point(|edge| (edge.src() as Vertex) < vertex);
         Self {

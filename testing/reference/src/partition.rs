@@ -2,23 +2,26 @@
 //! modularity is near that of the reference's, or above it.
 
 use anyhow::{Result, ensure};
-use itertools::Itertools;
 
 use crate::graph::{Graph, Vertex};
 
 /// How far below the reference's modularity a result's may be.
 const TOLERANCE: f64 = 0.01;
 
+/// For each node, the nodes next to it and the weights of those links. One to itself has twice the weight inside it.
+pub(crate) type Links = Vec<Vec<(usize, f64)>>;
+
 /// Checks the labels that a result has `found` for the vertices that are `present`.
 pub(crate) fn check(
     graph: &Graph,
+    links: &Links,
     present: &[bool],
     found: &[Vertex],
     reference: &[Vertex],
     resolution: f64,
 ) -> Result<()> {
     let ids = graph.ids();
-    let parts = connected_parts(graph, present, found);
+    let parts = connected_parts(links, found);
     for v in (0..present.len()).filter(|&v| present[v]) {
         ensure!(
             found[v] == parts[v],
@@ -28,7 +31,7 @@ pub(crate) fn check(
             ids[parts[v]]
         );
     }
-    let [found, reference] = [found, reference].map(|labels| modularity(graph, present, labels, resolution));
+    let [found, reference] = [found, reference].map(|labels| modularity(links, labels, resolution));
     ensure!(
         found >= reference - TOLERANCE,
         "its modularity is {found:.4}, and the reference's {reference:.4}"
@@ -37,16 +40,16 @@ pub(crate) fn check(
 }
 
 /// For each vertex, the smallest that a path joins it to among those with its label.
-pub(crate) fn connected_parts(graph: &Graph, present: &[bool], labels: &[Vertex]) -> Vec<Vertex> {
-    let mut parts = vec![None; present.len()];
-    for first in 0..present.len() {
+pub(crate) fn connected_parts(links: &Links, labels: &[Vertex]) -> Vec<Vertex> {
+    let mut parts = vec![None; links.len()];
+    for first in 0..links.len() {
         if parts[first].is_some() {
             continue;
         }
         parts[first] = Some(first);
-        let mut unvisited = Vec::from_iter(present[first].then_some(first));
+        let mut unvisited = vec![first];
         while let Some(v) = unvisited.pop() {
-            for w in neighbours(graph, present, v) {
+            for &(w, _) in &links[v] {
                 if labels[w] == labels[v] && parts[w].is_none() {
                     parts[w] = Some(first);
                     unvisited.push(w);
@@ -57,20 +60,16 @@ pub(crate) fn connected_parts(graph: &Graph, present: &[bool], labels: &[Vertex]
     parts.into_iter().flatten().collect()
 }
 
-/// On the simple undirected graph. It is 0 if that has no edge.
-fn modularity(graph: &Graph, present: &[bool], labels: &[Vertex], resolution: f64) -> f64 {
-    let mut volumes = vec![0.0; present.len()];
+/// It is 0 if the links weigh nothing.
+fn modularity(links: &Links, labels: &[Vertex], resolution: f64) -> f64 {
+    let mut volumes = vec![0.0; links.len()];
     let mut inside = 0.0;
-    for v in (0..present.len()).filter(|&v| present[v]) {
-        for w in neighbours(graph, present, v) {
-            volumes[labels[v]] += 1.0;
-            inside += f64::from(labels[v] == labels[w]);
+    for (v, links) in links.iter().enumerate() {
+        for &(w, weight) in links {
+            volumes[labels[v]] += weight;
+            inside += weight * f64::from(labels[v] == labels[w]);
         }
     }
-    let total = volumes.iter().sum::<f64>().max(1.0);
+    let total = volumes.iter().sum::<f64>().max(f64::MIN_POSITIVE);
     inside / total - resolution * volumes.iter().map(|volume| (volume / total).powi(2)).sum::<f64>()
-}
-
-fn neighbours(graph: &Graph, present: &[bool], v: Vertex) -> impl Iterator<Item = Vertex> {
-    graph.successors.of(v).merge(graph.predecessors.of(v)).dedup().filter(|&w| present[w])
 }

@@ -17,25 +17,31 @@ pub(crate) struct Passing {
     arriving: BTreeMap<Vertex, Vec<Row>>,
 }
 
-impl Passing {
-    pub fn of(graph: &Subgraph, edge_where: Option<&str>) -> Result<Self> {
-        let unused = Used::default();
-        let filter =
-            edge_where.map(|text| Expression::parse(graph.graph, &unused, text, Scope::Row)).transpose()?;
-        let passes = |(number, &[src, dst]): (usize, &[u32; 2])| {
-            let row = [src as Vertex, dst as Vertex, number];
-            let verdict = match &filter {
-                _ if src == dst || !graph.contains(row[0]) || !graph.contains(row[1]) => Some(false),
-                Some(filter) => filter.verdict(row)?,
-                None => Some(true),
-            };
-            ensure!(verdict.is_some(), "`edge_where` overflows");
-            Ok((verdict == Some(true)).then_some(row))
+/// The rows that pass a job's `where` and `edge_where`, each as its source sees it.
+pub(crate) fn passing_rows(graph: &Subgraph) -> Result<Vec<Row>> {
+    let unused = Used::default();
+    let filter = graph
+        .edge_where
+        .as_ref()
+        .map(|text| Expression::parse(graph.graph, &unused, text, Scope::Row))
+        .transpose()?;
+    let passes = |(number, &[src, dst]): (usize, &[u32; 2])| {
+        let row = [src as Vertex, dst as Vertex, number];
+        let verdict = match &filter {
+            _ if src == dst || !graph.contains(row[0]) || !graph.contains(row[1]) => Some(false),
+            Some(filter) => filter.verdict(row)?,
+            None => Some(true),
         };
-        let rows: Vec<_> =
-            graph.graph.row_ends().par_iter().enumerate().map(passes).collect::<Result<_>>()?;
+        ensure!(verdict.is_some(), "`edge_where` overflows");
+        Ok((verdict == Some(true)).then_some(row))
+    };
+    graph.graph.row_ends().par_iter().enumerate().map(passes).filter_map(Result::transpose).collect()
+}
+
+impl Passing {
+    pub fn of(graph: &Subgraph) -> Result<Self> {
         let mut passing = Self { leaving: BTreeMap::new(), arriving: BTreeMap::new() };
-        for [src, dst, number] in rows.into_iter().flatten() {
+        for [src, dst, number] in passing_rows(graph)? {
             passing.leaving.entry(src).or_default().push([src, dst, number]);
             passing.arriving.entry(dst).or_default().push([dst, src, number]);
         }

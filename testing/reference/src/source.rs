@@ -47,7 +47,7 @@ impl Graph {
             Source::Files(input) => {
                 let mut plan = input.plan()?;
                 plan.keep_columns(is_named);
-                if !jobs.iter().any(|job| ["aggregate", "degree"].contains(&job.algorithm.as_str())) {
+                if !jobs.iter().any(needs_rows) {
                     plan.edge_fields.clear();
                 }
                 or_uncut(&plan, |plan| from_plan(plan, |split| split.read(), within))
@@ -58,6 +58,13 @@ impl Graph {
             }
         }
     }
+}
+
+/// Whether a job's answer depends on more than which vertices are joined.
+fn needs_rows(job: &Job) -> bool {
+    job.edge_where.is_some()
+        || ["weight", "time"].iter().any(|&field| job.params.contains_key(field))
+        || ["aggregate", "degree"].contains(&job.algorithm.as_str())
 }
 
 /// Reads a plan, and if that fails reads it again with its text files whole, in case one was cut inside quotes.

@@ -1,4 +1,4 @@
-//! The subgraph that a job's `where` induces.
+//! The subgraph that a job's `where` and `edge_where` leave.
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -7,7 +7,8 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::filter;
-use crate::graph::{Graph, Vertex};
+use crate::graph::{Adjacency, Edge, Graph, Vertex};
+use crate::rows::passing_rows;
 use crate::uses::Used;
 
 /// Which way a job follows the edges.
@@ -36,6 +37,9 @@ pub(crate) struct Subgraph<'g> {
     pub selected: Vec<bool>,
     /// What its `stop_where` says of each vertex, if it has one. There is no verdict where that overflows.
     pub stops: Option<Vec<Option<bool>>>,
+    pub edge_where: Option<String>,
+    /// The successors and the predecessors by the rows that pass that.
+    passing: Option<[Adjacency; 2]>,
 }
 
 impl<'g> Subgraph<'g> {
@@ -50,7 +54,7 @@ impl<'g> Subgraph<'g> {
         let stops =
             job.stop_where.as_ref().map(|filter| filter::verdicts(graph, used, filter)).transpose()?;
         ensure!(stops.is_none() || job.algorithm == "bfs", "only a search takes `stop_where`");
-        let mut subgraph = Self { graph, selected, stops };
+        let mut subgraph = Self { graph, selected, stops, edge_where: job.edge_where.clone(), passing: None };
         let mut job = job.clone();
         if let Some(filter) = job.sources_where.take() {
             ensure!(job.sources.is_none(), "the job has both `sources` and `sources_where`");
@@ -66,7 +70,17 @@ impl<'g> Subgraph<'g> {
         if job.sources.as_ref().is_some_and(|ids| ids.is_empty()) {
             subgraph.selected.fill(false);
         }
+        if job.edge_where.is_some() {
+            let edge = |[src, dst, _]: [usize; 3]| Edge::new(src as u32, dst as u32);
+            let edges = passing_rows(&subgraph)?.into_iter().map(edge).collect();
+            subgraph.passing = Some(Adjacency::both_ways(graph.ids().len(), edges));
+        }
         Ok((subgraph, job))
+    }
+
+    /// The successors and the predecessors, among which may be vertices that are filtered out.
+    pub fn adjacency(&self) -> [&Adjacency; 2] {
+        self.passing.as_ref().map_or([&self.graph.successors, &self.graph.predecessors], <[_; 2]>::each_ref)
     }
 
     /// One `value` for each vertex of the whole graph.
@@ -89,11 +103,11 @@ impl<'g> Subgraph<'g> {
     }
 
     pub fn successors(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {
-        self.graph.successors.of(vertex).filter(|&other| self.contains(other))
+        self.adjacency()[0].of(vertex).filter(|&other| self.contains(other))
     }
 
     pub fn predecessors(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {
-        self.graph.predecessors.of(vertex).filter(|&other| self.contains(other))
+        self.adjacency()[1].of(vertex).filter(|&other| self.contains(other))
     }
 
     /// The neighbours in the simple undirected graph: a pair linked both ways counts once.

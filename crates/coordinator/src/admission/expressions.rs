@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use phantom_algorithms::Registry;
 use phantom_filter::{Filter, Quantity};
 use phantom_format::columns::Field;
-use phantom_format::jobs::{Job, Measure};
+use phantom_format::jobs::{Job, Measure, Purpose};
 use phantom_protocol::Snapshot;
 
 use crate::tables::records::Use;
@@ -23,7 +23,8 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
             filter.check(&fields).map_err(|error| error.to_string())?;
         }
     }
-    for measure in algorithms.measures(job).iter().flat_map(Measure::parts) {
+    let edge_filter = job.edge_where.as_ref().map(|text| Measure::of_a_row(text, Purpose::Condition));
+    for measure in algorithms.measures(job).iter().flat_map(Measure::parts).chain(edge_filter) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
         let quantity = Quantity::parse(&measure).map_err(describe)?;
         if !reads_a_result(quantity.columns(), uses, &fields)? {
@@ -35,7 +36,7 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
 
 /// The numbers of the snapshot's columns that a job reads, if it has any expression and needs nothing else of the load.
 pub fn columns_named_by(job: &Job, snapshot: &Snapshot, algorithms: Registry) -> Option<Vec<usize>> {
-    if job.reads_stored_rows {
+    if job.reads_stored_rows || job.edge_where.is_some() {
         return None;
     }
     let mut names = BTreeSet::new();

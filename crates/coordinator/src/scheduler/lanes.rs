@@ -239,7 +239,11 @@ impl<'a> Lanes<'a> {
 
 /// About what a job's filters and sources add to an order.
 fn bytes_in_an_order(job: &Job) -> usize {
-    job.filters().map(str::len).chain(job.sources.as_ref().map(SourceList::bytes)).sum()
+    job.filters()
+        .chain(job.edge_where.as_deref())
+        .map(str::len)
+        .chain(job.sources.as_ref().map(SourceList::bytes))
+        .sum()
 }
 
 /// Whether two jobs ask the same, whatever their names and users.
@@ -247,6 +251,7 @@ fn have_one_answer(a: &Job, b: &Job) -> bool {
     a.algorithm == b.algorithm
         && a.params == b.params
         && a.filter == b.filter
+        && a.edge_where == b.edge_where
         && a.sources == b.sources
         && a.sources_where == b.sources_where
         && a.missing_sources == b.missing_sources

@@ -91,7 +91,7 @@ fn parse_line(number: usize, text: &str) -> Result<Line, String> {
 /// Reads one line's value as a job.
 pub fn parse_job(value: &Value) -> Result<Job, String> {
     // Serde says what is wrong with a value, but not which field held it.
-    for field in ["user", "algorithm", "where", "sources_where", "stop_where"] {
+    for field in ["user", "algorithm", "where", "edge_where", "sources_where", "stop_where"] {
         if !(value[field].is_string() || value[field].is_null()) {
             return Err(format!("`{field}` must be a string"));
         }

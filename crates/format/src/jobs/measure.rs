@@ -47,6 +47,12 @@ impl Measure {
     /// The most parts of an expression that may read one end of an edge, apart from each other.
     pub const MOST_TERMS: usize = 32;
 
+    /// An expression over one row's own columns, `src` and `dst`, as its source sees it.
+    pub fn of_a_row(text: &str, purpose: Purpose) -> Self {
+        let rows = OverRows { roles: vec![true], by_neighbour: false, filter: None, functions: Vec::new() };
+        Self { text: text.to_owned(), is_of_edges: true, purpose, rows: Some(rows) }
+    }
+
     /// The most words that the records of its [parts](Self::parts) take for one vertex, while rows are read.
     pub fn most_words_of_parts(&self) -> usize {
         let terms = |part: &Self| ["self", "other", "src", "dst"].map(|end| part.text.matches(end).count());
@@ -59,12 +65,7 @@ impl Measure {
         let Some(rows) = &self.rows else { return vec![self.clone()] };
         let in_role = |role| OverRows { roles: vec![role], filter: None, ..rows.clone() };
         let value = |&role| Self { rows: (!rows.by_neighbour).then(|| in_role(role)), ..self.clone() };
-        let filter = |text: &String| Self {
-            text: text.clone(),
-            is_of_edges: true,
-            purpose: Purpose::Condition,
-            rows: Some(in_role(true)),
-        };
+        let filter = |text: &String| Self::of_a_row(text, Purpose::Condition);
         rows.roles.iter().map(value).chain(rows.filter.as_ref().map(filter)).collect()
     }
 

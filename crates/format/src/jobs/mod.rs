@@ -63,6 +63,9 @@ pub struct Job {
     /// A SQL boolean over vertex columns; the job runs on the subgraph that it induces.
     #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
+    /// A SQL boolean over edge columns, `src` and `dst`; the job's graph has the edges of which any row passes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edge_where: Option<String>,
     /// The vertices that the algorithm starts from, if it takes any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<SourceList>,

@@ -27,7 +27,6 @@ pub struct Aggregate {
     direction: Direction,
     #[serde(default)]
     over: Over,
-    edge_where: Option<String>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -48,7 +47,7 @@ pub struct Summary {
 }
 
 pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -> Result<Answer<'g>> {
-    let passing = Passing::of(graph, parameters.edge_where.as_deref())?;
+    let passing = Passing::of(graph)?;
     let rows_of = |v: Vertex| {
         let mut rows = match parameters.direction {
             Direction::Both => [passing.at(v, true), passing.at(v, false)].concat(),

@@ -53,8 +53,8 @@ fn add_dependencies(graph: &Subgraph, source: Vertex, score: &mut [f64]) {
     let (levels, distance) = bfs::search(graph, vec![source], u64::MAX, |v| graph.successors(v));
     let distance = &distance;
     // A vertex that is filtered out has no distance, so it is nobody's parent or child.
-    let parents = |w: Vertex| graph.graph.predecessors.of(w).filter(move |&v| distance[v] == distance[w] - 1);
-    let children = |v: Vertex| graph.graph.successors.of(v).filter(move |&w| distance[w] == distance[v] + 1);
+    let parents = |w: Vertex| graph.adjacency()[1].of(w).filter(move |&v| distance[v] == distance[w] - 1);
+    let children = |v: Vertex| graph.adjacency()[0].of(v).filter(move |&w| distance[w] == distance[v] + 1);
 
     let mut paths = graph.array(Wide::ZERO);
     paths[source] = Wide::ONE;

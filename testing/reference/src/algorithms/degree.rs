@@ -15,14 +15,13 @@ use crate::uses::Used;
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     weight: Option<String>,
-    edge_where: Option<String>,
 }
 
-pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, edge_where }: Parameters) -> Result<Answer<'g>> {
-    if graph.graph.edge_columns.is_empty() && weight.is_none() && edge_where.is_none() {
+pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight }: Parameters) -> Result<Answer<'g>> {
+    if graph.graph.edge_columns.is_empty() && weight.is_none() && graph.edge_where.is_none() {
         return Ok(of_simple_graph(graph));
     }
-    let passing = Passing::of(graph, edge_where.as_deref())?;
+    let passing = Passing::of(graph)?;
     let count = |is_source, count: fn(&[Row]) -> usize| {
         Values::LargeCounts(graph.map(0, |v| count(passing.at(v, is_source)) as u64))
     };

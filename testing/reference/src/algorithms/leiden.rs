@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::splitmix64;
 use crate::answer::{Answer, Values};
-use crate::partition::connected_parts;
+use crate::partition::{Links, connected_parts};
 use crate::subgraph::Subgraph;
 
 #[derive(Deserialize)]
@@ -21,9 +21,6 @@ pub struct Parameters {
     _seed: Option<u64>,
 }
 
-/// For each node, the nodes next to it and the weights of those links. One to itself has twice the weight inside it.
-type Links = Vec<Vec<(usize, f64)>>;
-
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
     let resolution = parameters.resolution.unwrap_or(1.0);
     ensure!(resolution >= 0.0, "resolution must be 0 or more");
@@ -31,13 +28,18 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     for v in graph.vertices() {
         links[v] = graph.neighbours(v).map(|w| (w, 1.0)).collect();
     }
+    let of_vertices = links.clone();
     let mut labels = Vec::from_iter(0..links.len());
     while let Some(community) = move_nodes(&links, resolution) {
         labels.iter_mut().for_each(|label| *label = community[*label]);
         links = contract(&links, &community);
     }
-    let labels = connected_parts(graph.graph, &graph.selected, &labels);
-    Ok(super::answer(graph, graph.vertices(), [("community", Values::Communities { labels, resolution })]))
+    let labels = connected_parts(&of_vertices, &labels);
+    Ok(super::answer(
+        graph,
+        graph.vertices(),
+        [("community", Values::Communities { labels, resolution, links: of_vertices })],
+    ))
 }
 
 /// Moves each node in turn to the community next to it where it gains most, until that gains next to nothing. Gives each

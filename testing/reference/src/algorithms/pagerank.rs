@@ -43,7 +43,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         rank.par_iter_mut().enumerate().filter(|&(v, _)| graph.contains(v)).for_each(|(v, rank)| {
             let received: f64 = match parameters.direction {
                 // A vertex that is filtered out never has rank, so its share adds nothing.
-                Direction::Out => graph.graph.predecessors.of(v).map(|u| share[u]).sum(),
+                Direction::Out => graph.adjacency()[1].of(v).map(|u| share[u]).sum(),
                 direction => graph.next(v, direction.reversed()).map(|u| share[u]).sum(),
             };
             *rank = damping * (received + dangling * teleport[v]) + (1.0 - damping) * teleport[v];
