@@ -36,6 +36,7 @@ mod operand;
 mod outcomes;
 mod parse;
 mod quantity;
+mod row_query;
 mod scalar;
 mod text_dates;
 mod tokens;
@@ -48,6 +49,7 @@ use phantom_format::columns::{Bitmap, Column, Field};
 pub use error::Error;
 pub use names::names_in;
 pub use quantity::{Combiner, Quantity, Recorder};
+pub use row_query::{Flaw, RowAnswers, RowQuery, time_field};
 
 /// A parsed filter, which knows nothing yet of any table.
 #[derive(Clone, Debug)]

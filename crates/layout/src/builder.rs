@@ -124,7 +124,7 @@ impl Builder {
             let (terminals, peers) = slots.next().expect("there are two sides");
             Side { neighbours, terminals_of, members, terminals, peers, first_mirror }
         });
-        Ok(Layout { numbering, sides, degrees, keys })
+        Ok(Layout { numbering, sides, degrees, keys, rule })
     }
 }
 
@@ -144,4 +144,4 @@ impl Layout {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

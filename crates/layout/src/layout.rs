@@ -5,6 +5,7 @@ use std::ops::Range;
 use crate::degrees::Degrees;
 use crate::keys::Keys;
 use crate::numbering::Numbering;
+use crate::rule::Rule;
 use crate::side::Side;
 
 /// What one node holds of a snapshot while jobs run on it.
@@ -19,6 +20,8 @@ pub struct Layout {
     pub degrees: Degrees,
     /// By local shard and index.
     pub(crate) keys: Vec<Keys>,
+    /// By which its mirrors were elected.
+    pub(crate) rule: Rule,
 }
 
 impl Layout {

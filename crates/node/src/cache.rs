@@ -11,7 +11,7 @@ use phantom_format::graph::Piece;
 use phantom_protocol::{CutBlob, RunId};
 use phantom_storage::Object;
 
-/// What is cached for a snapshot. Each key begins with a shard.
+/// What is cached for a snapshot. A key that begins with a number is of that shard.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     /// A decoded piece.
@@ -26,6 +26,10 @@ pub enum Key {
     Order(u32),
     /// The vertices that pass the filter with this digest.
     Verdicts(u32, [u8; 32]),
+    /// The numbering of the edges of the layout with this digest.
+    EdgeOrder([u8; 32]),
+    /// The numbers beside that layout's lists.
+    EdgeNumbers([u8; 32]),
 }
 
 /// Evicts what was used longest ago.

@@ -15,10 +15,14 @@ pub async fn shuffle<T: Sync>(
         send: |task: usize, outbox: &Outbox| send(&items[task], outbox),
         receive,
     };
-    rounds.run(&round).await.map_err(|error| match error {
+    rounds.run(&round).await.map_err(fault_of)
+}
+
+pub fn fault_of(error: Error) -> Fault {
+    match error {
         Error::Broken(broken) => broken.into(),
         other => Fault::Network(None, other.to_string()),
-    })
+    }
 }
 
 struct Shuffle<S, R> {

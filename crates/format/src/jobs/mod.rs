@@ -3,6 +3,7 @@
 //! This module knows no algorithm: each one reads its own parameters from [`Job::params`].
 
 mod batch;
+mod edge_query;
 mod measure;
 mod share;
 mod sources;
@@ -15,6 +16,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
+pub use edge_query::{EdgeQuery, Wanted};
 pub use measure::{End, Measure, Measured, OverRows, Purpose};
 pub use share::Share;
 pub use sources::SourceList;

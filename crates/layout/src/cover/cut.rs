@@ -1,6 +1,7 @@
 //! Takes threads over the edges between this node and one peer, with counters for each of their ends.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_format::graph::{Segment, ShardId, Topology};
@@ -135,6 +136,30 @@ pub struct Cut<'a> {
     /// For [`HERE`] and [`THERE`], by local shard.
     pub ends: [Vec<ShardEnd<'a>>; 2],
     pub workers: &'a Workers,
+}
+
+/// What `work` makes of the cut with each rank. It must leave the cut's counters [clear](Cut::clear_counters).
+pub fn for_each_cut<R: Send>(
+    numbering: &Numbering,
+    shards: &[Topology],
+    workers: &Workers,
+    work: impl Fn(usize, Cut) -> R + Sync,
+) -> Vec<R> {
+    let by_peer = Vec::from_iter((0..numbering.nodes()).map(|_| Mutex::new(None)));
+    let next_peer = AtomicUsize::new(0);
+    // A cut has a task for each local shard, and needs counters of its own. So only as many are worked on at once as
+    // it takes to keep the threads busy, and no thread makes counters for a cut that does not exist.
+    let at_once = (2 * workers.threads()).div_ceil(shards.len().max(1)).min(by_peer.len());
+    workers.fork(at_once, || {
+        let mut counters = Counters::new(numbering);
+        while let peer = next_peer.fetch_add(1, Relaxed)
+            && peer < by_peer.len()
+        {
+            let cut = Cut::new(numbering, shards, peer, &mut counters, workers);
+            *by_peer[peer].lock() = Some(work(peer, cut));
+        }
+    });
+    by_peer.into_iter().map(|made| made.into_inner().expect("every peer was taken")).collect()
 }
 
 impl<'a> Cut<'a> {

@@ -9,20 +9,19 @@
 //! 3. Each edge joins a mirror of one of its ends, or else is a phantom.
 //!
 //! `cut` takes threads over the edges, `sweeps` says what each sweep does with them, and `slots` puts the outcome into
-//! the order on which both nodes agree.
+//! the order on which both nodes agree. `election` repeats the first two for a finished layout.
 
 mod cut;
+mod election;
 mod slots;
 mod sweeps;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-use parking_lot::Mutex;
 use phantom_format::graph::Topology;
 use phantom_runtime::Workers;
 
 pub(crate) use self::cut::MemberLinks;
-use self::cut::{ARRIVING, Counters, Cut, HERE, LEAVING};
+use self::cut::{ARRIVING, Cut, HERE, LEAVING, for_each_cut};
+pub(crate) use self::election::{Election, Role, for_each_election};
 use self::slots::SlotEnds;
 use crate::limits::{Limits, TooLarge};
 use crate::numbering::Numbering;
@@ -67,32 +66,12 @@ pub(crate) fn cover(
     limits: Limits,
     workers: &Workers,
 ) -> Result<Cover, TooLarge> {
-    let by_peer = Vec::from_iter((0..numbering.nodes()).map(|_| Mutex::new(None)));
-    let next_peer = AtomicUsize::new(0);
-    // A cut has a task for each local shard, and needs counters of its own. So only as many are worked on at once as
-    // it takes to keep the threads busy, and no thread makes counters for a cut that does not exist.
-    let at_once = (2 * workers.threads()).div_ceil(shards.len().max(1)).min(by_peer.len());
-    workers.fork(at_once, || {
-        let mut counters = Counters::new(numbering);
-        while let peer = next_peer.fetch_add(1, Relaxed)
-            && peer < by_peer.len()
-        {
-            let cut = Cut::new(numbering, shards, peer, &mut counters, workers);
-            *by_peer[peer].lock() = Some(cover_cut(cut, rule));
-        }
-    });
-    let by_peer = by_peer.into_iter().map(|cover| cover.into_inner().expect("every peer was taken"));
-    join(numbering, by_peer.collect(), limits, workers)
+    let by_peer = for_each_cut(numbering, shards, workers, |_, cut| cover_cut(cut, rule));
+    join(numbering, by_peer, limits, workers)
 }
 
 fn cover_cut(mut cut: Cut, rule: Rule) -> PeerCover {
-    // Votes stop at 255, so a higher threshold must not look as if the next vote reached it.
-    let threshold = if rule.threshold > 255 { u32::MAX } else { rule.threshold.into() };
-    // With no counts, every edge votes for its target.
-    if rule.two_sided {
-        sweeps::count_edges(&mut cut);
-    }
-    sweeps::vote(&mut cut, threshold);
+    let threshold = sweeps::elect(&mut cut, rule);
     let mirrors = slots::number_mirrors(&mut cut);
     sweeps::assign(&mut cut, threshold);
     cut.clear_counters();

@@ -9,13 +9,26 @@ use phantom_format::groups::{self, GROUP};
 
 use super::cut::{ARRIVING, Counter, Cut, HERE, LEAVING, MemberLinks, Phantom, ShardEnd, THERE};
 use crate::entry::Entry;
+use crate::rule::Rule;
 
 const SIDES: [usize; 2] = [LEAVING, ARRIVING];
 
 /// One item for each link of a batch. Those beyond its last link mean nothing.
 type ByLink<T> = [T; LinkBatch::MAX];
 
-pub(super) fn count_edges(cut: &mut Cut) {
+/// Runs the first two sweeps, and returns how many votes a mirror needs.
+pub(super) fn elect(cut: &mut Cut, rule: Rule) -> u32 {
+    // Votes stop at 255, so a higher threshold must not look as if the next vote reached it.
+    let threshold = if rule.threshold > 255 { u32::MAX } else { rule.threshold.into() };
+    // With no counts, every edge votes for its target.
+    if rule.two_sided {
+        count_edges(cut);
+    }
+    vote(cut, threshold);
+    threshold
+}
+
+fn count_edges(cut: &mut Cut) {
     cut.sweep(|mut ends, segment| {
         segment.visit(|links| {
             let edges = by_link(links, |_, way| Counter::of(SIDES.map(|side| is_on(way, side)), [0, 0]));
@@ -29,7 +42,7 @@ pub(super) fn count_edges(cut: &mut Cut) {
 }
 
 /// Counts the votes, and notes each vertex that gets a mirror when it reaches the threshold.
-pub(super) fn vote(cut: &mut Cut, threshold: u32) {
+fn vote(cut: &mut Cut, threshold: u32) {
     cut.sweep(|mut ends, segment| {
         segment.visit(|links| {
             let [here, there] = read_counters(&ends, links);
@@ -68,12 +81,8 @@ pub(super) fn assign(cut: &mut Cut, threshold: u32) {
             let [here, there] = read_counters(&ends, links);
             let is_mutual = |i: usize| links.ways[i] == Way::Both as u32;
             for side in SIDES {
-                let has_mirror = |counter: Counter| u32::from(counter.votes(side) >= threshold);
-                // An edge whose preferred end got no mirror still joins a mirror of its other end, which costs nothing.
-                let is_member = |i: usize, way| {
-                    let may_join = prefers_there(here[i], there[i], side) | (1 - has_mirror(here[i]));
-                    is_on(way, side) & has_mirror(there[i]) & may_join
-                };
+                let is_member =
+                    |i: usize, way| is_on(way, side) & is_member(here[i], there[i], side, threshold);
                 let mirror_indices = &*ends[THERE].mirror_indices;
                 for_chosen(links, is_member, |i| {
                     let member = links.rows[i];
@@ -87,7 +96,7 @@ pub(super) fn assign(cut: &mut Cut, threshold: u32) {
                 });
 
                 let is_phantom =
-                    |i: usize, way| is_on(way, side) & (1 - (has_mirror(here[i]) | has_mirror(there[i])));
+                    |i: usize, way| is_on(way, side) & is_phantom(here[i], there[i], side, threshold);
                 let [source, target] = if side == LEAVING { [HERE, THERE] } else { [THERE, HERE] };
                 let indices = [links.rows, links.columns];
                 for_chosen(links, is_phantom, |i| {
@@ -103,6 +112,20 @@ pub(super) fn assign(cut: &mut Cut, threshold: u32) {
             ends[HERE].members.push(MemberLinks { segment, peer_shard, side });
         }
     });
+}
+
+/// Whether an edge joins a mirror here. One whose preferred end got no mirror still joins a mirror of its other end, which
+/// costs nothing.
+#[inline(always)]
+pub(super) fn is_member(here: Counter, there: Counter, side: usize, threshold: u32) -> u32 {
+    let may_join = prefers_there(here, there, side) | u32::from(here.votes(side) < threshold);
+    u32::from(there.votes(side) >= threshold) & may_join
+}
+
+/// Whether neither end of an edge has a mirror.
+#[inline(always)]
+pub(super) fn is_phantom(here: Counter, there: Counter, side: usize, threshold: u32) -> u32 {
+    u32::from(here.votes(side) < threshold) & u32::from(there.votes(side) < threshold)
 }
 
 /// Whether a link has an edge on a side. A way has a bit for each.

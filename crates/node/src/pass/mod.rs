@@ -22,7 +22,7 @@ use crate::join::join;
 use crate::local_graph::LocalGraph;
 use crate::memory::affordable_workers;
 use crate::routes::LatestRoutes;
-use crate::row_totals::RowReader;
+use crate::row_reader::RowReader;
 use crate::run::{Channel, Run};
 use crate::used::Elsewhere;
 

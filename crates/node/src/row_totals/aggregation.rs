@@ -17,9 +17,9 @@ use phantom_format::jobs::{Job, Measure, Measured, OverRows, Totals};
 use phantom_protocol::{Fault, Route};
 
 use super::fold::{Block, Failure, Fold, Vertices};
-use super::reader::RowReader;
 use crate::columns::ShardColumns;
 use crate::measures::{Measurement, Measuring};
+use crate::row_reader::RowReader;
 use crate::shuffle::shuffle;
 
 /// So many rows are evaluated together, which a core's own cache holds.

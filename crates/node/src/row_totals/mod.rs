@@ -9,7 +9,6 @@
 
 mod aggregation;
 mod fold;
-mod reader;
 
 use std::sync::OnceLock;
 
@@ -20,8 +19,8 @@ use phantom_protocol::Fault;
 
 use self::aggregation::Aggregation;
 use self::fold::Failure;
-pub use self::reader::RowReader;
 use crate::measures::Measurement;
+use crate::row_reader::RowReader;
 use crate::shuffle::shuffle;
 
 impl RowReader<'_> {

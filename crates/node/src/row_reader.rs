@@ -24,11 +24,16 @@ pub struct RowReader<'a> {
 }
 
 impl RowReader<'_> {
-    pub(super) fn columns<'a>(&'a self, route: &'a Route) -> ShardColumns<'a> {
+    /// The position of a shard among this node's.
+    pub fn local_shard(&self, shard: u32) -> Option<usize> {
+        self.routes.iter().position(|route| route.shard == shard)
+    }
+
+    pub fn columns<'a>(&'a self, route: &'a Route) -> ShardColumns<'a> {
         ShardColumns { node: self.node, snapshot: &self.graph.snapshot, route, sharing: self.sharing }
     }
 
-    pub(super) async fn id_at(&self, (shard, index): (ShardId, u32)) -> Result<Id, Fault> {
+    pub async fn id_at(&self, (shard, index): (ShardId, u32)) -> Result<Id, Fault> {
         Ok(match self.columns(&self.elsewhere.directory[shard.index()]).ids().await?.get(index as usize) {
             Value::Int(id) => Id::Int(id),
             Value::String(id) => Id::Text(String::from_utf8_lossy(id).chars().take(200).collect()),

@@ -1,0 +1,152 @@
+//! Numbers the edges that touch a node, block by block, in the order of their stored rows.
+
+use std::ops::Range;
+
+use phantom_format::graph::{Segment, ShardId, Topology, Way};
+use phantom_runtime::Workers;
+
+use crate::numbering::{Address, Numbering};
+
+/// The blocks of a node's shards, with a number for each edge. A block between two of those shards is numbered once.
+#[derive(Default)]
+pub struct EdgeOrder {
+    /// By local shard.
+    pub(super) topologies: Vec<Topology>,
+    /// By local shard and then by shard: the number of the first edge of each of the block's segments, and then its end.
+    bounds: Vec<Vec<Box<[u32]>>>,
+    edges: usize,
+}
+
+/// One edge of a block, as one of its shards sees it.
+#[derive(Clone, Copy)]
+pub struct BlockEdge {
+    /// Its number on this node.
+    pub number: u32,
+    /// The index of its end in that shard.
+    pub here: u32,
+    /// The index of its end in the block's other shard.
+    pub there: u32,
+    /// Whether its source is the end `here`.
+    pub leaves_here: bool,
+}
+
+impl EdgeOrder {
+    /// Numbers the edges of a node's shards, which are in order. There is none if 32 bits cannot.
+    pub fn new(numbering: &Numbering, topologies: Vec<Topology>, workers: &Workers) -> Option<Self> {
+        let earlier = |topology: &Topology, other: ShardId| {
+            let (rank, local_shard) = numbering.locate_shard(other);
+            (rank == numbering.rank() && other < topology.shard()).then_some(local_shard)
+        };
+        let counts = workers.map(&topologies, |topology| {
+            let count = |other| match earlier(topology, other) {
+                Some(local_shard) => Err(local_shard),
+                None => Ok(Vec::from_iter(topology.segments(other).iter().map(count_edges))),
+            };
+            Vec::from_iter((0..topology.shards()).map(ShardId).map(count))
+        });
+        let edges: usize = counts.iter().flatten().flatten().flatten().map(|&count| count as usize).sum();
+        u32::try_from(edges).ok()?;
+
+        let mut bounds: Vec<Vec<Box<[u32]>>> = Vec::new();
+        let mut next = 0;
+        for (topology, blocks) in topologies.iter().zip(counts) {
+            let number = |block: Result<Vec<u32>, usize>| match block {
+                Err(local_shard) => bounds[local_shard][topology.shard().index()].clone(),
+                Ok(counts) => {
+                    let advance = |count| {
+                        next += count;
+                        next
+                    };
+                    [0].into_iter().chain(counts).map(advance).collect()
+                }
+            };
+            let blocks = blocks.into_iter().map(number).collect();
+            bounds.push(blocks);
+        }
+        Some(Self { topologies, bounds, edges })
+    }
+
+    /// How many edges it numbers.
+    pub fn edges(&self) -> usize {
+        self.edges
+    }
+
+    /// Its size in bytes.
+    pub fn size(&self) -> usize {
+        let block = |bounds: &[u32]| size_of::<Segment>() * bounds.len();
+        let blocks: usize = self.bounds.iter().flatten().map(|bounds| block(bounds)).sum();
+        blocks + self.topologies.iter().map(|topology| topology.bytes().len()).sum::<usize>()
+    }
+
+    /// The edges of each local shard.
+    pub fn topologies(&self) -> &[Topology] {
+        &self.topologies
+    }
+
+    /// The numbers of a block's edges, in the order in which [`Topology::edges`] visits them.
+    pub fn block(&self, local_shard: usize, other: ShardId) -> Range<usize> {
+        let bounds = &self.bounds[local_shard][other.index()];
+        bounds[0] as usize..bounds[bounds.len() - 1] as usize
+    }
+
+    /// Visits a block's edges in order.
+    #[inline]
+    pub fn for_block(&self, local_shard: usize, other: ShardId, visit: impl FnMut(BlockEdge)) {
+        self.for_numbers(local_shard, other, self.block(local_shard, other), visit);
+    }
+
+    /// Visits those of a block's edges that have some numbers.
+    #[inline]
+    pub fn for_numbers(
+        &self,
+        local_shard: usize,
+        other: ShardId,
+        numbers: Range<usize>,
+        mut visit: impl FnMut(BlockEdge),
+    ) {
+        let topology = &self.topologies[local_shard];
+        let is_row_here = topology.shard() <= other;
+        let bounds = self.bounds[local_shard][other.index()].windows(2);
+        for (segment, bounds) in topology.segments(other).iter().zip(bounds) {
+            if bounds[1] as usize <= numbers.start || numbers.end <= bounds[0] as usize {
+                continue;
+            }
+            let mut number = bounds[0];
+            segment.visit(|links| {
+                for (here, there, way) in links.iter() {
+                    // Of two twins, the edge that leaves the link's row comes first.
+                    let mut leaves_here = if way == Way::Both { is_row_here } else { way.has_out() };
+                    for _ in 0..1 + usize::from(way == Way::Both) {
+                        if numbers.contains(&(number as usize)) {
+                            visit(BlockEdge { number, here, there, leaves_here });
+                        }
+                        number += 1;
+                        leaves_here = !leaves_here;
+                    }
+                }
+            });
+        }
+    }
+
+    /// Calls `visit(index, side, far end, edge)` for each end of an edge at the vertices of a local shard.
+    #[inline]
+    pub fn for_ends(&self, local_shard: usize, mut visit: impl FnMut(usize, usize, Address, u32)) {
+        let topology = &self.topologies[local_shard];
+        for other in (0..topology.shards()).map(ShardId) {
+            let is_own = other == topology.shard();
+            let address = |index: u32| Address(u64::from(index) << 32 | u64::from(other.0));
+            self.for_block(local_shard, other, |BlockEdge { number, here, there, leaves_here }| {
+                visit(here as usize, usize::from(!leaves_here), address(there), number);
+                if is_own {
+                    visit(there as usize, usize::from(leaves_here), address(here), number);
+                }
+            });
+        }
+    }
+}
+
+fn count_edges(segment: &Segment) -> u32 {
+    let mut twins = 0;
+    segment.visit(|links| twins += links.ways.iter().filter(|&&way| way == Way::Both as u32).count());
+    (segment.links() + twins) as u32
+}

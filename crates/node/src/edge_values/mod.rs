@@ -1,0 +1,149 @@
+//! Reads the stored rows for the jobs of a pass, and gives each job a value for each edge that touches this node.
+//!
+//! A block's rows are stored once, with its holder. The members of the pass go through their own chunks in *waves*. A chunk
+//! is decoded once for all jobs, and each job's rows are folded to one value an edge there. The values of a block whose other
+//! shard is on a peer go to that peer too. So they cross the network once, before the first superstep.
+//!
+//! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, and `wave` does the rest.
+
+mod chunks;
+mod ends;
+mod wave;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use phantom_bsp::{Greatest, Reduce, Rounds};
+use phantom_filter::RowQuery;
+use phantom_format::graph::{Piece, Topology};
+use phantom_layout::{Beside, EdgeOrder, EdgeValues};
+use phantom_protocol::Fault;
+
+use self::ends::Ends;
+pub use self::wave::EdgeRequest;
+use self::wave::{Asked, Failure, Waves};
+use crate::cache::Key;
+use crate::row_reader::RowReader;
+use crate::shuffle::fault_of;
+
+/// The fewest chunks that a node reads between two barriers.
+const CHUNKS_A_WAVE: usize = 16;
+
+impl RowReader<'_> {
+    /// Numbers the edges of this node's shards. Call it from a driver.
+    pub async fn edge_order(&self) -> Result<Arc<EdgeOrder>, Fault> {
+        let key = Key::EdgeOrder(self.layout_digest());
+        if let Some(order) = self.cached(key.clone()) {
+            return Ok(order);
+        }
+        let read = async |route| self.columns(route).piece(Piece::TOPOLOGY).await;
+        let stored = try_join_all(self.routes.iter().map(|route| read(route))).await?;
+        let workers = &self.node.workers;
+        let topologies = workers.map(stored, Topology::decode).into_iter().collect::<Result<_, _>>()?;
+        let order = EdgeOrder::new(&self.graph.layout.numbering, topologies, workers).ok_or_else(|| {
+            Fault::NoRoom(
+                "a job that reads edge columns needs fewer than 2^32 edges on each node; add nodes".into(),
+            )
+        })?;
+        let bytes = order.size();
+        Ok(self.keep(key, order, bytes))
+    }
+
+    /// Finds the edge that each entry of the layout is. Call it from a driver.
+    pub fn edge_numbers(&self, order: &EdgeOrder) -> Arc<Beside<u32>> {
+        let key = Key::EdgeNumbers(self.layout_digest());
+        self.cached(key.clone()).unwrap_or_else(|| {
+            let numbers = self.graph.layout.edge_numbers(order, &self.node.workers);
+            let bytes = numbers.size();
+            self.keep(key, numbers, bytes)
+        })
+    }
+
+    /// Gives each request its values, or the reason why its job fails, which is the same on every node. Equal queries share their
+    /// values. Every member must call it, from a driver.
+    pub async fn edge_values(
+        &self,
+        rounds: &mut Rounds<()>,
+        order: &EdgeOrder,
+        requests: &[EdgeRequest],
+    ) -> Result<Vec<Result<Arc<EdgeValues>, String>>, Fault> {
+        let workers = &self.node.workers;
+        let fields = self.graph.snapshot.row_fields();
+        let mut distinct = BTreeMap::new();
+        for EdgeRequest { query, .. } in requests {
+            distinct.entry(query).or_insert_with(|| {
+                let bound = RowQuery::bind(query, &fields)?;
+                let values = EdgeValues::new(query.wanted.clone(), bound.kind(), order.edges(), workers);
+                Ok::<_, String>((bound, values))
+            });
+        }
+        let asked = distinct.iter_mut().filter_map(|(&query, bound)| {
+            let (bound, values) = bound.as_mut().ok()?;
+            Some(Asked { query, bound, filling: values.filling() })
+        });
+        let waves = Waves::new(self, order, requests, asked.collect());
+        let chunks = chunks::list(self, order).await?;
+        let ends = Ends::if_named(self, order, &waves.columns()).await?;
+        let at_once = CHUNKS_A_WAVE.max(4 * workers.threads());
+        let own_waves = Greatest(chunks.len().div_ceil(at_once) as u64);
+        for wave in 0..rounds.reduce(own_waves).await.map_err(fault_of)?.0 {
+            let chunks = chunks.chunks(at_once).nth(wave as usize).unwrap_or_default();
+            let mut stored = chunks::read(self, chunks, &waves.columns()).await?;
+            if let Some(ends) = &ends {
+                ends.add_to(rounds, &mut stored).await?;
+            }
+            waves.run(rounds, &stored).await?;
+        }
+
+        let mut reasons = FirstReasons::default();
+        for (request, failure) in waves.finish() {
+            let reason = match failure {
+                Failure::Reason(reason) => reason,
+                Failure::Row(flaw, [src, dst]) => {
+                    flaw.describe(self.id_at(src).await?, self.id_at(dst).await?)
+                }
+            };
+            reasons.0.insert(request, reason);
+        }
+        let FirstReasons(reasons) = rounds.reduce(reasons).await.map_err(fault_of)?;
+        let shared =
+            distinct.into_iter().map(|(query, made)| (query, made.map(|(_, values)| Arc::new(values))));
+        let shared = BTreeMap::from_iter(shared);
+        let outcome = |(number, request): (usize, &EdgeRequest)| match reasons.get(&number) {
+            Some(reason) => Err(reason.clone()),
+            None => shared[&request.query].clone(),
+        };
+        Ok(requests.iter().enumerate().map(outcome).collect())
+    }
+
+    /// Tells this layout from any other of its snapshot.
+    fn layout_digest(&self) -> [u8; 32] {
+        let peers = &self.graph.peers;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(bytemuck::cast_slice(&[peers.rank, peers.members.len()]));
+        hasher.update(bytemuck::cast_slice(&peers.ranks)).finalize().into()
+    }
+
+    fn cached<T: Send + Sync + 'static>(&self, key: Key) -> Option<Arc<T>> {
+        self.node.cache.get(self.graph.snapshot.id, key).filter(|_| self.sharing)
+    }
+
+    fn keep<T: Send + Sync + 'static>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
+        let value = Arc::new(value);
+        if self.sharing {
+            self.node.cache.put(self.graph.snapshot.id, key, value.clone(), bytes);
+        }
+        value
+    }
+}
+
+/// For each request that has failed, the reason of the first node that knows one.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct FirstReasons(BTreeMap<usize, String>);
+
+impl Reduce for FirstReasons {
+    fn merge(&mut self, later: Self) {
+        later.0.into_iter().for_each(|(request, reason)| _ = self.0.entry(request).or_insert(reason));
+    }
+}
