@@ -151,6 +151,8 @@ pub struct Needs {
     pub scratch_bytes: usize,
     /// The most bytes that a row of output takes.
     pub row_bytes: usize,
+    /// The bytes for each end of each stored row. A census counts no rows, so no [`Footprint`] has these yet.
+    pub row_end_bytes: usize,
 }
 
 impl Needs {
@@ -161,6 +163,7 @@ impl Needs {
             optional: self.optional.max(other.optional),
             scratch_bytes: self.scratch_bytes.max(other.scratch_bytes),
             row_bytes: self.row_bytes.max(other.row_bytes),
+            row_end_bytes: self.row_end_bytes.max(other.row_end_bytes),
         }
     }
 }

@@ -11,6 +11,7 @@ use phantom_layout::Address;
 
 use crate::checkpoint::{Checkpoints, Identity, JobsDigest};
 use crate::confinement::Subgraph;
+use crate::edge::EdgeInput;
 use crate::engine::Engine;
 use crate::error::{Error, Result, Stop};
 use crate::graph::{Graph, Readings};
@@ -51,6 +52,8 @@ pub struct JobGraph {
     pub readings: Vec<Readings>,
     /// Whether those were aggregated over the stored rows.
     pub reads_stored_rows: bool,
+    /// Its values for the edges, if it has asked for any.
+    pub edges: Option<EdgeInput>,
     /// Why it has no answer, if that is known before it runs.
     pub failure: Option<String>,
 }
@@ -69,6 +72,7 @@ impl JobGraph {
             stops: None,
             readings: Vec::new(),
             reads_stored_rows: false,
+            edges: None,
             failure: None,
         }
     }

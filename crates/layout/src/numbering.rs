@@ -211,7 +211,7 @@ impl Numbering {
     }
 
     /// The rank of a shard's node, and which local shard it is there.
-    pub(crate) fn locate_shard(&self, shard: ShardId) -> (usize, usize) {
+    pub fn locate_shard(&self, shard: ShardId) -> (usize, usize) {
         let ShardLocation { rank, local_shard } = self.locations[shard.index()];
         (rank as usize, local_shard as usize)
     }

@@ -10,6 +10,7 @@
 //! those that might receive, so no barrier is spent on agreeing. Beforehand, [`confine`] may have found message
 //! slots that lead out of the subgraph.
 
+mod along;
 mod confine;
 mod local;
 mod pull;
@@ -19,6 +20,7 @@ pub(crate) mod rows;
 pub(crate) mod sieve;
 mod step;
 
+pub(crate) use self::along::Along;
 use self::remote::RemoteHalf;
 use self::step::Superstep;
 use crate::bits::Bits;

@@ -59,7 +59,6 @@ impl<'a, U: Merge> RemoteHalf<'a, U> {
         let mut tasks = Vec::new();
         let mut work = 0;
         let sending = &step.buffers.sending;
-        let reached = &step.buffers.reached;
         for &flow in step.flows.iter().filter(|flow| !step.plan.spans[flow.side].is_empty()) {
             let (side, _) = step.sides(flow);
             let spans = step.plan.spans[flow.side].iter();
@@ -69,13 +68,7 @@ impl<'a, U: Merge> RemoteHalf<'a, U> {
             let sent = [&side.neighbours, &side.terminals_of].map(|lists| weigh(sending, lists, 0, enough));
             if sent[0] + sent[1] <= enough {
                 step.mark(flow, sent);
-                let proxies = side.mirror_proxies().start;
-                let terminals = step.plan.first_terminal[flow.side];
-                let marked = spans.filter(|Span { mirrors, terminals: span, .. }| {
-                    reached.any(proxies + mirrors.rows.start..proxies + mirrors.rows.end)
-                        || reached.any(terminals + span.start..terminals + span.end)
-                });
-                tasks.extend(marked.map(|span| Task { flow, span, marked: true }));
+                tasks.extend(Self::marked_tasks(step, flow));
                 work += (sent[0] + sent[1]) * if step.merges_in_place() { 1 } else { 16 };
             } else {
                 tasks.extend(spans.map(|span| Task { flow, span, marked: false }));
@@ -83,6 +76,24 @@ impl<'a, U: Merge> RemoteHalf<'a, U> {
             }
         }
         Self { step, tasks, heavy: work >= WORTH_FORKING * 2 }
+    }
+
+    /// The traffic of a push that has marked its slots already, and was so much work.
+    pub fn of_marked(step: &'a Superstep<'a, U>, work: usize) -> Self {
+        let tasks = step.flows.iter().flat_map(|&flow| Self::marked_tasks(step, flow)).collect();
+        Self { step, tasks, heavy: work >= WORTH_FORKING }
+    }
+
+    fn marked_tasks(step: &'a Superstep<'a, U>, flow: Flow) -> impl Iterator<Item = Task<'a>> {
+        let reached = &step.buffers.reached;
+        let proxies = step.sides(flow).0.mirror_proxies().start;
+        let terminals = step.plan.first_terminal[flow.side];
+        let marked =
+            step.plan.spans[flow.side].iter().filter(move |Span { mirrors, terminals: span, .. }| {
+                reached.any(proxies + mirrors.rows.start..proxies + mirrors.rows.end)
+                    || reached.any(terminals + span.start..terminals + span.end)
+            });
+        marked.map(move |span| Task { flow, span, marked: true })
     }
 
     /// Calls `send` with each mirror of a task that has a value.
@@ -173,7 +184,11 @@ impl<U: Merge> Traffic for RemoteHalf<'_, U> {
         let terminal_to_slot = peer_slots.mirrors.len().wrapping_sub(peer_slots.mirrored.start);
         self.produce_terminals(task, live, |terminal, value| {
             let slot = terminal.wrapping_add(terminal_to_slot);
-            batch.add(slot, value, peer, exchange);
+            let along = step.along_phantom.filter(|_| terminal >= peer_slots.phantoms.start);
+            let value = along.map_or(value, |along| along(task.flow.side, terminal, value));
+            if along.is_none() || value != U::NOTHING {
+                batch.add(slot, value, peer, exchange);
+            }
         });
         batch.send(peer, exchange);
     }
@@ -250,11 +265,8 @@ impl<U: Merge> Superstep<'_, U> {
     fn mark(&self, flow: Flow, [to_proxies, to_terminals]: [usize; 2]) {
         let (side, _) = self.sides(flow);
         let masters = self.masters();
-        let first = self.plan.first_terminal[flow.side];
         let is_live = self.confinement.is_live();
-        let counts = |first: usize, entry: Entry| {
-            is_live(first + entry.number()) & !(flow.skip_mutual & entry.mutual())
-        };
+        let counts = |proxy: Entry| is_live(proxy.number()) & !(flow.skip_mutual & proxy.mutual());
         let senders = Senders {
             lists: &side.neighbours,
             pieces: &self.plan.neighbours[flow.side],
@@ -263,9 +275,21 @@ impl<U: Merge> Superstep<'_, U> {
         };
         self.push(senders, self.merges_in_place(), |scatter, sender, proxies| {
             proxies.for_each(|proxy| {
-                scatter.add((proxy.number() >= masters) & counts(0, proxy), proxy.number(), sender)
+                scatter.add((proxy.number() >= masters) & counts(proxy), proxy.number(), sender)
             });
         });
+        if self.merges_in_place() {
+            self.buffers.mirrors_merging[flow.side].store(side.mirror_proxies().len(), Relaxed);
+        }
+        self.mark_terminals(flow, to_terminals);
+    }
+
+    /// Marks the terminals of the senders, which are about so many.
+    pub(super) fn mark_terminals(&self, flow: Flow, to_terminals: usize) {
+        let (side, _) = self.sides(flow);
+        let first = self.plan.first_terminal[flow.side];
+        let is_live = self.confinement.is_live();
+        let counts = |it: Entry| is_live(first + it.number()) & !(flow.skip_mutual & it.mutual());
         let senders = Senders {
             lists: &side.terminals_of,
             pieces: &self.plan.terminals_of[flow.side],
@@ -273,10 +297,7 @@ impl<U: Merge> Superstep<'_, U> {
             weight: to_terminals,
         };
         self.push(senders, false, |scatter, _, terminals| {
-            terminals.for_each(|terminal| scatter.add(counts(first, terminal), first + terminal.number(), 0));
+            terminals.for_each(|terminal| scatter.add(counts(terminal), first + terminal.number(), 0));
         });
-        if self.merges_in_place() {
-            self.buffers.mirrors_merging[flow.side].store(side.mirror_proxies().len(), Relaxed);
-        }
     }
 }

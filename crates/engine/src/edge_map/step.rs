@@ -27,7 +27,11 @@ pub(super) struct Superstep<'a, U: Merge> {
     pub confinement: &'a Confinement,
     /// Gets the marks of the message slots on which anything arrives. The vertices then get nothing.
     pub heard: Option<&'a Bits>,
+    /// Changes the message that leaves by a side and a terminal, if that is a phantom's.
+    pub along_phantom: Option<&'a AlongPhantom<'a, U>>,
 }
+
+type AlongPhantom<'a, U> = dyn Fn(usize, usize, U) -> U + Sync + 'a;
 
 impl<'a, U: Merge> Superstep<'a, U> {
     /// Splits the engine into what the superstep's threads share, and the channel that drives them.
@@ -49,6 +53,7 @@ impl<'a, U: Merge> Superstep<'a, U> {
             flows,
             confinement: &engine.confinement,
             heard: None,
+            along_phantom: None,
         };
         (step, &mut engine.channel)
     }

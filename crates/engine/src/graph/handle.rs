@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::Pod;
+use phantom_layout::Beside;
 
 use super::answers::Answers;
 use crate::confinement::Subgraph;
@@ -24,16 +25,18 @@ pub struct Graph {
     pub(crate) meter: Meter,
     pub(crate) budget: Budget,
     pub(super) spare_bytes: u64,
-    pub(super) jobs: Vec<JobGraph>,
+    pub(crate) jobs: Vec<JobGraph>,
     pub(super) answers: Answers,
     /// The job that it has entered.
-    pub(super) job: usize,
+    pub(crate) job: usize,
     /// That job's vertices, or those to which the program has restricted them.
-    pub(super) subgraph: Subgraph,
+    pub(crate) subgraph: Subgraph,
     /// Whether its supersteps gain enough from knowing where the subgraph ends.
     pub(super) confines: bool,
     /// The set to which it is restricted, kept so that the meter counts it.
     restriction: Option<VertexSet>,
+    /// Present once a program has needed them.
+    pub(crate) edge_numbers: Option<Arc<Beside<u32>>>,
 }
 
 impl Graph {
@@ -57,6 +60,7 @@ impl Graph {
             jobs,
             confines: false,
             restriction: None,
+            edge_numbers: None,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_format::columns::Bitmap;
+use phantom_format::columns::{Bitmap, Kind};
 use phantom_format::graph::{Part, PartColumn, Values};
 use phantom_format::jobs::Number;
 
@@ -85,6 +85,7 @@ impl Graph {
         counts: &[bool],
         number: impl Fn(Vertex, usize) -> Number + Sync,
     ) -> Output {
+        self.meter.note(Needs { row_bytes: size_of::<f64>() * (counts.len() + 1), ..Needs::default() });
         self.output_parts(set, counts.len(), |shard, len| {
             let column = |(column, is_count): (usize, &bool)| {
                 let numbers = shard.map_members(&set.bits, len, |v| number(v, column));
@@ -96,6 +97,30 @@ impl Graph {
                 PartColumn { present, values: Values::Doubles(floats.collect()) }
             };
             counts.iter().enumerate().map(column).collect()
+        })
+    }
+
+    /// Makes an output whose first column is a time of the job's [kind](Self::time_kind), or NULL. `rest` gives the others.
+    pub fn output_with_time<R: OutputRow>(
+        &mut self,
+        set: &Vertices,
+        time: impl Fn(Vertex) -> Option<i64> + Sync,
+        rest: impl Fn(Vertex) -> R + Sync,
+    ) -> Output {
+        let kind = self.time_kind();
+        self.meter
+            .note(Needs { row_bytes: <Option<i64>>::PACKED_BYTES + R::PACKED_BYTES, ..Needs::default() });
+        self.output_parts(set, 1 + R::COLUMNS, |shard, len| {
+            let times = shard.map_members(&set.bits, len, &time);
+            let present = Some(times.iter().map(Option::is_some).collect());
+            let times = times.into_iter().flatten();
+            let values = match kind {
+                Kind::Date => Values::Dates(times.map(|day| day as i32).collect()),
+                Kind::Timestamp => Values::Timestamps(times.collect()),
+                _ => Values::Integers(times.collect()),
+            };
+            let rest = R::columns(shard.map_members(&set.bits, len, &rest));
+            [PartColumn { present, values }].into_iter().chain(rest).collect()
         })
     }
 

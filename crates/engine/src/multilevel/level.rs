@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bytemuck::{Pod, Zeroable};
 use foldhash::fast::FixedState;
-use phantom_layout::Address;
+use phantom_layout::{Address, Numbering};
 use phantom_runtime::prefetch;
 
 /// Names a block of one level: its node, and its index there. It differs from one layout to another.
@@ -19,6 +19,13 @@ impl Block {
     #[inline]
     pub(super) fn new(rank: usize, index: usize) -> Self {
         Self((rank as u64) << 32 | index as u64)
+    }
+
+    /// That of a vertex, in the first level.
+    #[inline]
+    pub(super) fn at(numbering: &Numbering, address: Address) -> Self {
+        let (rank, master) = numbering.locate(address);
+        Self::new(rank, master)
     }
 
     #[inline]
@@ -112,6 +119,11 @@ impl Level {
     /// How many blocks have a link, on all nodes together.
     pub fn linked_blocks(&self) -> u64 {
         self.linked_blocks
+    }
+
+    /// How many links they have. Each pair of blocks is linked from both.
+    pub fn all_links(&self) -> u64 {
+        self.links
     }
 
     /// Whether every node has all of it.

@@ -12,6 +12,7 @@ mod contract;
 mod level;
 mod replicate;
 mod talk;
+mod weighted;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -77,7 +78,34 @@ impl Graph {
             return Ok(outcome);
         }
 
-        let (mut level, groups) = self.first_level(neighbours, leaders);
+        let first = self.first_level(neighbours, leaders);
+        self.descend(program, first, leaders).await
+    }
+
+    /// As [`multilevel`](Self::multilevel), for a job that has asked which edges pass, or for the sums of their weights. Two
+    /// vertices are joined with a weight in proportion to that of their edges both ways. It takes one superstep.
+    pub async fn multilevel_by_value<P: Multilevel>(
+        &mut self,
+        program: &P,
+        leaders: &Field<Address>,
+    ) -> Result<P::Outcome> {
+        // There is no table of neighbours to lend its room.
+        let _charge = self.meter.charge(COST + Table::<Listing, Address>::cost());
+        if let Some(outcome) = self.engine.begin().await? {
+            return Ok(outcome);
+        }
+        let first = self.weighted_level(leaders).await?;
+        self.descend(program, first, leaders).await
+    }
+
+    /// The rest of a superstep that has made its first level.
+    async fn descend<P: Multilevel>(
+        &mut self,
+        program: &P,
+        (mut level, groups): (Level, Vec<Block>),
+        leaders: &Field<Address>,
+    ) -> Result<P::Outcome> {
+        let vertices = self.vertices();
         let context = self.engine.context.clone();
         let mut coarsening = Coarsening::new(&mut self.engine.channel, &context, &level);
         coarsening.measure(&mut level).await?;
@@ -98,10 +126,7 @@ impl Graph {
     ) -> (Level, Vec<Block>) {
         let context = self.engine.context.clone();
         let numbering = &context.layout.numbering;
-        let block = |address| {
-            let (rank, master) = numbering.locate(address);
-            Block::new(rank, master)
-        };
+        let block = |address| Block::at(numbering, address);
         let blank = || (Vec::new(), Vec::new());
         let lists = self.engine.fold(&self.vertices().bits.clone(), blank, |(list, links), v| {
             let row = neighbours.row(v);

@@ -20,6 +20,8 @@ const KEYS: u8 = 2;
 const REALS: u8 = 3;
 const INTEGERS: u8 = 4;
 const DOUBLES: u8 = 5;
+const DATES: u8 = 6;
+const TIMESTAMPS: u8 = 7;
 /// Is added to the tag of a column that may hold NULLs.
 const NULLABLE: u8 = 0x80;
 
@@ -54,6 +56,10 @@ pub enum Values {
     Integers(Vec<i64>),
     /// Sums and the like, which keep all their bits. Version 2 had none.
     Doubles(Vec<f64>),
+    /// Days since 1970. Version 3 had none.
+    Dates(Vec<i32>),
+    /// Microseconds since 1970. Version 3 had none.
+    Timestamps(Vec<i64>),
 }
 
 /// One of the columns that a job computed, with a value for each row of its [`Part`].
@@ -109,6 +115,8 @@ impl PartColumn {
             Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
             Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
             Values::Doubles(doubles) => Column::floats(doubles),
+            Values::Dates(days) => Column::Date(days.into()),
+            Values::Timestamps(times) => Column::Timestamp(times.into()),
             Values::Keys(numbers) | Values::Integers(numbers) => Column::ints(numbers),
         };
         if let Some(present) = self.present {
@@ -125,6 +133,8 @@ impl PartColumn {
             Values::Reals(reals) => (REALS, reals.len()),
             Values::Integers(integers) => (INTEGERS, integers.len()),
             Values::Doubles(doubles) => (DOUBLES, doubles.len()),
+            Values::Dates(days) => (DATES, days.len()),
+            Values::Timestamps(times) => (TIMESTAMPS, times.len()),
         };
         if let Some(present) = &self.present {
             out.push(tag | NULLABLE);
@@ -140,6 +150,8 @@ impl PartColumn {
             Values::Reals(reals) => put_around_mode(out, bytemuck::cast_slice(reals), packed::put),
             Values::Integers(integers) => put_halves(out, integers),
             Values::Doubles(doubles) => put_around_mode(out, bytemuck::cast_slice(doubles), put_halves),
+            Values::Dates(days) => packed::put(out, bytemuck::cast_slice(days)),
+            Values::Timestamps(times) => put_halves(out, times),
         }
     }
 
@@ -153,6 +165,8 @@ impl PartColumn {
             REALS => Values::Reals(bytemuck::cast_vec(read_around_mode(reader, count, packed::read)?)),
             INTEGERS => Values::Integers(read_halves(reader, count)?),
             DOUBLES => Values::Doubles(bytemuck::cast_vec(read_around_mode(reader, count, read_halves)?)),
+            DATES => Values::Dates(bytemuck::cast_vec(packed::read(reader, count)?)),
+            TIMESTAMPS => Values::Timestamps(read_halves(reader, count)?),
             _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
         Ok(Self { present, values })

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use bytemuck::Pod;
 use phantom_format::graph::ShardId;
+use phantom_format::groups::GROUP;
 use phantom_runtime::{Pages, Workers, prefetch};
 
 use super::order::{BlockEdge, EdgeOrder};
@@ -18,7 +19,7 @@ use crate::runs::run_of;
 /// How many items one task of a [map](Beside::map) takes.
 const TASK: usize = 1 << 16;
 
-/// An item for each edge that a layout lists. Each array is there for both sides.
+/// An item for each edge that a layout lists. Each array is there for both sides, and has eight more items at its end.
 pub struct Beside<T> {
     /// By position in a side's `neighbours`.
     pub neighbours: [Pages<T>; 2],
@@ -53,7 +54,7 @@ impl<T: Pod + Send + Sync> Beside<T> {
 impl Layout {
     /// The number of the edge that each entry and each phantom is. The order must be of the shards that this was built from.
     pub fn edge_numbers(&self, order: &EdgeOrder, workers: &Workers) -> Beside<u32> {
-        let blank = |len: usize| Pages::resident(len, len, workers);
+        let blank = |len: usize| Pages::resident(len + GROUP, len, workers);
         let sides = self.sides.each_ref();
         let mut numbers = Beside {
             neighbours: sides.map(|side| blank(side.neighbours.len())),

@@ -59,10 +59,11 @@ impl EdgeValues {
         f64::from_bits(!self.words[edge as usize])
     }
 
-    /// If times were wanted, shows `look` those of an edge.
+    /// If times were wanted, shows `look` those of an edge. If only presence was, an edge that is there has the time 0.
     #[inline(always)]
     pub fn with_times<R>(&self, edge: u32, look: impl FnOnce(&[i64]) -> R) -> R {
-        TimesWord(self.words[edge as usize]).read(|array| &self.arrays[array], look)
+        let word = if self.bits().is_some() { self.has(edge).into() } else { self.words[edge as usize] };
+        TimesWord(word).read(|array| &self.arrays[array], look)
     }
 
     /// Starts loading an edge's weight or times.

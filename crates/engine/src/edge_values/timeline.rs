@@ -1,0 +1,83 @@
+//! Each vertex's passing rows in order of time, for searches that want those of a short interval.
+
+use bytemuck::{Pod, Zeroable};
+use phantom_layout::Address;
+use phantom_runtime::Pages;
+
+use crate::edge::EdgeInput;
+use crate::footprint::{Cost, Needs};
+use crate::graph::Graph;
+use crate::meter::Charge;
+use crate::vertex::Vertex;
+
+/// One row, as one of its ends sees it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct TimedRow {
+    /// Its time if it leaves that end. If it arrives there, the complement, so that a search backwards also sees times rise.
+    pub time: i64,
+    /// Its other end, which may be outside the job's graph.
+    pub to: Address,
+}
+
+/// The rows that leave each vertex, or those that arrive at it.
+pub struct Timeline {
+    /// By local shard: where the rows of each index start and the last ones end, and the rows.
+    shards: Vec<(Vec<usize>, Pages<TimedRow>)>,
+    _charge: Charge,
+}
+
+impl Timeline {
+    /// A vertex's rows, by ascending [`time`](TimedRow::time).
+    #[inline]
+    pub fn of(&self, v: Vertex) -> &[TimedRow] {
+        let (local_shard, index) = v.context.layout.numbering.split(v.master);
+        let (starts, rows) = &self.shards[local_shard];
+        &rows[starts[index]..starts[index + 1]]
+    }
+}
+
+impl Graph {
+    /// The timelines of the rows that leave and of those that arrive. If the job has asked only which edges pass, each of
+    /// those is one row at time 0. It takes no barrier.
+    pub fn timelines(&mut self) -> [Timeline; 2] {
+        self.meter.note(Needs { row_end_bytes: size_of::<TimedRow>(), ..Needs::default() });
+        let starts = Cost { unsaved_bits: usize::BITS.into(), ..Cost::bytes(size_of::<usize>()) };
+        let mut timelines =
+            [(); 2].map(|()| Timeline { shards: Vec::new(), _charge: self.meter.charge(starts) });
+        let Some(input) = self.edge_input() else { return timelines };
+        let context = &self.engine.context;
+        let sizes = context.layout.numbering.sizes().enumerate();
+        for sides in context.workers.map(sizes, |(local_shard, size)| list_rows(&input, local_shard, size)) {
+            timelines.iter_mut().zip(sides).for_each(|(timeline, side)| timeline.shards.push(side));
+        }
+        timelines
+    }
+}
+
+fn list_rows(input: &EdgeInput, local_shard: usize, size: usize) -> [(Vec<usize>, Pages<TimedRow>); 2] {
+    let EdgeInput { values, order, .. } = input;
+    // An index's count is two places on, and its cursor one, so that the cursors end up as the starts.
+    let mut starts = [(); 2].map(|()| vec![0; size + 2]);
+    order.for_ends(local_shard, |index, side, _, edge| {
+        starts[side][index + 2] += values.with_times(edge, <[i64]>::len);
+    });
+    let mut sides = starts.map(|mut starts| {
+        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+        let rows = Pages::<TimedRow>::zeroed(starts[size + 1]);
+        (starts, rows)
+    });
+    order.for_ends(local_shard, |index, side, to, edge| {
+        let (starts, rows) = &mut sides[side];
+        values.with_times(edge, |times| {
+            for &time in times {
+                rows[starts[index + 1]] = TimedRow { time: if side == 0 { time } else { !time }, to };
+                starts[index + 1] += 1;
+            }
+        });
+    });
+    for (starts, rows) in &mut sides {
+        starts.windows(2).for_each(|ends| rows[ends[0]..ends[1]].sort_unstable_by_key(|row| row.time));
+    }
+    sides
+}
