@@ -1,7 +1,7 @@
 //! What an algorithm provides: an [`Algorithm`] is written for one job, and a [`SharedAlgorithm`] for many at once.
 
 use phantom_engine::{Graph, Narrowing, Needs, Output, Result, rehearse};
-use phantom_format::jobs::{Measure, Share};
+use phantom_format::jobs::{Measure, Share, Wanted};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -12,11 +12,20 @@ pub trait Algorithm: DeserializeOwned + Send + Sync + 'static {
     /// Whether a job names `sources`.
     const SOURCES: Sources = Sources::Never;
 
+    /// Whether a job may have a `stop_where`, which the program then finds in [`Graph::stops`].
+    const HAS_STOPS: bool = false;
+
     /// The names of the output's columns beside `id`.
     fn columns(&self) -> &'static [&'static str];
 
     /// Computes one job's output. It runs on every node, and must keep the [engine's rules](phantom_engine).
     fn run(&self, graph: &mut Graph) -> impl Future<Output = Result<Output>> + Send;
+
+    /// What it wants to know of each edge's passing rows, given whether the job has an `edge_where`. A program that wants anything
+    /// has that filter applied only to those [values](Graph::edge_map_with), and not to its other supersteps.
+    fn edge_values(&self, _has_edge_filter: bool) -> Option<Wanted> {
+        None
+    }
 
     /// What it has aggregated over the stored rows of the edges, if it [needs those](Self::needs_stored_rows).
     fn row_measures(&self) -> Vec<Measure> {
@@ -69,6 +78,11 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// What it reads from the vertices' columns. The program finds each by its position, in [`Graph::readings`].
     fn measures(&self) -> Vec<Measure> {
         Vec::new()
+    }
+
+    /// As in [`Algorithm`]. The program finds each job's in [`Graph::edges_of`].
+    fn edge_values(&self, _has_edge_filter: bool) -> Option<Wanted> {
+        None
     }
 
     /// As in [`Algorithm`].
@@ -157,6 +171,7 @@ pub(crate) struct Alone<A>(A);
 
 impl<A: Algorithm> SharedAlgorithm for Alone<A> {
     const SOURCES: Sources = A::SOURCES;
+    const HAS_STOPS: bool = A::HAS_STOPS;
     const LANES: usize = 1;
 
     fn columns(&self) -> &'static [&'static str] {
@@ -179,6 +194,10 @@ impl<A: Algorithm> SharedAlgorithm for Alone<A> {
             rehearse(async |graph| it.job.0.run(graph).await, it.is_filtered, it.sources > 0)
         };
         jobs.iter().map(needs).fold(Needs::default(), Needs::max)
+    }
+
+    fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
+        self.0.edge_values(has_edge_filter)
     }
 
     fn row_measures(&self) -> Vec<Measure> {

@@ -4,18 +4,21 @@
 //! d(landmark, v) + d(v, landmark). No cycle through the landmark can then tell anything new, so it leaves the graph, as in
 //! pruned landmark labelling (Akiba, Iwata and Yoshida, SIGMOD 2013). Hubs go first, after which searches are small and
 //! most vertices are on no cycle that is left. Many landmarks are searched from at once, with a bit for each.
+//!
+//! A job with a `time` is answered by [`timed_cycles`].
 
 use bytemuck::Zeroable;
 use phantom_engine::{
     Aggregator, Direction, Field, Graph, Mailbox, Max, Merge, Output, Result, Sum, Vertex, VertexSet,
     Vertices,
 };
+use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
 use crate::cycle_members;
-use crate::edge_column::EdgeColumn;
 use crate::landmarks::{BITS, Distances, FirstForEachBit, Landmarks, bit_of, hash};
+use crate::timed_cycles::{self, Question};
 
 /// About how many landmarks are chosen at a time. Choosing visits every edge that is left.
 const CHOSEN: u64 = 32 * BITS as u64;
@@ -26,18 +29,37 @@ pub struct Cycles {
     max_length: u64,
     #[serde(default)]
     members: bool,
-    #[serde(rename = "time")]
-    _time: Option<EdgeColumn>,
+    time: Option<String>,
+    ties: Option<bool>,
+    window: Option<u64>,
+    #[serde(default)]
+    paths: bool,
 }
 
 impl Algorithm for Cycles {
     const SOURCES: Sources = Sources::Optional;
 
     fn columns(&self) -> &'static [&'static str] {
-        &["length"]
+        match (self.paths, &self.time) {
+            (false, _) => &["length"],
+            (true, None) => &["length", "payer"],
+            (true, Some(_)) => &["time", "length", "payer"],
+        }
+    }
+
+    fn edge_values(&self, _: bool) -> Option<Wanted> {
+        self.time.clone().map(Wanted::Times).or(self.paths.then_some(Wanted::Presence))
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        if self.time.is_some() || self.paths {
+            let Self { window, members, paths, .. } = *self;
+            let max_length = self.max_length as u8;
+            let ties = self.ties == Some(true);
+            let question =
+                Question { max_length, has_time: self.time.is_some(), ties, window, members, paths };
+            return timed_cycles::find(graph, question).await;
+        }
         // If every vertex is a source, none lies on a cycle that is shorter than its own.
         if self.members && graph.has_sources() {
             return cycle_members::find(graph, self.max_length as u8).await;
@@ -69,6 +91,12 @@ impl Algorithm for Cycles {
     }
 
     fn check(&self, _: bool) -> Result<(), String> {
+        if self.time.is_none() && (self.ties.is_some() || self.window.is_some()) {
+            return Err("`ties` and `window` need `time`, the name of an edge column".into());
+        }
+        if self.paths && self.members {
+            return Err("`paths` gives one cycle and `members` all of them; leave one out".into());
+        }
         match self.max_length {
             2..=10 => Ok(()),
             length => Err(format!("`max_length` is {length}: it must be from 2 to 10")),
@@ -76,6 +104,9 @@ impl Algorithm for Cycles {
     }
 
     fn sweeps(&self, sources: usize) -> f64 {
+        if self.time.is_some() || self.paths {
+            return 100.0 + if sources == 0 { 100.0 * self.max_length as f64 } else { 0.0 };
+        }
         let searches = if sources == 0 { 50 } else { sources.div_ceil(BITS) };
         6.0 + 2.0 * (self.max_length - 2) as f64 * searches as f64
     }

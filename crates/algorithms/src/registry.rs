@@ -17,6 +17,8 @@ const STANDARD: &[Entry] = &[
     Entry::of::<Alone<crate::degree::Degrees>>("degree"),
     Entry::of::<Alone<crate::triangles::Triangles>>("triangles"),
     Entry::of::<Alone<crate::cycles::Cycles>>("cycles"),
+    Entry::of::<Alone<crate::sssp::ShortestPaths>>("sssp"),
+    Entry::of::<Alone<crate::temporal_reach::TemporalReach>>("temporal_reach"),
     Entry::of::<crate::aggregate::Aggregate>("aggregate"),
     Entry::of::<crate::summary::Summary>("summary"),
 ];

@@ -105,6 +105,9 @@ pub trait Keeper: Send + Sync {
     /// Tells how many supersteps have ended.
     fn progress(&self, superstep: u64);
 
+    /// Tells what share of its work the program has done, if it knows that.
+    fn share_done(&self, _share: f64) {}
+
     /// A bit for each job whose answer is no longer wanted. The nodes need not learn of it at the same time.
     fn withdrawn(&self) -> u64;
 

@@ -84,6 +84,13 @@ impl<'a> Vertex<'a> {
         self.context.layout.numbering.address(self.master)
     }
 
+    /// A number that sorts as its address does. Nearly every number below the snapshot's count of vertices is some vertex's.
+    #[inline]
+    pub fn place(self) -> u64 {
+        let Address(address) = self.address();
+        (address >> 32) * self.context.layout.numbering.shard_count() as u64 + u64::from(address as u32)
+    }
+
     /// Its degrees in the whole snapshot. [`Graph::degrees`](crate::Graph::degrees) counts those in the job's graph.
     #[inline]
     pub fn degree_in_snapshot(self) -> Degree {

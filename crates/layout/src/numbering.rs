@@ -217,7 +217,7 @@ impl Numbering {
     }
 
     /// The number of shards in the snapshot.
-    pub(crate) fn shard_count(&self) -> usize {
+    pub fn shard_count(&self) -> usize {
         self.sizes.len()
     }
 

@@ -13,11 +13,11 @@ use bytemuck::{Pod, Zeroable};
 use phantom_engine::{
     Block, Coarsening, Direction, Graph, Key, Level, Merge, Min, Multilevel, Output, Result, Sum,
 };
+use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use self::moves::{Draw, Objective};
 use crate::algorithm::Algorithm;
-use crate::edge_column::EdgeColumn;
 
 /// A search ends after this many iterations, or at one that raises modularity by less than [`LEAST_GAIN`].
 const MOST_ITERATIONS: u64 = 64;
@@ -33,8 +33,7 @@ const MOST_SEARCHES: u64 = 8;
 pub struct Leiden {
     resolution: Option<f64>,
     seed: Option<u64>,
-    #[serde(rename = "weight")]
-    _weight: Option<EdgeColumn>,
+    weight: Option<String>,
 }
 
 /// How far the job has come.
@@ -54,25 +53,31 @@ impl Algorithm for Leiden {
         &["community"]
     }
 
+    fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
+        self.weight.clone().map(Wanted::Sum).or(has_edge_filter.then_some(Wanted::Presence))
+    }
+
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let vertices = graph.vertices();
-        let degrees = graph.degrees(Direction::Both).await?;
-        let Sum(volume) = graph.reduce(&vertices, |v| Sum(u64::from(degrees.get(v)))).await?;
-        let objective =
-            Objective { resolution: self.resolution.unwrap_or(1.0), volume: volume.max(1) as f64 };
-        let searches = (SEARCHED_ENDS / volume.max(1)).clamp(1, MOST_SEARCHES);
+        let has_values = self.weight.is_some() || graph.has_edge_values();
+        let degrees = if has_values { None } else { Some(graph.degrees(Direction::Both).await?) };
+        let resolution = self.resolution.unwrap_or(1.0);
 
         let leader = graph.field();
         let best = graph.field();
         let start = Progress { searches: 0, iterations: 0, latest: f64::MIN, highest: f64::MIN };
         let mut progress = graph.start_loop(start)?;
-        while progress.searches < searches {
+        loop {
             if progress.iterations == 0 {
                 graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
             }
             let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
-            let score = graph.multilevel(&Iteration { objective, draw }, &degrees, &leader).await?;
-            let modularity = objective.modularity(score);
+            let iteration = Iteration { resolution, draw };
+            let [score, [Sum(volume), Sum(ends)]] = match &degrees {
+                Some(degrees) => graph.multilevel(&iteration, degrees, &leader).await?,
+                None => graph.multilevel_by_value(&iteration, &leader).await?,
+            };
+            let modularity = iteration.objective(volume).modularity(score);
             if modularity > progress.highest {
                 graph.vertex_map(&vertices, |v| best.set(v, leader.get(v)));
                 progress.highest = modularity;
@@ -82,6 +87,9 @@ impl Algorithm for Leiden {
                 *progress = Progress { searches: progress.searches + 1, highest: progress.highest, ..start };
             } else {
                 progress.latest = modularity;
+            }
+            if progress.searches >= (SEARCHED_ENDS / ends.max(1)).clamp(1, MOST_SEARCHES) {
+                break;
             }
             graph.next_round(&progress)?;
         }
@@ -115,25 +123,17 @@ impl Objective {
     fn modularity(self, [Sum(inside), Sum(squares)]: Score) -> f64 {
         inside as f64 / self.volume - self.resolution * (squares as f64 * SQUARE_UNIT)
     }
-}
 
-/// One descent through the levels.
-struct Iteration {
-    objective: Objective,
-    draw: Draw,
-}
-
-impl Iteration {
     /// The score of some of a level's blocks, as communities.
     async fn score(
-        &self,
+        self,
         coarsening: &mut Coarsening<'_>,
         level: &Level,
         counts: impl Fn(usize) -> bool + Sync,
     ) -> Result<Score> {
         let of_block = |index| {
             let leaving: u64 = level.links(index).iter().map(|link| link.weight).sum();
-            let share = level.volume(index) as f64 / self.objective.volume;
+            let share = level.volume(index) as f64 / self.volume;
             [Sum(level.volume(index) - leaving), Sum((share * share / SQUARE_UNIT) as u64)]
         };
         let of_task = |task: std::ops::Range<usize>| {
@@ -144,15 +144,31 @@ impl Iteration {
     }
 }
 
+/// One descent through the levels.
+struct Iteration {
+    resolution: f64,
+    draw: Draw,
+}
+
+impl Iteration {
+    fn objective(&self, volume: u64) -> Objective {
+        Objective { resolution: self.resolution, volume: volume.max(1) as f64 }
+    }
+}
+
 impl Multilevel for Iteration {
-    type Outcome = Score;
+    /// The communities' score, and then the graph's volume and the ends of its links.
+    type Outcome = [Score; 2];
 
     async fn run(
         &self,
         coarsening: &mut Coarsening<'_>,
         mut level: Level,
         mut communities: Vec<Block>,
-    ) -> Result<Score> {
+    ) -> Result<[Score; 2]> {
+        let volume = coarsening.merge(Sum(level.indices().map(|index| level.volume(index)).sum())).await?;
+        let size = [volume, Sum(level.all_links())];
+        let objective = self.objective(volume.0);
         let mut score = Score::NOTHING;
         let mut draw = self.draw;
         loop {
@@ -160,13 +176,14 @@ impl Multilevel for Iteration {
             // A small level is only copied to every node, where its blocks can take turns.
             if level.is_replicated() || !level.is_small() {
                 draw = draw.then(1);
-                moves::improve(coarsening, &level, &mut communities, self.objective, draw.then(2)).await?;
-                if !moves::refine(coarsening, &level, &communities, &mut parts, self.objective, draw).await? {
-                    return Ok(score.merge(self.score(coarsening, &level, |_| true).await?));
+                moves::improve(coarsening, &level, &mut communities, objective, draw.then(2)).await?;
+                if !moves::refine(coarsening, &level, &communities, &mut parts, objective, draw).await? {
+                    return Ok([score.merge(objective.score(coarsening, &level, |_| true).await?), size]);
                 }
             }
             // A block without links is a whole community, and is left out of the next level.
-            score = score.merge(self.score(coarsening, &level, |index| level.links(index).is_empty()).await?);
+            score = score
+                .merge(objective.score(coarsening, &level, |index| level.links(index).is_empty()).await?);
             (level, communities) = coarsening.contract(level, parts, communities).await?;
         }
     }

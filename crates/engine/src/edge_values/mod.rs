@@ -34,6 +34,11 @@ impl Graph {
         Some(self.edge_numbers.get_or_insert_with(|| (input.numbers)()).clone())
     }
 
+    /// Whether the job has values.
+    pub fn has_edge_values(&self) -> bool {
+        self.jobs[self.job].edges.is_some()
+    }
+
     /// Whether the job's times are integers, dates or timestamps.
     pub fn time_kind(&self) -> Kind {
         self.edge_input().map_or(Kind::Int, |input| input.values.kind())

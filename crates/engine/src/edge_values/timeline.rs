@@ -8,6 +8,7 @@ use crate::edge::EdgeInput;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
 use crate::meter::Charge;
+use crate::relay;
 use crate::vertex::Vertex;
 
 /// One row, as one of its ends sees it.
@@ -41,7 +42,9 @@ impl Graph {
     /// The timelines of the rows that leave and of those that arrive. If the job has asked only which edges pass, each of
     /// those is one row at time 0. It takes no barrier.
     pub fn timelines(&mut self) -> [Timeline; 2] {
-        self.meter.note(Needs { row_end_bytes: size_of::<TimedRow>(), ..Needs::default() });
+        // They are held while a relay runs.
+        self.meter
+            .note(Needs { row_end_bytes: size_of::<TimedRow>() + relay::ROW_END_BYTES, ..Needs::default() });
         let starts = Cost { unsaved_bits: usize::BITS.into(), ..Cost::bytes(size_of::<usize>()) };
         let mut timelines =
             [(); 2].map(|()| Timeline { shards: Vec::new(), _charge: self.meter.charge(starts) });

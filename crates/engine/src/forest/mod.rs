@@ -62,6 +62,7 @@ impl Graph {
             optional: (FORESTS + ERRANDS) * (searches / SEARCHES_A_WHOLE),
             scratch_bytes: (FORESTS.vertex_bits as usize + 3 * searches).div_ceil(8),
             row_bytes: size_of::<Key>(),
+            ..Needs::default()
         }
     }
 

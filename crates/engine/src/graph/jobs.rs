@@ -93,6 +93,11 @@ impl Graph {
         masks
     }
 
+    /// Shows the pass's users what share of its work is done, from 0 to 1.
+    pub fn report_progress(&self, share: f64) {
+        self.answers.keeper.iter().for_each(|keeper| keeper.share_done(share));
+    }
+
     /// Ends a job with its output, unless it is closed already. It waits only if the disks are far behind.
     pub async fn answer(&mut self, job: usize, output: Output) {
         let skipped = std::mem::take(&mut self.jobs[job].skipped);

@@ -29,7 +29,12 @@ impl Graph {
         self.jobs[self.job].sources.is_some() || self.jobs[self.job].source_set.is_some()
     }
 
-    /// The vertices from which no path of a job goes on, if it has a filter for those.
+    /// The vertices from which no path goes on, if the job has a filter for those.
+    pub fn stops(&self) -> Option<Stops<Vertices>> {
+        self.stops_of(self.job)
+    }
+
+    /// As [`stops`](Self::stops), for any job of the pass.
     pub fn stops_of(&self, job: usize) -> Option<Stops<Vertices>> {
         let Stops { certain, doubtful } = self.jobs[job].stops.as_ref()?;
         let set = |selection: &Selection| Vertices { bits: selection.0.vertices.clone(), ..self.vertices() };

@@ -192,6 +192,7 @@ impl ShortestPaths {
             optional: Cost::bytes(width / 3 * TAIL_BYTES),
             scratch_bytes: TAIL_BYTES,
             row_bytes: f64::VALUE_BYTES,
+            ..Needs::default()
         }
     }
 }

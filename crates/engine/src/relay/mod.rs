@@ -20,7 +20,6 @@ use crate::bits::ones;
 use crate::channel::{Channel, Silence};
 use crate::direction::Direction;
 use crate::edge::{Edge, EdgeInput};
-use crate::edge_values::TimedRow;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
@@ -29,7 +28,7 @@ use crate::state::Vertices;
 use crate::vertex::{Context, Vertex};
 
 /// The room for messages: so many bytes for each end of a stored row, and so many more on any node.
-const ROW_END_BYTES: usize = 20;
+pub(crate) const ROW_END_BYTES: usize = 20;
 const NODE_BYTES: usize = 4 << 20;
 
 /// What is done in a [relay](Graph::relay) superstep. Every node must make the same `async` calls.
@@ -58,7 +57,7 @@ impl Graph {
     /// Runs a superstep of many hops.
     pub async fn relay<P: Relayed>(&mut self, program: &P) -> Result<P::Outcome> {
         let _charge = self.meter.charge(Cost { node_bytes: NODE_BYTES as u64, ..Cost::NOTHING });
-        self.meter.note(Needs { row_end_bytes: size_of::<TimedRow>() + ROW_END_BYTES, ..Needs::default() });
+        self.meter.note(Needs { row_end_bytes: ROW_END_BYTES, ..Needs::default() });
         if let Some(outcome) = self.engine.begin().await? {
             return Ok(outcome);
         }
@@ -172,19 +171,34 @@ impl Relay<'_> {
         *self.held.get_mut() -= freed * courier::bytes_of::<T>();
     }
 
+    /// Shows each vertex its pile.
+    pub fn for_each<T: Pod + Sync>(&mut self, piles: &Piles<T>, visit: impl Fn(Vertex, &[T]) + Sync) {
+        self.merge_piles(piles, visit);
+    }
+
     /// Merges what `visit` makes of each vertex's pile, across the cluster.
     pub async fn reduce<T: Pod + Sync, M: Merge>(
         &mut self,
         piles: &Piles<T>,
         visit: impl Fn(Vertex, &[T]) -> M + Sync,
     ) -> Result<M> {
+        let here = self.merge_piles(piles, visit);
+        self.merge(here).await
+    }
+
+    fn merge_piles<T: Pod + Sync, M: Merge>(
+        &mut self,
+        piles: &Piles<T>,
+        visit: impl Fn(Vertex, &[T]) -> M + Sync,
+    ) -> M {
         let context = self.context;
-        let of_buckets = context.workers.map(0..buckets_for(context), |bucket| {
+        let buckets = if piles.is_empty() { 0 } else { buckets_for(context) };
+        let of_buckets = context.workers.map(0..buckets, |bucket| {
             // SAFETY: the engine is borrowed, and each bucket's vertices go to one thread.
             let visit = |(master, pile)| visit(unsafe { Vertex::lend(context, master) }, pile);
             piles.in_bucket(context, bucket).map(visit).fold(M::NOTHING, M::merge)
         });
-        self.merge(of_buckets.into_iter().fold(M::NOTHING, M::merge)).await
+        of_buckets.into_iter().fold(M::NOTHING, M::merge)
     }
 
     async fn hop<T: Pod + Send + Sync>(

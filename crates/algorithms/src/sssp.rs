@@ -1,0 +1,95 @@
+//! Shortest paths: each reached vertex's least sum of weights from any source.
+//!
+//! It is ρ-stepping (Dong, Gu, Sun and Zhang, SPAA 2021). A vertex whose distance has fallen waits to tell its neighbours. In each
+//! round only the nearest of those do, since the distances of the others are likely to fall again.
+
+use phantom_engine::{Direction, Edge, Graph, Merge, Min, Output, Result, Vertex};
+use phantom_format::jobs::{Number, Wanted};
+use serde::Deserialize;
+
+use crate::algorithm::{Algorithm, Sources};
+use crate::landmarks::hash;
+
+/// One in so many of the waiting vertices sends in a round.
+const SHARE: usize = 6;
+
+/// That share is found from a sample of so many distances, drawn among one in so many vertices.
+const SAMPLES: usize = 32;
+const ONE_IN: u64 = 128;
+
+/// The bits of a float that is not negative, which sort as it does.
+type Distance = Min<u64>;
+
+/// In each place, the least hash that fell there and its vertex's distance.
+type Sample = [Min<[u64; 2]>; SAMPLES];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShortestPaths {
+    weight: String,
+}
+
+impl Algorithm for ShortestPaths {
+    const SOURCES: Sources = Sources::Required;
+
+    fn columns(&self) -> &'static [&'static str] {
+        &["distance"]
+    }
+
+    fn edge_values(&self, _: bool) -> Option<Wanted> {
+        Some(Wanted::Least(self.weight.clone()))
+    }
+
+    async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        let vertices = graph.vertices();
+        let sources = graph.sources();
+        let drawn = graph.filter(&vertices, |v| hash(v, 0).is_multiple_of(ONE_IN));
+        let distance = graph.field::<Distance>();
+        let mailbox = graph.mailbox();
+        let [reached, waiting, drawn_and_waiting] = [(); 3].map(|()| graph.set());
+        let relax = |v: Vertex, offer: Distance| {
+            if !reached.contains(v) || offer < distance.get(v) {
+                distance.set(v, offer);
+                reached.insert(v);
+                waiting.insert(v);
+                drawn.contains(v).then(|| drawn_and_waiting.insert(v));
+            }
+        };
+
+        graph.vertex_map(&sources, |v| relax(v, Min(0)));
+        let rounds = graph.start_loop(0u8)?;
+        loop {
+            let bound = bound(graph.reduce(&drawn_and_waiting, |v| sample(v, distance.get(v))).await?);
+            graph.vertex_map(&waiting, |v| {
+                if distance.get(v) <= bound {
+                    mailbox.send(v, distance.get(v));
+                    waiting.remove(v);
+                    drawn_and_waiting.remove(v);
+                }
+            });
+            let add = |Min(bits), edge: Edge| Min((f64::from_bits(bits) + edge.weight()).to_bits());
+            if !graph.edge_map_with(Direction::Out, &mailbox, &vertices, add).await? {
+                return Ok(graph.output_numbers(&reached, &[false], |v, _| Number(distance.get(v).0)));
+            }
+            graph.for_each_received(&mailbox, relax);
+            graph.next_round(&rounds)?;
+        }
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        30.0
+    }
+}
+
+fn sample(v: Vertex, Min(distance): Distance) -> Sample {
+    let hash = hash(v, 1);
+    std::array::from_fn(|place| Min([hash, distance]).only_if(hash as usize % SAMPLES == place))
+}
+
+/// The greatest distance that is sent. If so few vertices wait that a round costs more than their edges, all of them send.
+fn bound(sample: Sample) -> Distance {
+    let mut distances = sample.map(|Min([_, distance])| Min(distance));
+    distances.sort_unstable();
+    let count = distances.partition_point(|&distance| distance != Distance::NOTHING);
+    if count < 2 * SHARE { Distance::NOTHING } else { distances[count / SHARE] }
+}

@@ -1,0 +1,86 @@
+//! One of the shortest cycles of the only pivot. At each vertex it takes the earliest row from which the pivot can still be reached
+//! in time, and of those the one to the smallest id.
+
+use bytemuck::{Pod, Zeroable};
+use phantom_engine::{Courier, Field, Merge, Relay, Result, Vertex, VertexSet, Vertices};
+
+use super::labels::{Label, Tag};
+use super::search::{BACK, FORTH, Levels, Searcher, Sequel};
+
+pub struct OnePath {
+    pub on_path: VertexSet,
+    /// The row by which the cycle comes to each of its vertices.
+    pub steps: Field<Step>,
+}
+
+/// One row of the cycle.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct Step {
+    pub time: i64,
+    payee: i64,
+    pub payer: i64,
+    /// That of the cycle.
+    pub length: u64,
+}
+
+impl Merge for Step {
+    const NOTHING: Self = Self { time: i64::MAX, payee: i64::MAX, payer: i64::MAX, length: u64::MAX };
+
+    fn merge(self, other: Self) -> Self {
+        self.min(other)
+    }
+}
+
+impl Sequel for OnePath {
+    async fn run(
+        &self,
+        searcher: &Searcher<'_>,
+        relay: &mut Relay<'_>,
+        pivots: &Vertices,
+        levels: &Levels,
+    ) -> Result<()> {
+        let order = searcher.order;
+        let start = |v: Vertex, courier: &mut Courier<Label>| {
+            courier.send(v.address(), Label { tag: Tag::new(v.address(), 0), origin: 0, time: 0 });
+        };
+        let mut offers = relay.send_from(pivots, start).await?;
+        let start = |v: Vertex, _: &[Label]| Step {
+            payee: v.key(),
+            length: searcher.length.get(v).into(),
+            ..Step::NOTHING
+        };
+        let mut last = relay.reduce(&offers, start).await?;
+        let mut origin = None;
+        for left in (0..last.length as usize).rev().take_while(move |_| last != Step::NOTHING) {
+            let offer = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
+                let rows = searcher.timelines[FORTH].of(v).iter().take_while(|_| v.key() == last.payee);
+                for row in rows.filter(|row| origin.is_none() || order.follows(last.time, row.time)) {
+                    courier.send(
+                        row.to,
+                        Label { origin: origin.unwrap_or(row.time), time: row.time, ..labels[0] },
+                    );
+                }
+            };
+            offers = relay.pass_on(&offers, offer).await?;
+            let best = |v: Vertex, labels: &[Label]| {
+                let leads_back = |&label: &&Label| match left.checked_sub(1) {
+                    Some(level) => order.closes_at_pivot(levels[BACK][level].of(v), label),
+                    None => v.address() == label.tag.pivot(),
+                };
+                let step =
+                    |label: &Label| Step { time: label.time, payee: v.key(), payer: last.payee, ..last };
+                labels.iter().filter(leads_back).map(step).fold(Step::NOTHING, Step::merge)
+            };
+            last = relay.reduce(&offers, best).await?;
+            origin = origin.or(Some(last.time));
+            relay.for_each(&offers, |v, _| {
+                if v.key() == last.payee {
+                    self.on_path.insert(v);
+                    self.steps.set(v, last);
+                }
+            });
+        }
+        Ok(())
+    }
+}
