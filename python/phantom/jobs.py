@@ -58,6 +58,8 @@ class JobStatus:
     """Whether it reached its `tolerance` within its `iterations`, if it has one and is done."""
     submitted_at: int | None = None
     """In milliseconds since 1970. It tells the job from one with the same id in a cluster made anew."""
+    progress: float | None = None
+    """The share of its work that a running `cycles` job has done, from 0 to 1."""
 
     @property
     def ended(self) -> bool:

@@ -42,6 +42,7 @@ pub fn describe(jobs: &[JobStatus]) -> String {
         let seconds =
             job.started_at.zip(job.ended_at).map(|(start, end)| end.saturating_sub(start) as f64 / 1e3);
         let resumed = job.resumed_from.last().map(|superstep| format!("resumed from superstep {superstep}"));
+        let progress = job.progress.map(|share| format!("{:.1}% done", 100.0 * share));
         [
             job.id.to_string(),
             job.name.clone(),
@@ -51,7 +52,7 @@ pub fn describe(jobs: &[JobStatus]) -> String {
             job.superstep.to_string(),
             job.rows.map(count).unwrap_or_default(),
             seconds.map(time).unwrap_or_default(),
-            job.error.clone().or(job.waiting.clone()).or(resumed).unwrap_or_default(),
+            job.error.clone().or(job.waiting.clone()).or(progress).or(resumed).unwrap_or_default(),
         ]
     };
     table(["ID", "NAME", "USER", "ALGORITHM", "STATE", "SUPERSTEP", "ROWS", "TIME", ""], jobs.iter().map(row))

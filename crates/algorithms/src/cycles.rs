@@ -71,6 +71,7 @@ impl Algorithm for Cycles {
         let is_open = |v: Vertex| remaining.contains(v) && length.get(v) > 3;
         let open = graph.filter(&sources, is_open);
         let mut open_count = graph.count(&open).await?;
+        let open_at_first = open_count.max(1);
         for round in 0.. {
             // Where many vertices are open, removing a hub helps them even if its own length is known.
             let is_many = open_count > CHOSEN.max(graph.count(remaining).await? / 4);
@@ -82,6 +83,7 @@ impl Algorithm for Cycles {
                 }
             });
             open_count = graph.count(&open).await?;
+            graph.report_progress(1.0 - open_count as f64 / open_at_first as f64);
             if open_count == 0 {
                 break;
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use phantom_engine::{Narrowing, Needs, Program};
-use phantom_format::jobs::{Job, Measure, SourceList};
+use phantom_format::jobs::{EdgeQuery, Job, Measure, SourceList, Wanted};
 use phantom_runtime::contain;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -19,6 +19,7 @@ pub struct Entry {
     /// The output's, beside `id`.
     pub columns: fn(&Job) -> Vec<String>,
     pub measures: fn(&Job) -> Vec<Measure>,
+    pub edge_query: fn(&Job) -> Option<EdgeQuery>,
     /// Is also told whether the snapshot has edge columns.
     pub needs_stored_rows: fn(&Job, bool) -> bool,
     pub sweeps: fn(&Job) -> f64,
@@ -48,6 +49,7 @@ impl Entry {
                 true => row_measures::<A>(job),
                 false => parameters::<A>(job).measures(),
             },
+            edge_query: edge_query::<A>,
             needs_stored_rows: |job, has_edge_columns| {
                 let algorithm = parameters::<A>(job);
                 algorithm.needs_stored_rows(has_edge_columns)
@@ -61,6 +63,13 @@ impl Entry {
             program: program::<A>,
         }
     }
+}
+
+/// A job whose algorithm wants nothing of the edges still needs to know which of them pass its `edge_where`.
+fn edge_query<A: SharedAlgorithm>(job: &Job) -> Option<EdgeQuery> {
+    let has_filter = job.edge_where.is_some() && !job.reads_stored_rows;
+    let wanted = parameters::<A>(job).edge_values(has_filter).or(has_filter.then_some(Wanted::Presence))?;
+    Some(EdgeQuery { filter: job.edge_where.clone(), wanted })
 }
 
 /// A job's measures over the stored rows that pass its `edge_where`.
@@ -124,6 +133,12 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
     }
     if job.stop_where.is_some() && !A::HAS_STOPS {
         return Err(format!("unknown field `stop_where`: {name} takes none"));
+    }
+    if job.edge_where.is_some()
+        && algorithm.edge_values(true).is_none()
+        && algorithm.row_measures().is_empty()
+    {
+        return Err(format!("{name} takes no `edge_where` yet; load with --edge-where"));
     }
     if job.missing_sources.is_some() && A::SOURCES == Sources::Never {
         return Err(format!("unknown field `missing_sources`: {name} takes no sources"));

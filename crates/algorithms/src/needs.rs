@@ -7,6 +7,7 @@ use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::{Job, Measure, Totals};
 use phantom_layout::Census;
 
+use crate::edge_needs::edge_bytes;
 use crate::entry::Entry;
 use crate::registry::Registry;
 
@@ -62,7 +63,7 @@ fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
 fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
     let making =
         (joining_bytes(jobs, census) + folding_bytes(entry, jobs, census)).saturating_sub(footprint.total());
-    let fixed = footprint.fixed + input_bytes(entry, jobs, census);
+    let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
     Footprint { fixed, scratch: footprint.scratch + making, ..footprint }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_engine::{
-    Address, Budget, Found, JobGraph, JobsDigest, MOST_JOBS, Narrowing, Pass, PassReport, Readings, Runner,
-    Selection, Stop, Stops,
+    Address, Budget, EdgeInput, Found, JobGraph, JobsDigest, MOST_JOBS, Narrowing, Pass, PassReport,
+    Readings, Runner, Selection, Stop, Stops,
 };
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::{Id, Job};
@@ -27,6 +27,8 @@ pub struct Input {
     pub stops: Option<Stops<Arc<Vec<Bitmap>>>>,
     /// For each of its [measures](Registry::measures).
     pub readings: Vec<Readings>,
+    /// The values that answer its [query of the edges](Registry::edge_query), if it has one.
+    pub edges: Option<EdgeInput>,
     /// Why one of its expressions fails on a row of this node, if it does. The job then fails on every node before it runs,
     /// and the others give an empty reason.
     pub failure: Option<String>,
@@ -83,6 +85,7 @@ impl Registry {
                 stops: stops.map(|it| Stops { certain: select(&it.certain), doubtful: select(&it.doubtful) }),
                 readings: input.readings.clone(),
                 reads_stored_rows: input.job.reads_stored_rows,
+                edges: input.edges.clone(),
                 failure,
             });
         }
@@ -125,6 +128,7 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
             used,
             share,
             reads_stored_rows: _,
+            rows_per_hundred_edges: _,
             params,
         } = job;
         let question = (

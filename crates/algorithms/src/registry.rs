@@ -1,6 +1,6 @@
 //! The algorithms that a binary knows, by the names that jobs use.
 
-use phantom_format::jobs::{Job, Measure};
+use phantom_format::jobs::{EdgeQuery, Job, Measure};
 
 use crate::algorithm::{Algorithm, Alone, SharedAlgorithm};
 use crate::entry::Entry;
@@ -65,6 +65,11 @@ impl Registry {
     /// What a job reads from the vertices' columns, beside its filters. A job that is wrong reads nothing.
     pub fn measures(self, job: &Job) -> Vec<Measure> {
         self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()
+    }
+
+    /// What a job wants to know of each edge from its stored rows, if anything.
+    pub fn edge_query(self, job: &Job) -> Option<EdgeQuery> {
+        (self.checked(job).ok()?.edge_query)(job)
     }
 
     /// Whether a job must be [answered from the stored rows](Algorithm::needs_stored_rows) of its snapshot.

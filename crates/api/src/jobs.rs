@@ -153,6 +153,9 @@ pub struct JobStatus {
     pub state: JobState,
     /// The latest superstep that it reached.
     pub superstep: u64,
+    /// The share of its work that a running job has done, from 0 to 1, if its algorithm can tell. `cycles` can.
+    #[serde(default)]
+    pub progress: Option<f64>,
     /// The superstep of its latest committed checkpoint.
     pub checkpointed_superstep: Option<u64>,
     /// The supersteps at which it restarted.

@@ -110,6 +110,7 @@ impl Lookups {
                     doubtful: it.overflowed.clone().unwrap_or_else(|| self.bitmaps(graph, |_| None)),
                 }),
                 readings,
+                edges: None,
                 failure: failures.flatten().next().or(overflow),
                 job: job.clone(),
             }

@@ -34,7 +34,11 @@ impl RowReader<'_> {
     }
 
     pub async fn id_at(&self, (shard, index): (ShardId, u32)) -> Result<Id, Fault> {
-        Ok(match self.columns(&self.elsewhere.directory[shard.index()]).ids().await?.get(index as usize) {
+        self.id_in(&self.elsewhere.directory[shard.index()], index).await
+    }
+
+    pub async fn id_in(&self, route: &Route, index: u32) -> Result<Id, Fault> {
+        Ok(match self.columns(route).ids().await?.get(index as usize) {
             Value::Int(id) => Id::Int(id),
             Value::String(id) => Id::Text(String::from_utf8_lossy(id).chars().take(200).collect()),
             _ => unreachable!("ids are integers or strings"),

@@ -119,6 +119,8 @@ pub enum Event {
     Busy(f64),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
+    /// The program of a pass has done this share of its work. Few programs can tell.
+    Advanced(f64),
     /// The node's parts of this superstep's checkpoint are fsynced at all their replicas. These lanes had been
     /// answered by then, so a pass that resumes from it will not answer them again.
     Checkpointed(u64, LaneSet, RouteVersion),

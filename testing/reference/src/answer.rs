@@ -2,13 +2,13 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use phantom_format::columns::Value as StoredValue;
+use phantom_format::columns::{Kind, Value as StoredValue};
 use phantom_format::jobs::Id;
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Graph, Vertex};
 use crate::partition;
-use crate::value::compare_floats;
+use crate::value::{MICROSECONDS_PER_DAY, compare_floats};
 
 /// The promised accuracy of ranks and scores.
 pub(crate) const RELATIVE_ERROR: f64 = 1e-6;
@@ -24,9 +24,19 @@ pub enum Cell {
     Label(Id),
     /// A rank or a score.
     Real(f64),
+    /// A date or a timestamp, in microseconds since 1970.
+    Time(i64),
 }
 
 impl Cell {
+    pub(crate) fn of_time(kind: Kind, time: i64) -> Self {
+        match kind {
+            Kind::Date => Self::Time(time.saturating_mul(MICROSECONDS_PER_DAY)),
+            Kind::Timestamp => Self::Time(time),
+            _ => Self::Count(time as u64),
+        }
+    }
+
     /// A value of a stored result on a graph with integer ids, from a column that may name vertices.
     pub fn of_stored(value: StoredValue, is_label: bool) -> Self {
         match value {
@@ -60,6 +70,8 @@ pub(crate) enum Values {
         /// The job's graph.
         links: partition::Links,
     },
+    /// Integers, days or microseconds, as the kind says.
+    Times(Kind, Vec<Option<i64>>),
 }
 
 /// The right answer to one job.
@@ -145,6 +157,7 @@ impl Answer<'_> {
             Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
             Values::Labels(labels) | Values::Communities { labels, .. } => label(labels[vertex]),
             Values::LabelsOrNulls(labels) => labels[vertex].map_or(Cell::Null, label),
+            Values::Times(kind, times) => times[vertex].map_or(Cell::Null, |time| Cell::of_time(*kind, time)),
             Values::Reals { values, .. } => Cell::Real(values[vertex]),
             Values::Bounded(values) => values[vertex].map_or(Cell::Null, |(value, _)| Cell::Real(value)),
         }

@@ -30,6 +30,10 @@ impl<'g> Archive<'g> {
     /// As [`solve`](crate::solve), but each answer is worked out only once.
     pub fn solve(&self, job: &Job) -> Result<Answer<'g>> {
         let (subgraph, job) = Subgraph::of(self.graph, job, &Used::default())?;
+        // The hash knows nothing of rows.
+        if job.edge_where.is_some() || !self.graph.edge_columns.is_empty() {
+            return solve_on(&subgraph, &job, &Used::default());
+        }
         let mut hash = self.graph_hash.clone();
         (&subgraph.selected, &job.algorithm, job.sources.as_deref(), &job.params).hash(&mut hash);
         subgraph.stops.iter().for_each(|stops| stops.hash(&mut hash));

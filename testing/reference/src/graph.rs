@@ -70,6 +70,16 @@ impl Graph {
         self
     }
 
+    /// Gives a graph with integer ids its rows: each one's ends, and its values in the edge columns with these `names`.
+    pub fn with_rows<const N: usize>(mut self, names: [&str; N], rows: &[([i64; 2], [i64; N])]) -> Self {
+        let number = |id: i64| self.numbering.vertex(&Id::Int(id)) as u32;
+        self.rows = Vec::from_iter(rows.iter().map(|(ends, _)| ends.map(number))).into();
+        let column =
+            |at: usize| Property::of_each(rows.iter().map(|(_, values)| Value::Int(values[at])).collect());
+        self.edge_columns = (0..N).map(|at| (names[at].to_owned(), column(at))).collect();
+        self
+    }
+
     /// Every vertex's id, ascending.
     pub fn ids(&self) -> &[Id] {
         self.numbering.ids()

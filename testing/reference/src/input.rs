@@ -17,9 +17,8 @@ use rayon::prelude::*;
 use crate::graph::{Edge, Vertex};
 use crate::numbering::Numbering;
 use crate::property::{Property, PropertyBuilder};
+use crate::value::MICROSECONDS_PER_DAY;
 use crate::{Graph, Value};
-
-const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// Builds the graph from the chunks that `read` gives for each split of its two tables. `edge_rows` only reserves memory.
 pub(crate) fn build<S: Sync>(
@@ -104,7 +103,7 @@ fn read_rows(
     }
     graph.rows = ends.into();
     let column = |(field, values): (&columns::Field, _)| {
-        (field.name.clone(), Property::of_each(values).like(example(field)))
+        (field.name.clone(), Property::of_each(values).like(example(field), field))
     };
     graph.edge_columns = fields.iter().zip(values).map(column).collect();
     Ok(())

@@ -40,6 +40,7 @@ mod results;
 mod rows;
 mod source;
 mod subgraph;
+mod times;
 mod uses;
 mod value;
 

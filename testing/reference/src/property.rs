@@ -1,6 +1,8 @@
 //! A column of the vertex table, at four bytes a vertex and each distinct value once.
 
+use anyhow::{Result, ensure};
 use foldhash::HashMap;
+use phantom_format::columns::{Field, Kind};
 
 use crate::numbering::Vertex;
 use crate::value::Value;
@@ -12,17 +14,26 @@ pub(crate) struct Property {
     places: Vec<u32>,
     /// Any value of its type, even if it has none.
     example: Value,
+    /// That of its field, if it is an edge column that was read from one.
+    kind: Option<Kind>,
 }
 
 impl Property {
     pub fn of_each(values: Vec<Value>) -> Self {
         let example = values.iter().find(|&value| *value != Value::Null).cloned().unwrap_or(Value::Null);
-        Self { places: (0..values.len() as u32).collect(), values, example }
+        Self { places: (0..values.len() as u32).collect(), values, example, kind: None }
     }
 
-    /// The same, with the type of another value.
-    pub fn like(self, example: Value) -> Self {
-        Self { example, ..self }
+    /// The same, with the type of a field, of which this is a value.
+    pub fn like(self, example: Value, field: &Field) -> Self {
+        Self { example, kind: Some(field.kind).filter(|_| !field.is_untyped), ..self }
+    }
+
+    /// What its times are, if it can hold any.
+    pub fn time_kind(&self) -> Result<Kind> {
+        let kind = self.kind.unwrap_or(Kind::Int);
+        ensure!(matches!(kind, Kind::Int | Kind::Date | Kind::Timestamp), "{kind} is no time");
+        Ok(kind)
     }
 
     pub fn example(&self) -> &Value {
@@ -51,7 +62,7 @@ impl PropertyBuilder {
     /// Every vertex's value is NULL until it is set.
     pub fn new(vertices: usize, example: Value) -> Self {
         Self {
-            property: Property { values: vec![Value::Null], places: vec![0; vertices], example },
+            property: Property { values: vec![Value::Null], places: vec![0; vertices], example, kind: None },
             places: HashMap::default(),
         }
     }

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float64Type, Int64Type};
+use arrow_array::types::{Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use arrow_array::{Array, RecordBatch};
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use phantom_format::columns::Kind;
 use phantom_format::jobs::Id;
 
 use crate::answer::Values;
@@ -53,6 +54,21 @@ fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
         Values::Counts(_) | Values::LargeCounts(_) => {
             let counts = column.as_primitive_opt::<Int64Type>().context("counts are not int64")?;
             counts.iter().map(|count| count.map_or(Cell::Null, |count| Cell::Count(count as u64))).collect()
+        }
+        &Values::Times(kind, _) => {
+            let times: Option<Vec<Option<i64>>> = match kind {
+                Kind::Date => column
+                    .as_primitive_opt::<Date32Type>()
+                    .map(|it| it.iter().map(|day| day.map(i64::from)).collect()),
+                Kind::Timestamp => {
+                    column.as_primitive_opt::<TimestampMicrosecondType>().map(|it| it.iter().collect())
+                }
+                _ => column.as_primitive_opt::<Int64Type>().map(|it| it.iter().collect()),
+            };
+            let times = times.with_context(|| {
+                format!("times are {}, and their column's kind is {kind}", column.data_type())
+            })?;
+            times.into_iter().map(|time| time.map_or(Cell::Null, |time| Cell::of_time(kind, time))).collect()
         }
         Values::Reals { .. } | Values::Bounded(_) => {
             let reals = column.as_primitive_opt::<Float64Type>().context("values are not doubles")?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
-use crate::filter::{Expression, Row, Scope};
+use crate::filter::{Expression, Row, Scope, double};
 use crate::graph::Vertex;
 use crate::subgraph::Subgraph;
 use crate::uses::Used;
@@ -36,6 +36,18 @@ pub(crate) fn passing_rows(graph: &Subgraph) -> Result<Vec<Row>> {
         Ok((verdict == Some(true)).then_some(row))
     };
     graph.graph.row_ends().par_iter().enumerate().map(passes).filter_map(Result::transpose).collect()
+}
+
+/// The source, the target and the weight of each of those.
+pub(crate) fn weighted_rows(graph: &Subgraph, weight: &str) -> Result<Vec<(Vertex, Vertex, f64)>> {
+    let unused = Used::default();
+    let weight = Expression::parse(graph.graph, &unused, weight, Scope::Row)?;
+    let weigh = |row: Row| {
+        let weight = double(&weight.value(row)?)?;
+        ensure!(weight >= 0.0 && weight.is_finite(), "a row weighs {weight}");
+        Ok((row[0], row[1], weight))
+    };
+    passing_rows(graph)?.into_par_iter().map(weigh).collect()
 }
 
 impl Passing {

@@ -53,7 +53,10 @@ impl<'g> Subgraph<'g> {
         };
         let stops =
             job.stop_where.as_ref().map(|filter| filter::verdicts(graph, used, filter)).transpose()?;
-        ensure!(stops.is_none() || job.algorithm == "bfs", "only a search takes `stop_where`");
+        ensure!(
+            stops.is_none() || ["bfs", "temporal_reach"].contains(&job.algorithm.as_str()),
+            "only a search takes `stop_where`"
+        );
         let mut subgraph = Self { graph, selected, stops, edge_where: job.edge_where.clone(), passing: None };
         let mut job = job.clone();
         if let Some(filter) = job.sources_where.take() {

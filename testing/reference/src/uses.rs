@@ -11,11 +11,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float64Type, Int64Type, TimestampMicrosecondType};
+use arrow_array::types::{Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job, Target};
 
 use crate::results::{files_in, ids};
+use crate::value::MICROSECONDS_PER_DAY;
 use crate::{Answer, Cell, Graph, Value};
 
 /// Columns by their names, `alias.column`, with a value for every vertex.
@@ -51,6 +52,7 @@ impl Used {
                     Cell::Count(count) => Value::Int(count as i64),
                     Cell::Label(id) => Value::from(&id),
                     Cell::Real(real) => Value::Float(real),
+                    Cell::Time(time) => Value::Time(time),
                 };
             }
         }
@@ -93,6 +95,8 @@ fn value(column: &dyn Array, row: usize) -> Result<Value> {
         Value::Float(floats.value(row))
     } else if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
         Value::Time(times.value(row))
+    } else if let Some(days) = column.as_primitive_opt::<Date32Type>() {
+        Value::Time(i64::from(days.value(row)).saturating_mul(MICROSECONDS_PER_DAY))
     } else if let Some(texts) = column.as_string_opt::<i32>() {
         texts.value(row).into()
     } else {

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail};
 use chrono::{DateTime, NaiveDateTime};
 use phantom_format::jobs::Id;
 
+pub(crate) const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
 /// One property of one vertex.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {

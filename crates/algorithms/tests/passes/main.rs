@@ -6,6 +6,7 @@ mod cores;
 mod deep;
 mod leiden;
 mod miri;
+mod money;
 mod narrowing;
 mod progress;
 mod resuming;

@@ -1,6 +1,9 @@
 //! A cluster inside one process: real layouts, threads and sockets, with no coordinator and no disk.
 
-use std::collections::BTreeMap;
+#[path = "payments.rs"]
+mod payments;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -20,6 +23,8 @@ use phantom_reference::{Cell, Graph, Value, solve};
 use phantom_runtime::Workers;
 use phantom_transport::{MeshConfig, Routing, loopback_with};
 use tokio::sync::mpsc;
+
+use self::payments::Payments;
 
 const SHARDS: u32 = 12;
 
@@ -133,6 +138,7 @@ struct Node {
     shards: Vec<usize>,
     layout: Arc<Layout>,
     workers: Workers,
+    payments: Option<Payments>,
 }
 
 pub struct Rig {
@@ -148,6 +154,19 @@ pub struct Rig {
 impl Rig {
     pub fn new(edges: &[(i64, i64)], shape: Shape) -> Self {
         Self::of_shards(build_shards(&[], edges, SHARDS), edges, shape)
+    }
+
+    /// Gives each edge some [rows](payments::rows_of), for jobs that name edge columns.
+    pub fn with_payments(edges: &[(i64, i64)], shape: Shape) -> Self {
+        let shards = build_shards(&[], edges, SHARDS);
+        let mut rig = Self::of_shards(shards.clone(), edges, shape);
+        for node in &mut rig.nodes {
+            let topologies = node.shards.iter().map(|&shard| shards[shard].1.clone()).collect();
+            node.payments = Some(Payments::new(&node.layout, topologies, &rig.keys, &node.workers));
+        }
+        let rows = |&(src, dst): &(i64, i64)| payments::rows_of(src, dst).map(move |row| ([src, dst], row));
+        let rows = Vec::from_iter(BTreeSet::from_iter(edges).into_iter().flat_map(rows));
+        Self { reference: rig.reference.with_rows(payments::COLUMNS, &rows), ..rig }
     }
 
     /// Gives each shard a range of ids, which cuts few edges if those join near ids. Ids start at 0 and have no gaps.
@@ -168,7 +187,7 @@ impl Rig {
             let held = mine.iter().flat_map(|&s| shards[s].take()).collect();
             let workers = Workers::new(shape.threads);
             let layout = Arc::new(Layout::build(&assignment, rank, held, shape.mirroring, &workers).unwrap());
-            Node { shards: mine, layout, workers }
+            Node { shards: mine, layout, workers, payments: None }
         };
         let reference = Graph::from_edges(&[], edges).with_column("bucket", |id| Value::Int(bucket(int(id))));
         Self {
@@ -376,6 +395,10 @@ impl Rig {
             readings: Registry::standard().measures(job).into_iter().map(read).collect(),
             sources: job.sources.iter().flatten().map(find).collect(),
             source_set: None,
+            edges: Registry::standard().edge_query(job).map(|query| {
+                let payments = node.payments.as_ref().expect("the rig was made with payments");
+                payments.input(&query, node.layout.clone(), node.workers.clone())
+            }),
             failure: None,
         }
     }

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 
 use phantom_algorithms::Registry;
-use phantom_filter::{Filter, Quantity};
+use phantom_filter::{Filter, Quantity, RowQuery};
 use phantom_format::columns::Field;
-use phantom_format::jobs::{Job, Measure, Purpose};
+use phantom_format::jobs::{Job, Measure};
 use phantom_protocol::Snapshot;
 
 use crate::tables::records::Use;
@@ -23,8 +23,10 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
             filter.check(&fields).map_err(|error| error.to_string())?;
         }
     }
-    let edge_filter = job.edge_where.as_ref().map(|text| Measure::of_a_row(text, Purpose::Condition));
-    for measure in algorithms.measures(job).iter().flat_map(Measure::parts).chain(edge_filter) {
+    if let Some(query) = algorithms.edge_query(job) {
+        RowQuery::bind(&query, &snapshot.row_fields())?;
+    }
+    for measure in algorithms.measures(job).iter().flat_map(Measure::parts) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
         let quantity = Quantity::parse(&measure).map_err(describe)?;
         if !reads_a_result(quantity.columns(), uses, &fields)? {
@@ -36,7 +38,7 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
 
 /// The numbers of the snapshot's columns that a job reads, if it has any expression and needs nothing else of the load.
 pub fn columns_named_by(job: &Job, snapshot: &Snapshot, algorithms: Registry) -> Option<Vec<usize>> {
-    if job.reads_stored_rows || job.edge_where.is_some() {
+    if job.reads_stored_rows || algorithms.edge_query(job).is_some() {
         return None;
     }
     let mut names = BTreeSet::new();

@@ -56,6 +56,9 @@ impl Cluster {
                         self.tables.jobs.note_superstep(job, share, superstep);
                     }
                 }
+                (Work::Pass(id), Milestone::Advanced(share)) => {
+                    self.passes[id].jobs().for_each(|job| self.tables.jobs.note_progress(job, share));
+                }
                 (Work::Pass(id), Milestone::Selected(kept, vertices)) => {
                     let attempt = self.runs.get(run).expect("it has just reported");
                     self.scheduler.note_kept(self.passes[id].record.snapshot, attempt, &kept, vertices);

@@ -209,8 +209,11 @@ impl Cluster {
 
     /// Queues a job that has nothing to wait for but its turn.
     pub(super) fn hand_to_scheduler(&mut self, id: JobId, mut job: Job) {
-        let edge_fields = &self.tables.snapshots[self.tables.jobs[id].snapshot].shape.edge_fields;
-        job.reads_stored_rows = self.algorithms.needs_stored_rows(&job, !edge_fields.is_empty());
+        let snapshot = &self.tables.snapshots[self.tables.jobs[id].snapshot];
+        job.reads_stored_rows =
+            self.algorithms.needs_stored_rows(&job, !snapshot.shape.edge_fields.is_empty());
+        let density = (100 * snapshot.graph.rows).div_ceil(snapshot.graph.edges.max(1));
+        job.rows_per_hundred_edges = self.algorithms.edge_query(&job).map(|_| density.max(100));
         self.queue_pieces(id, &job);
         self.cx.wake_scheduler();
     }

@@ -249,6 +249,7 @@ fn statuses<'a>(
             name: job.line.name.clone(),
             state,
             superstep: job.superstep,
+            progress: job.progress.filter(|_| state == JobState::Running),
             checkpointed_superstep: job.checkpointed_superstep,
             resumed_from: job.resumed_from.clone(),
             moves: job.moves,

@@ -155,6 +155,8 @@ pub enum Milestone {
     Hung,
     /// A pass has reached this superstep.
     Superstep(u64),
+    /// It has done this share of its work.
+    Advanced(f64),
     /// Every member of a pass has stored some lane's answer, or a checkpoint.
     Stored,
     /// A member has evaluated a pass's filters, which keep so many of so many vertices.
@@ -311,6 +313,7 @@ impl Attempt {
                 pass.first_reached_at.get_or_insert(now);
                 return Some(Milestone::Superstep(superstep));
             }
+            (Progress::Pass(_), Event::Advanced(share)) => return Some(Milestone::Advanced(share)),
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
                 let is_whole = pass.stored.note_checkpoint(node, superstep, answered, members);
                 return is_whole.then_some(Milestone::Stored);

@@ -225,6 +225,11 @@ impl Jobs {
         set_progress(self.job_mut(id), share, |(reached, checkpoint)| (reached.max(superstep), checkpoint));
     }
 
+    /// Nor is the share of its work that a job has done.
+    pub fn note_progress(&mut self, id: JobId, share: f64) {
+        self.job_mut(id).progress = Some(share);
+    }
+
     /// This needs no write either, because the pass's record has the checkpoint.
     pub fn note_checkpoint(&mut self, id: JobId, share: Share, superstep: u64) {
         set_progress(self.job_mut(id), share, |(reached, _)| (reached.max(superstep), Some(superstep)));

@@ -310,6 +310,9 @@ pub struct JobRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub turn_at: Option<u64>,
     pub superstep: u64,
+    /// The share of its work that it last said it had done.
+    #[serde(skip)]
+    pub progress: Option<f64>,
     pub checkpointed_superstep: Option<u64>,
     pub resumed_from: Vec<u64>,
     /// When and how it ended.
@@ -345,6 +348,7 @@ impl JobRecord {
             started_at: None,
             turn_at: None,
             superstep: 0,
+            progress: None,
             checkpointed_superstep: None,
             resumed_from: Vec::new(),
             end: None,

@@ -113,8 +113,9 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     if value.get("used").is_some() {
         return Err("unknown field `used`; did you mean `uses`?".to_owned());
     }
-    if let Some(field) =
-        ["share_of_sources", "reads_stored_rows"].iter().find(|&field| value.get(field).is_some())
+    if let Some(field) = ["share_of_sources", "reads_stored_rows", "rows_per_hundred_edges"]
+        .iter()
+        .find(|&field| value.get(field).is_some())
     {
         return Err(format!("unknown field `{field}`"));
     }

@@ -92,6 +92,9 @@ pub struct Job {
     /// Whether it is answered from the stored rows of the edges, and not from the layout. Only the coordinator sets it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reads_stored_rows: bool,
+    /// How many rows its snapshot stores for that many edges, if its memory may go by rows. Only the coordinator sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows_per_hundred_edges: Option<u64>,
     /// Every other field of the line.
     #[serde(flatten)]
     pub params: serde_json::Map<String, serde_json::Value>,

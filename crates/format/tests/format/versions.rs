@@ -28,7 +28,7 @@ fn shards_are_encoded_as_their_version_says() {
     bytes.extend(encode_starts(&Bitmap::from_iter([true, false, true, true])));
     bytes.extend(encode_edge_column(&Column::floats(vec![0.25, 19.99, 3.0, 7.5])));
     bytes.extend(encode_edge_column(&Column::texts(["card", "wire", "card", "card"])));
-    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (3, 2, 3_549_401_224), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (4, 2, 3_549_401_224), "{ADVICE}");
 }
 
 #[test]
@@ -45,6 +45,8 @@ fn outputs_are_encoded_as_their_version_says() {
             Values::Reals(numbers().map(|number| number as f32).collect()).into(),
             PartColumn { present: Some(present), values: Values::Integers(integers.collect()) },
             Values::Doubles(numbers().map(|number| number as f64 / 7.0).collect()).into(),
+            Values::Dates(numbers().map(|number| number as i32 - 9).collect()).into(),
+            Values::Timestamps(numbers().map(|number| (number as i64 - 9) << 40).collect()).into(),
         ];
         for count in 0..=columns.len() {
             bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());

@@ -4,17 +4,19 @@
 //! is decoded once for all jobs, and each job's rows are folded to one value an edge there. The values of a block whose other
 //! shard is on a peer go to that peer too. So they cross the network once, before the first superstep.
 //!
-//! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, and `wave` does the rest.
+//! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, `wave` folds and sends, and
+//! `failures` says why a job has no values.
 
 mod chunks;
 mod ends;
+mod failures;
 mod wave;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use futures::future::try_join_all;
-use phantom_bsp::{Greatest, Reduce, Rounds};
+use phantom_bsp::{Greatest, Rounds};
 use phantom_filter::RowQuery;
 use phantom_format::graph::{Piece, Topology};
 use phantom_layout::{Beside, EdgeOrder, EdgeValues};
@@ -22,7 +24,7 @@ use phantom_protocol::Fault;
 
 use self::ends::Ends;
 pub use self::wave::EdgeRequest;
-use self::wave::{Asked, Failure, Waves};
+use self::wave::{Asked, Waves};
 use crate::cache::Key;
 use crate::row_reader::RowReader;
 use crate::shuffle::fault_of;
@@ -34,7 +36,8 @@ impl RowReader<'_> {
     /// Numbers the edges of this node's shards. Call it from a driver.
     pub async fn edge_order(&self) -> Result<Arc<EdgeOrder>, Fault> {
         let key = Key::EdgeOrder(self.layout_digest());
-        if let Some(order) = self.cached(key.clone()) {
+        if let Some(order) = self.node.cache.get(self.graph.snapshot.id, key.clone()).filter(|_| self.sharing)
+        {
             return Ok(order);
         }
         let read = async |route| self.columns(route).piece(Piece::TOPOLOGY).await;
@@ -46,18 +49,30 @@ impl RowReader<'_> {
                 "a job that reads edge columns needs fewer than 2^32 edges on each node; add nodes".into(),
             )
         })?;
-        let bytes = order.size();
-        Ok(self.keep(key, order, bytes))
+        let order = Arc::new(order);
+        if self.sharing {
+            self.node.cache.put(self.graph.snapshot.id, key, order.clone(), order.size());
+        }
+        Ok(order)
     }
 
-    /// Finds the edge that each entry of the layout is. Call it from a driver.
-    pub fn edge_numbers(&self, order: &EdgeOrder) -> Arc<Beside<u32>> {
+    /// A way to find the edge that each entry of the layout is, which does so only when it is first called, from a driver.
+    pub fn edge_numbers(&self, order: Arc<EdgeOrder>) -> Arc<dyn Fn() -> Arc<Beside<u32>> + Send + Sync> {
         let key = Key::EdgeNumbers(self.layout_digest());
-        self.cached(key.clone()).unwrap_or_else(|| {
-            let numbers = self.graph.layout.edge_numbers(order, &self.node.workers);
-            let bytes = numbers.size();
-            self.keep(key, numbers, bytes)
-        })
+        let snapshot = self.graph.snapshot.id;
+        let layout = self.graph.layout.clone();
+        let node = self.node.clone();
+        let sharing = self.sharing;
+        let numbers = LazyLock::new(move || {
+            node.cache.get(snapshot, key.clone()).filter(|_| sharing).unwrap_or_else(|| {
+                let numbers = Arc::new(layout.edge_numbers(&order, &node.workers));
+                if sharing {
+                    node.cache.put(snapshot, key, numbers.clone(), numbers.size());
+                }
+                numbers
+            })
+        });
+        Arc::new(move || Arc::clone(&numbers))
     }
 
     /// Gives each request its values, or the reason why its job fails, which is the same on every node. Equal queries share their
@@ -96,17 +111,7 @@ impl RowReader<'_> {
             waves.run(rounds, &stored).await?;
         }
 
-        let mut reasons = FirstReasons::default();
-        for (request, failure) in waves.finish() {
-            let reason = match failure {
-                Failure::Reason(reason) => reason,
-                Failure::Row(flaw, [src, dst]) => {
-                    flaw.describe(self.id_at(src).await?, self.id_at(dst).await?)
-                }
-            };
-            reasons.0.insert(request, reason);
-        }
-        let FirstReasons(reasons) = rounds.reduce(reasons).await.map_err(fault_of)?;
+        let reasons = failures::agree(self, rounds, waves.finish()).await?;
         let shared =
             distinct.into_iter().map(|(query, made)| (query, made.map(|(_, values)| Arc::new(values))));
         let shared = BTreeMap::from_iter(shared);
@@ -123,27 +128,5 @@ impl RowReader<'_> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(bytemuck::cast_slice(&[peers.rank, peers.members.len()]));
         hasher.update(bytemuck::cast_slice(&peers.ranks)).finalize().into()
-    }
-
-    fn cached<T: Send + Sync + 'static>(&self, key: Key) -> Option<Arc<T>> {
-        self.node.cache.get(self.graph.snapshot.id, key).filter(|_| self.sharing)
-    }
-
-    fn keep<T: Send + Sync + 'static>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
-        let value = Arc::new(value);
-        if self.sharing {
-            self.node.cache.put(self.graph.snapshot.id, key, value.clone(), bytes);
-        }
-        value
-    }
-}
-
-/// For each request that has failed, the reason of the first node that knows one.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
-struct FirstReasons(BTreeMap<usize, String>);
-
-impl Reduce for FirstReasons {
-    fn merge(&mut self, later: Self) {
-        later.0.into_iter().for_each(|(request, reason)| _ = self.0.entry(request).or_insert(reason));
     }
 }

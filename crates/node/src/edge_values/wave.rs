@@ -14,6 +14,7 @@ use phantom_protocol::Fault;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::Stored;
+use super::failures::Failure;
 use crate::row_reader::RowReader;
 use crate::shuffle::shuffle;
 
@@ -29,13 +30,6 @@ pub struct Asked<'a> {
     pub query: &'a EdgeQuery,
     pub bound: &'a RowQuery,
     pub filling: Filling<'a>,
-}
-
-/// Why a job fails.
-pub enum Failure {
-    Reason(String),
-    /// With the shard and the index of the row's source and of its target.
-    Row(Flaw, [(ShardId, u32); 2]),
 }
 
 /// What a holder tells the node of a block's other shard. It follows the numbers of those two shards.
@@ -181,9 +175,9 @@ impl<'a> Waves<'a> {
                 let [far, near, arrives] = [message.numbers()?, message.numbers()?, message.numbers()?];
                 let in_graph = &self.requests[request].in_graph[local_shard];
                 if let Some(row) = near.iter().position(|&index| in_graph.get(index as usize)) {
-                    let mut ends = [(ShardId(own), near[row] as u32), (ShardId(holder), far[row] as u32)];
+                    let mut ends = [(own, near[row] as u32), (holder, far[row] as u32)];
                     ends.rotate_left(arrives[row] as usize);
-                    self.failures.lock().entry(request).or_insert(Failure::Row(Flaw::ALL[flaw], ends));
+                    self.failures.lock().entry(request).or_insert(Failure::Row { flaw, ends });
                 }
             }
         }

@@ -109,6 +109,12 @@ impl Keeper for NodeKeeper {
         }
     }
 
+    fn share_done(&self, share: f64) {
+        if self.next_progress.is_some() {
+            self.run.report(Event::Advanced(share));
+        }
+    }
+
     fn withdrawn(&self) -> u64 {
         self.requests.borrow().withdrawn.0
     }

@@ -5,6 +5,7 @@
 //! [`parts`] also hold the inputs, so a pass that resumes evaluates no filter.
 
 mod answers;
+mod edges;
 mod keeper;
 mod parts;
 
@@ -44,6 +45,11 @@ pub async fn run(
 ) -> Result<Event, Fault> {
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
+    // All members take part in these rounds, so new routes cannot begin them again.
+    let has_rounds = (order.resume.is_none() && looks_up_in_rounds(&order))
+        || order.jobs.iter().any(|job| run.node.config.algorithms.edge_query(job).is_some());
+    let open = || Rounds::new(run.exchange(&graph.peers, Channel::Properties), run.node.workers.clone(), ());
+    let mut rounds = has_rounds.then(open);
     let lookups = match order.resume {
         Some(checkpoint) => {
             routes
@@ -51,9 +57,23 @@ pub async fn run(
                 .await?
                 .0
         }
-        None => look_up(run, &graph, &order, &routes).await?,
+        None => {
+            look_up(run, &graph, &order, &routes, rounds.as_mut().filter(|_| looks_up_in_rounds(&order)))
+                .await?
+        }
     };
-    let inputs = lookups.inputs(&order.jobs, &graph, run.node.config.algorithms);
+    let mut inputs = lookups.inputs(&order.jobs, &graph, run.node.config.algorithms);
+    if let Some(mut rounds) = rounds {
+        let elsewhere = Elsewhere::default();
+        let reader = RowReader {
+            node: &run.node,
+            graph: &graph,
+            routes: routes.latest(),
+            elsewhere,
+            sharing: order.sharing,
+        };
+        edges::add_values(&reader, &mut rounds, &mut inputs).await?;
+    }
     gauges::report_selections(run, &graph, &inputs);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
@@ -87,16 +107,17 @@ pub async fn run(
     Err(faults.recv().await.expect("the keeper holds a sender"))
 }
 
+fn looks_up_in_rounds(order: &Pass) -> bool {
+    !order.foreign.is_empty() || order.jobs.iter().any(|job| job.reads_stored_rows)
+}
+
 async fn look_up(
     run: &Run,
     graph: &LocalGraph,
     order: &Pass,
     routes: &LatestRoutes,
+    mut rounds: Option<&mut Rounds<()>>,
 ) -> Result<Lookups, Fault> {
-    // All members take part in these rounds, so new routes cannot begin them again.
-    let has_rounds = !order.foreign.is_empty() || order.jobs.iter().any(|job| job.reads_stored_rows);
-    let open = || Rounds::new(run.exchange(&graph.peers, Channel::Properties), run.node.workers.clone(), ());
-    let mut rounds = has_rounds.then(open);
     let mut elsewhere = Elsewhere { directory: order.directory.clone(), ..Elsewhere::default() };
     if let Some(rounds) = &mut rounds {
         elsewhere.joined = join(run, graph, order, routes.latest(), rounds).await?.into();

@@ -55,10 +55,7 @@ impl RowReader<'_> {
             None => return Ok(aggregation.finish()),
             Some(Failure::Reason(reason)) => reason,
             Some(Failure::BadWeight([src, dst])) => {
-                let (src, dst) = (self.id_at(src).await?, self.id_at(dst).await?);
-                format!(
-                    "the `weight` of a row from {src} to {dst} is NULL, negative or not finite; leave such rows out with `edge_where`"
-                )
+                phantom_filter::Flaw::BadWeight.describe(self.id_at(src).await?, self.id_at(dst).await?)
             }
         };
         Ok(vec![Err(reason); self.routes.len()])

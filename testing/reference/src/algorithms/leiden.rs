@@ -11,6 +11,7 @@ use serde::Deserialize;
 use super::splitmix64;
 use crate::answer::{Answer, Values};
 use crate::partition::{Links, connected_parts};
+use crate::rows::weighted_rows;
 use crate::subgraph::Subgraph;
 
 #[derive(Deserialize)]
@@ -19,14 +20,24 @@ pub struct Parameters {
     resolution: Option<f64>,
     #[serde(rename = "seed")]
     _seed: Option<u64>,
+    weight: Option<String>,
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
     let resolution = parameters.resolution.unwrap_or(1.0);
     ensure!(resolution >= 0.0, "resolution must be 0 or more");
     let mut links: Links = graph.array(Vec::new());
-    for v in graph.vertices() {
-        links[v] = graph.neighbours(v).map(|w| (w, 1.0)).collect();
+    match &parameters.weight {
+        None => graph.vertices().for_each(|v| links[v] = graph.neighbours(v).map(|w| (w, 1.0)).collect()),
+        Some(weight) => {
+            // Modularity is the same at any scale, and at this one no product overflows.
+            let rows = weighted_rows(graph, weight)?;
+            let greatest = rows.iter().map(|&(.., weight)| weight).fold(f64::MIN_POSITIVE, f64::max);
+            for (src, dst, weight) in rows {
+                links[src].push((dst, weight / greatest));
+                links[dst].push((src, weight / greatest));
+            }
+        }
     }
     let of_vertices = links.clone();
     let mut labels = Vec::from_iter(0..links.len());
@@ -46,7 +57,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
 /// node's community, unless none has moved.
 fn move_nodes(links: &Links, resolution: f64) -> Option<Vec<usize>> {
     let degree: Vec<f64> = links.iter().map(|row| row.iter().map(|(_, weight)| weight).sum()).collect();
-    let total: f64 = degree.iter().sum();
+    let total = degree.iter().sum::<f64>().max(f64::MIN_POSITIVE);
     let mut volume = degree.clone();
     let mut community = Vec::from_iter(0..links.len());
     let mut order = Vec::from_iter((0..links.len()).filter(|&v| !links[v].is_empty()));

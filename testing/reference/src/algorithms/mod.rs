@@ -14,6 +14,9 @@ mod kcore;
 mod leiden;
 mod pagerank;
 mod scc;
+mod sssp;
+mod temporal_reach;
+mod timed_cycles;
 mod triangles;
 mod wide;
 
@@ -52,6 +55,8 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job, used: &Used) -> R
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),
         "summary" => aggregates::summary(subgraph, used, parameters(job)?),
+        "sssp" => sssp::solve(subgraph, parameters(job)?),
+        "temporal_reach" => temporal_reach::solve(subgraph, parameters(job)?),
         "triangles" => Ok(triangles::solve(subgraph, parameters(job)?)),
         other => bail!("there is no algorithm {other:?}"),
     }

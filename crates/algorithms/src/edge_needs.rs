@@ -1,0 +1,35 @@
+//! The memory of a pass that goes by its jobs' values for the edges, and by the rows that those are made of.
+
+use std::collections::BTreeSet;
+
+use phantom_format::jobs::{Job, Wanted};
+use phantom_layout::Census;
+
+use crate::entry::Entry;
+
+/// A node's blocks, for each end of an edge.
+const BLOCK_BYTES: u64 = 4;
+
+/// A row takes so many bytes while its chunk is folded, and a node folds at most so many rows at once.
+const FOLDED_ROW_BYTES: u64 = 16;
+const FOLDED_AT_ONCE: u64 = 1 << 22;
+
+/// What some jobs take on a node.
+pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
+    let queries = BTreeSet::from_iter(jobs.iter().flat_map(|job| (entry.edge_query)(job)));
+    let Some(job) = jobs.first().filter(|_| !queries.is_empty()) else { return 0 };
+    let rows_of = |edges: u64| edges.saturating_mul(job.rows_per_hundred_edges.unwrap_or(100)) / 100;
+    // An edge within a node has one value, and a census does not say how many of those there are.
+    let edges = if census.slots == 0 { census.edges } else { census.edge_ends };
+    let word = size_of::<u64>() as u64;
+    let values = queries.iter().map(|query| match query.wanted {
+        Wanted::Presence => edges / 8,
+        Wanted::Sum(_) | Wanted::Least(_) => word * edges,
+        // An edge's word holds its only time. The times of a very long edge are held twice while they are joined.
+        Wanted::Times(_) => word * (edges + 2 * rows_of(edges).saturating_sub(edges)),
+    });
+    values.sum::<u64>()
+        + BLOCK_BYTES * census.edge_ends
+        + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
+        + (entry.needs)(jobs, 1).row_end_bytes as u64 * rows_of(census.edge_ends)
+}

@@ -1,0 +1,121 @@
+//! The algorithms that follow amounts and times.
+
+use phantom_algorithms::Cadence;
+use serde_json::{Value, json};
+
+use crate::rig::Rig;
+use crate::{SHAPES, USUAL, layers, pass, path, skewed};
+
+/// Each job as it is, with a filter of its vertices, and with filters of both its vertices and its rows.
+fn with_filters(jobs: impl IntoIterator<Item = Value>) -> Vec<Value> {
+    let variants = |job: Value| {
+        let mut variants = [job.clone(), job.clone(), job];
+        variants[1]["where"] = json!("bucket < 7");
+        variants[2]["where"] = json!("bucket < 9");
+        variants[2]["edge_where"] = json!("amount >= 30");
+        variants
+    };
+    jobs.into_iter().flat_map(variants).collect()
+}
+
+fn searches() -> Vec<Value> {
+    let reach = |mut job: Value| {
+        job["algorithm"] = json!("temporal_reach");
+        job["time"] = json!("ts");
+        job["missing_sources"] = json!("skip");
+        job
+    };
+    with_filters([
+        json!({"algorithm": "sssp", "sources": [0], "weight": "amount / 7"}),
+        json!({"algorithm": "sssp", "sources": [1, 50, 700], "missing_sources": "skip", "weight": "amount * ts"}),
+        reach(json!({"sources": [0], "paths": true})),
+        reach(json!({"sources": [1, 40, 900], "direction": "in", "paths": true, "max_depth": 2})),
+        reach(json!({"sources": [1, 41, 300], "paths": true, "max_depth": 3, "stop_where": "bucket < 3"})),
+        reach(json!({"sources": [1, 40, 900], "ties": true})),
+        reach(json!({"sources": [1, 77], "ties": true, "direction": "in", "max_depth": 4})),
+        reach(json!({"sources": [0], "max_depth": 0, "paths": true})),
+    ])
+}
+
+fn rings() -> Vec<Value> {
+    let some = Vec::from_iter((0..3000).step_by(7));
+    let jobs = [
+        json!({"max_length": 2, "members": true}),
+        json!({"max_length": 3}),
+        json!({"max_length": 5, "window": 150}),
+        json!({"max_length": 6, "window": 200, "members": true}),
+        json!({"max_length": 4, "window": 0, "ties": true, "members": true}),
+        json!({"max_length": 10, "window": 100, "ties": true, "members": true, "sources": some}),
+        json!({"max_length": 7, "members": true, "sources": [3, 90, 91, 400, 401, 402]}),
+        json!({"max_length": 8, "window": 400, "paths": true, "sources": [91]}),
+        json!({"max_length": 8, "paths": true, "sources": [402], "time": null}),
+    ];
+    with_filters(jobs.map(|mut job| {
+        job["algorithm"] = json!("cycles");
+        job["missing_sources"] = json!("skip");
+        job.as_object_mut().unwrap().entry("time").or_insert(json!("ts"));
+        job
+    }))
+}
+
+fn communities() -> Vec<Value> {
+    let by_filter = json!({"algorithm": "leiden", "edge_where": "ts < 500"});
+    with_filters([json!({"algorithm": "leiden", "weight": "amount * amount / 3"})])
+        .into_iter()
+        .chain([by_filter])
+        .collect()
+}
+
+async fn all_are_right(edges: &[(i64, i64)], shapes: &[crate::Shape], jobs: Vec<Value>) {
+    for &shape in shapes {
+        let rig = Rig::with_payments(edges, shape);
+        for job in &jobs {
+            rig.check(&pass([job.clone()]), Cadence::Adaptive, None).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn distances_and_arrival_times_are_the_same_on_every_layout() {
+    all_are_right(&skewed(20_000, 100_000), &SHAPES, searches()).await;
+    all_are_right(&layers(6, 200), &[USUAL], searches()).await;
+    all_are_right(&path(2), &[USUAL], searches()).await;
+}
+
+#[tokio::test]
+async fn cycles_in_time_order_and_their_members_are_the_same_on_every_layout() {
+    all_are_right(&skewed(3000, 9000), &SHAPES[..4], rings()).await;
+    let even = Vec::from_iter((0..6000).map(|edge: i64| (edge % 1000, (edge * edge / 7 + edge) % 997)));
+    all_are_right(&even, &SHAPES[4..], rings()).await;
+}
+
+#[tokio::test]
+async fn weighted_communities_are_connected_and_as_good_as_the_references() {
+    all_are_right(&skewed(3000, 9000), &SHAPES[..3], communities()).await;
+}
+
+#[tokio::test]
+async fn a_hub_of_many_rows_changes_no_answer() {
+    let spokes = (2..150_000).flat_map(|v| [(0, v), (v, v % 7 / 6)]);
+    let edges = Vec::from_iter(spokes.chain(skewed(150_000, 50_000)));
+    let ring = json!({"algorithm": "cycles", "time": "ts", "max_length": 3, "window": 1, "members": true});
+    let jobs = searches().into_iter().step_by(3).take(3).chain([ring]).chain(communities().pop());
+    all_are_right(&edges, &SHAPES[1..2], jobs.collect()).await;
+}
+
+#[tokio::test]
+async fn every_checkpoint_of_a_job_with_edge_values_resumes_on_another_layout() {
+    let edges = skewed(5000, 12_000);
+    let before = Rig::with_payments(&edges, USUAL);
+    let after = Rig::with_payments(&edges, SHAPES[4]);
+    let mut resumed = 0;
+    for job in [searches(), rings(), communities()].concat().into_iter().step_by(2) {
+        let pass = pass([job]);
+        let (_, saved) = before.check(&pass, Cadence::Every(1), None).await;
+        for checkpoint in saved.values().step_by(1 + saved.len() / 5) {
+            after.check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
+            resumed += 1;
+        }
+    }
+    assert!(resumed > 40, "{resumed}");
+}
