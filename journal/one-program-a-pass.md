@@ -67,7 +67,7 @@ before and 54.1, 55.8 and 57.4 after on payments, and 78.9, 85.8 and 81.9 before
 the two builds as well. A cost of a few per cent is not ruled out.
 
 We did not carry positions through the kernels' chunks. That would be a second array to write for every entry, which nothing reads yet.
-[The architecture](../docs/architecture.md#room-to-grow) lists each place that will need one.
+[A later entry](edge-values.md) says how they came to be used.
 
 ## The engine grew
 

@@ -141,27 +141,96 @@ class Graph:
         """`id`, its number of `triangles`, and its local clustering coefficient `lcc`."""
         return self._run("triangles", where=where, uses=uses)
 
+    def sssp(
+        self,
+        sources: Sources | None = None,
+        *,
+        weight: str,
+        where: str | None = None,
+        edge_where: str | None = None,
+        sources_where: str | None = None,
+        missing_sources: MissingSources | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id` and `distance`: the least sum of `weight` from any source, for the vertices reached."""
+        return self._run(
+            "sssp",
+            sources=sources,
+            weight=weight,
+            where=where,
+            edge_where=edge_where,
+            sources_where=sources_where,
+            missing_sources=missing_sources,
+            uses=uses,
+        )
+
+    def temporal_reach(
+        self,
+        sources: Sources | None = None,
+        *,
+        time: str,
+        max_depth: int | None = None,
+        direction: Literal["out", "in"] | None = None,
+        ties: bool | None = None,
+        paths: bool | None = None,
+        stop_where: str | None = None,
+        where: str | None = None,
+        edge_where: str | None = None,
+        sources_where: str | None = None,
+        missing_sources: MissingSources | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id` and `time`: the earliest end of a path in time order from a source. `paths` adds `parent`.
+
+        For `direction="in"` it is the latest start of such a path to a source.
+        """
+        return self._run(
+            "temporal_reach",
+            sources=sources,
+            time=time,
+            max_depth=max_depth,
+            direction=direction,
+            ties=ties,
+            paths=paths,
+            stop_where=stop_where,
+            where=where,
+            edge_where=edge_where,
+            sources_where=sources_where,
+            missing_sources=missing_sources,
+            uses=uses,
+        )
+
     def cycles(
         self,
         max_length: int,
         *,
+        time: str | None = None,
+        window: int | None = None,
+        ties: bool | None = None,
         members: bool | None = None,
         sources: Sources | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         sources_where: str | None = None,
         missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
     ) -> Job:
         """`id` and `length` of the shortest cycle, for each source on one. By default all are sources.
 
-        With `members`, every vertex on any of those cycles has a row.
+        With `members`, every vertex on any of those cycles has a row. With `time`, an edge column, a cycle's
+        rows are in time order and span at most `window`: seconds, days or the column's own units.
+        `to_arrow(path_to=source)` gives the rows of one cycle.
         """
         return self._run(
             "cycles",
             max_length=max_length,
+            time=time,
+            window=window,
+            ties=ties,
             members=members,
             sources=sources,
             where=where,
+            edge_where=edge_where,
             sources_where=sources_where,
             missing_sources=missing_sources,
             uses=uses,
@@ -236,11 +305,13 @@ class Graph:
         *,
         resolution: float | None = None,
         seed: int | None = None,
+        weight: str | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
         """`id` and `community`: connected communities of high modularity, each named by its smallest id."""
-        return self._run("leiden", resolution=resolution, seed=seed, where=where, uses=uses)
+        return self._run("leiden", resolution=resolution, seed=seed, weight=weight, where=where, edge_where=edge_where, uses=uses)
 
     def aggregate(
         self,

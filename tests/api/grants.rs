@@ -146,6 +146,9 @@ fn an_edge_column_that_is_excepted_is_left_out_of_rows_and_cannot_pick_them() ->
     for job in [
         json!({"algorithm": "cc", "edge_where": "wage > 1"}),
         json!({"algorithm": "pagerank", "weight": "wage"}),
+        json!({"algorithm": "sssp", "sources": [1], "weight": "2 * abs(wage)"}),
+        json!({"algorithm": "temporal_reach", "sources": [1], "time": "wage"}),
+        json!({"algorithm": "cycles", "max_length": 3, "time": "(\"wage\")"}),
     ] {
         payroll.with_job(payroll.eve("submit wages"), job)?.fail(&["`wage` has not been granted"])?;
     }

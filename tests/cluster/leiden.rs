@@ -76,7 +76,7 @@ fn a_job_that_resumes_without_a_killed_node_gives_the_same_communities() -> Resu
 }
 
 #[test]
-fn a_weight_or_a_negative_resolution_fails_that_job_alone() -> Result<()> {
+fn an_unknown_weight_or_a_negative_resolution_fails_that_job_alone() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let sample = Sample::skewed(30, 60);
     fixture.load("g", &sample, "")?;

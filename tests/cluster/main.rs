@@ -25,6 +25,7 @@ mod leiden;
 mod lifted;
 mod like;
 mod memory;
+mod money;
 mod privacy;
 mod racks;
 mod repeated_loads;

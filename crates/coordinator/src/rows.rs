@@ -32,6 +32,9 @@ pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
         (None, None, Some(end)) if result.columns.iter().any(|name| name == PARENT_COLUMN) => {
             Ok(Pick::PathTo(id(end)?))
         }
+        (None, None, Some(_)) if result.columns.iter().any(|name| name == "length") => {
+            invalid(r#"for the steps of a cycle, run the job from its one source with "paths": true"#.into())
+        }
         (None, None, Some(_)) => {
             invalid(r#"the result has no `parent` to follow; run the job with "paths": true"#.into())
         }

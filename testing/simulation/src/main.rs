@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
+    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, money_storm,
     rack_lost_for_good, rack_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
@@ -36,6 +36,9 @@ struct Args {
     /// As --groups, with aggregates and the other questions of an investigation.
     #[arg(long)]
     analysis: bool,
+    /// Runs jobs that read weights and times.
+    #[arg(long)]
+    money: bool,
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
         structure,
         uses,
         analysis,
+        money,
         restless,
         sick,
         cramped,
@@ -77,6 +81,7 @@ fn main() -> ExitCode {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if analysis => analysis_storm,
+        _ if money => money_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
         _ if sick => sick_storm,

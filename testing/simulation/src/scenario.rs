@@ -58,6 +58,11 @@ pub fn analysis_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec, analysis_pools, Setting::Groups)
 }
 
+/// As [`grouped_storm`], with jobs that read a weight or a time for each edge.
+pub fn money_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, money_pools, Setting::Groups)
+}
+
 /// As [`grouped_storm`], under leaders that split jobs, take lanes back and move passes at random. Some batches have a job
 /// that never ends, which the others must not wait for.
 pub fn restless_storm(seed: u64) -> Result<Tally> {
@@ -316,6 +321,19 @@ fn analysis_pools(_: &Spec) -> Result<Pools> {
         json!({"name": "", "algorithm": "pagerank", "direction": "in", "iterations": 6}),
         json!({"name": "", "algorithm": "pagerank", "direction": "both", "iterations": 6}),
         json!({"name": "", "algorithm": "cycles", "max_length": 4, "members": true, "sources_where": flagged}),
+    ];
+    Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
+}
+
+/// A generated graph has no edge column, so the ids at a row's ends serve as its weight and its time.
+fn money_pools(_: &Spec) -> Result<Pools> {
+    let weight = "abs(src / 3e0 - dst)";
+    let flagged = "risk > 0.9";
+    let jobs = [
+        json!({"name": "", "algorithm": "sssp", "sources_where": flagged, "weight": weight, "where": "risk > 0.1"}),
+        json!({"name": "", "algorithm": "leiden", "weight": weight, "edge_where": "src < dst", "where": "risk > 0.5"}),
+        json!({"name": "", "algorithm": "temporal_reach", "sources_where": flagged, "time": "src", "paths": true}),
+        json!({"name": "", "algorithm": "cycles", "max_length": 4, "time": "dst", "members": true}),
     ];
     Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
 }

@@ -7,11 +7,13 @@
 //! - `ids` shows vertices' keys as the ids that their user wrote.
 //! - [`for_each_table`] hands out all the rows, [`download`] writes them through `file`, and [`top`] keeps only the leading ones.
 //! - [`Resuming`] renews a manifest under either, and [`pick`] has the nodes find a few rows with no manifest at all.
+//! - `ring` finds the payments of a cycle.
 
 mod file;
 mod ids;
 mod picked;
 mod resume;
+mod ring;
 mod shard;
 mod source;
 mod table;

@@ -1,14 +1,24 @@
 //! A few rows of a result or of a snapshot, which the nodes pick so that no others travel.
 
-use phantom_api::{EdgesRequest, JobId, Result, RowsColumn, RowsRequest};
+use phantom_api::{EdgesRequest, ErrorKind, JobId, Result, RowsColumn, RowsRequest};
 use phantom_format::columns::{Column, Field};
 
+use super::ring;
 use super::source::damaged;
 use super::table::Table;
 use crate::Client;
 
 /// The rows that `request` asks for. A path that the cluster answers in stretches is followed to its source.
 pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<Table> {
+    if let Some(source) = &request.path_to
+        && let job = client.job(id).await?
+        && job.algorithm == "cycles"
+    {
+        if !request.with.is_empty() {
+            return Err(ErrorKind::Invalid.because("a cycle's rows are payments, and take no vertex columns"));
+        }
+        return join(&ring::payments(client, &job, source).await?);
+    }
     let mut stretches = vec![client.rows(id, request).await?];
     while let Some(rest) = stretches.last().and_then(|last| last.rest_of_path.clone()) {
         stretches.push(client.rows(id, &RowsRequest { path_to: Some(rest), ..request.clone() }).await?);

@@ -401,6 +401,16 @@ fn every_promise_holds_for_aggregates_and_the_other_questions_of_an_investigatio
     }
 }
 
+#[test]
+fn every_promise_holds_for_jobs_that_read_weights_and_times() {
+    let storm = phantom_simulation::money_storm;
+    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --money: {error:#}"));
+    let tally = (0..60).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["sssp", "leiden", "temporal_reach", "cycles"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
+}
+
 /// An aggregate is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
 #[test]
 fn an_aggregate_resumes_from_its_checkpoints() {
