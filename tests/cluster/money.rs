@@ -157,7 +157,7 @@ fn the_path_to_a_source_of_cycles_is_the_payments_of_its_ring() -> Result<()> {
     ensure!(ring == json!(expected.map(payment)), "{ring}");
     let ring: Vec<Json> = fixture.command("result 3 --path-to c").json()?;
     ensure!(ring.iter().map(|row| &row["dst"]).eq(["a", "b", "c"]), "{ring:?}");
-    for member_only in ["2 --path-to b", "2 --path-to e", "3 --path-to a"] {
+    for member_only in ["2 --path-to c", "2 --path-to e", "3 --path-to a"] {
         fixture.command(&format!("result {member_only}")).fail(&["no cycle that starts at"])?;
     }
     ensure!(fixture.cluster.jobs()?.len() == jobs.len(), "the searches leave no job behind");

@@ -79,7 +79,7 @@ impl Registry {
 
     /// Whether a job has any expression over columns.
     pub fn reads_columns(self, job: &Job) -> bool {
-        job.filters().next().is_some() || job.edge_where.is_some() || !self.measures(job).is_empty()
+        job.filters().next().is_some() || self.edge_query(job).is_some() || !self.measures(job).is_empty()
     }
 
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use phantom_layout::{Beside, EdgeOrder, EdgeValues};
 
+use crate::error::Error;
+
 /// An edge that has a passing row.
 #[derive(Clone, Copy)]
 pub struct Edge<'a> {
@@ -34,4 +36,9 @@ pub struct EdgeInput {
     pub order: Arc<EdgeOrder>,
     /// Makes or finds the [numbers beside the lists](phantom_layout::Layout::edge_numbers), which not every program needs.
     pub numbers: Arc<dyn Fn() -> Arc<Beside<u32>> + Send + Sync>,
+}
+
+/// The failure of a program that reads edges of which its algorithm has wanted nothing.
+pub(crate) fn not_asked_for() -> Error {
+    Error::Failed("the algorithm reads values of the edges, and has asked for none".into())
 }

@@ -28,7 +28,7 @@ impl Graph {
             return Ok(has_sent != Or(0));
         }
         let (values, numbers) =
-            self.edges_of(self.job).zip(self.edge_numbers()).expect("the job has asked for edge values");
+            self.edges_of(self.job).zip(self.edge_numbers()).ok_or_else(crate::edge::not_asked_for)?;
         let flows = if direction == Direction::Both { EVERY_EDGE } else { direction.flows() };
         let buffers = mailbox.buffers(self.engine.context.pass);
         let edges = crate::edge_map::Along { values: &values, numbers: &numbers, change: along };

@@ -64,7 +64,7 @@ impl Graph {
 
     /// The rows of each local shard.
     async fn list_links(&mut self) -> Result<Vec<Rows>> {
-        let EdgeInput { values, order, .. } = self.edge_input().expect("the job has asked for edge values");
+        let EdgeInput { values, order, .. } = self.edge_input().ok_or_else(crate::edge::not_asked_for)?;
         let leaving = match self.subgraph.is_whole {
             true => None,
             false => Some(self.engine.edges_leaving(&self.subgraph.vertices, &order).await?),

@@ -77,7 +77,7 @@ impl<T: Pod> Courier<'_, T> {
 
     #[inline]
     fn keep(&mut self, addressed: Addressed<T>) {
-        let bucket = addressed.master as usize / 64 & (self.open.by_bucket.len() - 1);
+        let bucket = (addressed.master as usize / 64) & (self.open.by_bucket.len() - 1);
         self.open.by_bucket[bucket].push(addressed);
         if self.open.by_bucket[bucket].len() == TO_BUCKET {
             self.shelve(bucket);

@@ -140,7 +140,7 @@ impl Relay<'_> {
         send: impl Fn(Vertex, Edge, Address, &mut Courier<T>) + Sync,
     ) -> Result<Piles<T>> {
         let context = self.context;
-        let EdgeInput { values, order, .. } = self.edges.clone().expect("the job has asked for edge values");
+        let EdgeInput { values, order, .. } = self.edges.clone().ok_or_else(crate::edge::not_asked_for)?;
         let has_side = [0, 1].map(|side| direction.flows().iter().any(|flow| flow.side == side));
         let of_shard = |local_shard: usize, courier: &mut Courier<T>| {
             order.for_ends(local_shard, |index, side, far, number| {

@@ -52,5 +52,5 @@ fn outputs_are_encoded_as_their_version_says() {
             bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (3, 3, 3_261_583_909), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (4, 4, 1_329_170_214), "{ADVICE}");
 }
