@@ -311,7 +311,15 @@ class Graph:
         uses: Uses | None = None,
     ) -> Job:
         """`id` and `community`: connected communities of high modularity, each named by its smallest id."""
-        return self._run("leiden", resolution=resolution, seed=seed, weight=weight, where=where, edge_where=edge_where, uses=uses)
+        return self._run(
+            "leiden",
+            resolution=resolution,
+            seed=seed,
+            weight=weight,
+            where=where,
+            edge_where=edge_where,
+            uses=uses,
+        )
 
     def aggregate(
         self,

@@ -79,9 +79,14 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "aggregate", "direction": "both", "values": {"a": "avg(other.id)", "b": "max(other.id / self.id)"}}),
         json!({"algorithm": "summary", "by": "id", "values": {"a": "avg(id)", "b": "max(id / 7)"}}),
         json!({"algorithm": "summary", "by": "bucket", "one_row": true, "values": {"n": "count(*)"}}),
+        json!({"algorithm": "sssp", "sources": [0], "weight": "amount"}),
+        json!({"algorithm": "temporal_reach", "sources": sources, "time": "ts", "paths": true}),
+        json!({"algorithm": "cycles", "max_length": 4, "time": "ts", "window": 300, "members": true}),
+        json!({"algorithm": "leiden", "resolution": 0, "weight": "amount + 1", "where": "bucket < 9"}),
     ];
     let named = |mut job: serde_json::Value| {
         job["name"] = "measured".into();
+        job["rows_per_hundred_edges"] = 175.into();
         serde_json::from_value(job).unwrap()
     };
     let jobs: Vec<Job> = jobs.into_iter().map(named).collect();
@@ -128,7 +133,7 @@ async fn assert_all_fit(edges: &[(i64, i64)], shape: Shape) {
     /// For the buffers of each node's thread and sockets, which have shares of their own.
     const BESIDE: u64 = 3 << 20;
     let _turn = take_turn().await;
-    let rig = Rig::new(edges, shape);
+    let rig = Rig::with_payments(edges, shape);
     let mut excesses = Vec::new();
     for jobs in every_kind_of_pass() {
         let reserved = shape.nodes as u64 * (rig.budget(&jobs).bytes + BESIDE);
@@ -181,7 +186,10 @@ async fn every_algorithm_fits_without_mirrors_on_a_graph_of_a_few_hubs() {
 #[tokio::test]
 async fn a_table_is_reserved_for_the_edges_that_arrive_at_a_hub() {
     let _turn = take_turn().await;
-    let rig = Rig::new(&Vec::from_iter((1..30_000).map(|leaf| (leaf, 0))), Shape { nodes: 12, ..ONE_NODE });
+    let rig = Rig::with_payments(
+        &Vec::from_iter((1..30_000).map(|leaf| (leaf, 0))),
+        Shape { nodes: 12, ..ONE_NODE },
+    );
     for job in every_kind_of_job() {
         rig.check(&[job], Cadence::Adaptive, None).await;
     }

@@ -14,7 +14,7 @@ mod one_path;
 mod search;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Error, Graph, Key, Merge, Min, Output, Result, Sum, Vertex, Vertices};
+use phantom_engine::{Error, Graph, Key, Max, Merge, Min, Output, Result, Sum, Vertex, Vertices};
 use phantom_format::columns::Kind;
 
 use self::labels::Order;
@@ -22,9 +22,8 @@ use self::members::Members;
 use self::one_path::OnePath;
 use self::search::{Batch, Lengths, Searcher, Sequel};
 
-/// With more pivots than this, the first batch has only a few of the greatest hubs.
-const FEW_PIVOTS: u64 = 4096;
-const FIRST_STRIDE: u64 = 8;
+/// About how many pivots the first batch has. Nothing is known yet of what they cost, and they are the greatest hubs.
+const FIRST_BATCH: u64 = 8;
 
 /// The share of the relay's room that a batch aims to fill.
 const LOAD: f64 = 0.25;
@@ -108,11 +107,12 @@ async fn search_from(
 ) -> Result<()> {
     let waiting = graph.copy(pivots);
     let count = graph.count(&waiting).await?;
-    let stride = if count > FEW_PIVOTS { FIRST_STRIDE } else { u64::MAX };
+    let Max(last) = graph.reduce(&waiting, |v| Max(v.place())).await?;
+    let stride = FIRST_BATCH * (last + 1) / count.max(1);
     let mut progress = graph.start_loop(Progress { stride, left: count })?;
     loop {
-        let [Min(first), Min(last)] = graph.reduce(&waiting, |v| [Min(v.place()), Min(!v.place())]).await?;
-        let stride = progress.stride.min((!last).saturating_sub(first) + 1);
+        let Min(first) = graph.reduce(&waiting, |v| Min(v.place())).await?;
+        let stride = progress.stride.min(last.saturating_sub(first) + 1);
         let pivots = graph.filter(&waiting, |v| v.place() - first < stride);
         let size = graph.count(&pivots).await?;
         let outcome =

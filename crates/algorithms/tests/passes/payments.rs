@@ -46,14 +46,15 @@ impl Payments {
         const SPAN: usize = 5000;
         let bound = RowQuery::bind(query, &COLUMNS.map(|name| Field::new(name, Kind::Int))).unwrap();
         let rows = self.starts.len();
-        let answers = bound.evaluate(rows, |name| &self.columns[usize::from(name == COLUMNS[1])]).unwrap();
         let mut values = EdgeValues::new(query.wanted.clone(), bound.kind(), self.order.edges(), &workers);
         let filling = values.filling();
-        let starts = (0..rows).map(|row| self.starts.get(row) || row % SPAN == 0).collect();
         for first in (0..rows).step_by(SPAN) {
+            let len = SPAN.min(rows - first);
+            let columns = self.columns.each_ref().map(|column| column.slice(first, len));
+            let answers = bound.evaluate(len, |name| &columns[usize::from(name == COLUMNS[1])]).unwrap();
+            let starts = (0..len).map(|row| row == 0 || self.starts.get(first + row)).collect();
             let edge = self.starts.as_arrow().slice(0, first + 1).count_set_bits() - 1;
-            let span = first..rows.min(first + SPAN);
-            filling.add(edge, Folded::of(&query.wanted, span, &starts, &answers.passing, &answers.values));
+            filling.add(edge, Folded::of(&query.wanted, 0..len, &starts, &answers.passing, &answers.values));
         }
         filling.finish(&workers);
         let order = self.order.clone();

@@ -55,7 +55,7 @@ pub async fn list(reader: &RowReader<'_>, order: &EdgeOrder) -> Result<Vec<Chunk
             spans: spans.clone(),
         })))
     };
-    Ok(try_join_all((0..reader.routes.len()).map(|it| of_shard(it))).await?.into_iter().flatten().collect())
+    Ok(try_join_all((0..reader.routes.len()).map(of_shard)).await?.into_iter().flatten().collect())
 }
 
 /// Reads the edge columns that are among `names`.

@@ -41,7 +41,7 @@ impl RowReader<'_> {
             return Ok(order);
         }
         let read = async |route| self.columns(route).piece(Piece::TOPOLOGY).await;
-        let stored = try_join_all(self.routes.iter().map(|route| read(route))).await?;
+        let stored = try_join_all(self.routes.iter().map(read)).await?;
         let workers = &self.node.workers;
         let topologies = workers.map(stored, Topology::decode).into_iter().collect::<Result<_, _>>()?;
         let order = EdgeOrder::new(&self.graph.layout.numbering, topologies, workers).ok_or_else(|| {
