@@ -7,6 +7,7 @@ use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::{Job, Measure, Totals};
 use phantom_layout::Census;
 
+use crate::edge_needs::edge_bytes;
 use crate::entry::Entry;
 use crate::registry::Registry;
 
@@ -17,7 +18,7 @@ const MOST_WORDING: u64 = 64 << 20;
 fn wording(job: &Job) -> u64 {
     let sources = job.sources.as_ref().map_or(0, |list| 160 * list.len() + 3 * list.text_bytes());
     // A filter is kept in the pass's order and in its input, and is copied once more while it is evaluated.
-    (sources + 3 * job.filters().map(str::len).sum::<usize>()) as u64
+    (sources + 3 * job.filters().chain(job.edge_where.as_deref()).map(str::len).sum::<usize>()) as u64
 }
 
 /// What the inputs of some jobs take on a node, apart from the engine's sets of their subgraphs.
@@ -62,7 +63,7 @@ fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
 fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
     let making =
         (joining_bytes(jobs, census) + folding_bytes(entry, jobs, census)).saturating_sub(footprint.total());
-    let fixed = footprint.fixed + input_bytes(entry, jobs, census);
+    let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
     Footprint { fixed, scratch: footprint.scratch + making, ..footprint }
 }
 

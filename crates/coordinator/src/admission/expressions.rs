@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use phantom_algorithms::Registry;
-use phantom_filter::{Filter, Quantity};
+use phantom_filter::{Filter, Quantity, RowQuery};
 use phantom_format::columns::Field;
 use phantom_format::jobs::{Job, Measure};
 use phantom_protocol::Snapshot;
@@ -23,6 +23,9 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
             filter.check(&fields).map_err(|error| error.to_string())?;
         }
     }
+    if let Some(query) = algorithms.edge_query(job) {
+        RowQuery::bind(&query, &snapshot.row_fields())?;
+    }
     for measure in algorithms.measures(job).iter().flat_map(Measure::parts) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
         let quantity = Quantity::parse(&measure).map_err(describe)?;
@@ -35,7 +38,7 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
 
 /// The numbers of the snapshot's columns that a job reads, if it has any expression and needs nothing else of the load.
 pub fn columns_named_by(job: &Job, snapshot: &Snapshot, algorithms: Registry) -> Option<Vec<usize>> {
-    if job.reads_stored_rows {
+    if job.reads_stored_rows || algorithms.edge_query(job).is_some() {
         return None;
     }
     let mut names = BTreeSet::new();
