@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use phantom_api::ErrorKind::Unavailable;
-use phantom_api::{Blob, CHECKSUM_HEADER, Result};
+use phantom_api::ErrorKind::{Refused, Unavailable};
+use phantom_api::{Blob, CHECKSUM_HEADER, Error, Result};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -142,10 +142,20 @@ impl Nodes {
                 Err(failure) => failures.push(failure),
             }
         }
+        if let Some((_, refusal)) = failures.iter().find(|(_, failure)| failure.kind == Refused) {
+            return Err(refusal.clone());
+        }
+        let failures =
+            Vec::from_iter(failures.iter().map(|(holder, failure)| format!("{holder}: {failure}")));
         Err(Unavailable.because(format!("no holder of a part answered ({})", failures.join("; "))))
     }
 
-    async fn fetch_from(&self, holder: &str, name: &str, received: &AtomicU64) -> Result<Bytes, String> {
+    async fn fetch_from<'h>(
+        &self,
+        holder: &'h str,
+        name: &str,
+        received: &AtomicU64,
+    ) -> Result<Bytes, (&'h str, Error)> {
         let fetch = async {
             let request = self.http.get(format!("{holder}/v1/blobs/{name}"));
             let response = http::send(request, ANSWER_TIMEOUT).await?;
@@ -159,6 +169,6 @@ impl Nodes {
             self.suspects.lock().remove(holder);
             Ok(bytes)
         };
-        fetch.await.map_err(|failure| format!("{holder}: {failure}"))
+        fetch.await.map_err(|failure| (holder, failure))
     }
 }

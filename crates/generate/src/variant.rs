@@ -1,4 +1,4 @@
-//! Variants of a graph's files that are closer to a real lake's: with amounts and times, with UUIDs, or of a later night.
+//! Variants of a graph's files that are closer to a real lake's: with amounts and times, with UUIDs, wide, or of a later night.
 //!
 //! The edge table is a window of [`DAYS`] days, each of which has an equal run of rows. A later night has lost the first
 //! days and gained as many. Meanwhile personal accounts are closed and opened: one takes another's place in the model, under
@@ -13,7 +13,7 @@ use phantom_tables::Error;
 use crate::graph::{Graph, Shape};
 use crate::payments::MERCHANT_ONE_IN;
 use crate::random::{Random, Stream};
-use crate::{Model, Spec, Table, properties};
+use crate::{Model, Spec, Table, properties, wide};
 
 const DAYS: u64 = 30;
 const ACCOUNT_DAYS: u64 = 300;
@@ -30,6 +30,8 @@ pub struct Variant {
     pub has_amounts: bool,
     /// Ids are UUIDs.
     pub has_uuids: bool,
+    /// Vertices have 96 properties, which take about 1 kB together and are compressed with zstd.
+    pub is_wide: bool,
     /// Which of consecutive nights it is, from 0. Without one, no account is ever closed.
     pub night: Option<u64>,
 }
@@ -50,6 +52,9 @@ impl Variant {
     pub(crate) fn fields(self, spec: &Spec, table: Table) -> Vec<Field> {
         let id = |name| Field::new(name, if self.has_uuids { Kind::Text } else { Kind::Int });
         match table {
+            Table::Vertices if self.is_wide => {
+                [vec![id("id")], properties::fields(spec), wide::fields().collect()].concat()
+            }
             Table::Vertices => [vec![id("id")], properties::fields(spec)].concat(),
             Table::Edges if self.has_amounts => {
                 vec![
@@ -67,7 +72,8 @@ impl Variant {
     pub(crate) fn columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
         if table == Table::Vertices {
             let ids = self.id_column(rows.clone().map(|vertex| self.id(graph, vertex, self.last_day())));
-            return [vec![ids], properties::columns(graph, rows)].concat();
+            let further = self.is_wide.then(|| wide::columns(graph.spec.seed, rows.clone()).collect());
+            return [vec![ids], properties::columns(graph, rows), further.unwrap_or_default()].concat();
         }
         let edges = u128::from(graph.spec.edges);
         // Rows are numbered from the first night's first.

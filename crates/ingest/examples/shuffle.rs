@@ -68,11 +68,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             let summary = load_topology(load, Count, numbered).await?;
             properties
                 .await
-                .expect("the vertices are numbered")
-                .over(other.clone())
-                .finish()
+                .expect("the table is handed over")
+                .store(|| other.clone())
                 .await
-                .map(|stored| stored.add_to(summary))
+                .map(|stored| stored.expect("the topology is stored").add_to(summary))
         }
     });
     let summary = futures::future::try_join_all(loads).await?.remove(0);

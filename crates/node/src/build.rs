@@ -8,13 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use phantom_engine::replicate_records;
 use phantom_format::columns::{Column, Value};
-use phantom_format::graph::{Malformed, Topology, decode_keys, read_column};
+use phantom_format::graph::{Malformed, Topology, decode_keys};
 use phantom_layout::{Assignment, Builder, Mirroring, TooLarge};
 use phantom_protocol::{Build, Fault, Route, ShardSize};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tracing::debug;
 
+use crate::columns::ShardColumns;
 use crate::local_graph::LocalGraph;
 use crate::memory::affordable_workers;
 use crate::run::{Channel, Run};
@@ -103,7 +104,7 @@ fn no_room(too_large: TooLarge) -> Fault {
 }
 
 /// Copies every mirrored vertex's properties to its mirrors, as `full-records` asks.
-pub async fn add_records(
+async fn add_records(
     run: &Run,
     mut graph: LocalGraph,
     routes: &[Route],
@@ -111,10 +112,10 @@ pub async fn add_records(
 ) -> Result<LocalGraph, Fault> {
     let mut shards: Vec<Vec<Column>> = Vec::new();
     for route in routes {
+        let shard = ShardColumns { node: &run.node, snapshot: &graph.snapshot, route, sharing: false };
         let mut columns = Vec::new();
         for column in 0..graph.snapshot.fields.len() {
-            let blobs = graph.snapshot.column(route.shard, column).map(|blob| (blob, route));
-            columns.push(read_column(run.fetch(blobs.collect()).await?)?);
+            columns.push(shard.whole_property(column).await?);
         }
         shards.push(columns);
     }

@@ -21,6 +21,7 @@ use crate::keeping::Keeping;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
+use crate::reshape::Reshaping;
 use crate::running::{ComputingRuns, StoppedRuns};
 use crate::witness::Witness;
 
@@ -71,6 +72,7 @@ pub struct Context {
     pub workers: Workers,
     pub cache: Cache,
     pub backlogs: Backlogs,
+    pub reshaping: Reshaping,
     pub open_loads: OpenLoads,
     pub input_turns: Mounts,
     pub destinations: Destinations,
@@ -115,6 +117,7 @@ impl Context {
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
             backlogs: Backlogs::default(),
+            reshaping: Reshaping::new(shares, workers.threads()),
             open_loads: OpenLoads::default(),
             destinations: Destinations::new(&workers),
             input_turns: workers.mount_turns(),

@@ -41,12 +41,11 @@ pub struct Filters {
     conditions: Arc<[Condition]>,
     prepared: Vec<Prepared>,
     elsewhere: Elsewhere,
-    /// The columns that any of those on the snapshot alone reads.
-    columns: BTreeSet<String>,
 }
 
 enum Prepared {
-    OnSnapshot(Predicate),
+    /// With the columns that it reads.
+    OnSnapshot(Predicate, BTreeSet<String>),
     /// Only a stored part says what types a result's columns have, so this is bound once that has been read.
     OnResults(Filter),
     /// Why it can run on no shard.
@@ -56,30 +55,27 @@ enum Prepared {
 impl Filters {
     pub fn prepare(conditions: Arc<[Condition]>, snapshot: &Snapshot, elsewhere: Elsewhere) -> Self {
         let fields = snapshot.filterable();
-        let mut columns = BTreeSet::new();
-        let mut prepare = |Condition { text, used }: &Condition| {
+        let prepare = |Condition { text, used }: &Condition| {
             let filter = Filter::parse(as_written(text, used))?;
             if !used.is_empty() {
                 return Ok(Prepared::OnResults(filter));
             }
-            let predicate = filter.bind(&fields)?;
-            columns.extend(filter.columns_in(&fields));
-            Ok(Prepared::OnSnapshot(predicate))
+            Ok(Prepared::OnSnapshot(filter.bind(&fields)?, filter.columns_in(&fields)))
         };
         let or_refused = |it| prepare(it).unwrap_or_else(|error| Prepared::Refused(reason_of(&error)));
         let prepared = conditions.iter().map(or_refused).collect();
-        Self { conditions, prepared, elsewhere, columns }
+        Self { conditions, prepared, elsewhere }
     }
 
     /// Each filter's verdicts.
     pub async fn select(&self, shard: &ShardColumns<'_>) -> Result<Vec<Verdicts>, Fault> {
         let cached: Vec<_> = self.conditions.iter().map(|it| shard.cached_verdicts(&it.text)).collect();
         let unknown = self.prepared.iter().zip(&cached).filter_map(|pair| match pair {
-            (Prepared::OnSnapshot(predicate), None) => Some(predicate),
+            (Prepared::OnSnapshot(predicate, names), None) => Some((predicate, names)),
             _ => None,
         });
         let unknown: Vec<_> = unknown.collect();
-        let mut evaluated = evaluate(shard, &unknown, &self.columns).await?.into_iter();
+        let mut evaluated = evaluate(shard, &unknown).await?.into_iter();
 
         let mut all = Vec::new();
         for ((condition, prepared), cached) in self.conditions.iter().zip(&self.prepared).zip(cached) {
@@ -88,7 +84,7 @@ impl Filters {
                     all.push(Ok(verdicts));
                     continue;
                 }
-                (None, Prepared::OnSnapshot(_)) => evaluated.next().expect("it was among the unknown"),
+                (None, Prepared::OnSnapshot(..)) => evaluated.next().expect("it was among the unknown"),
                 (None, Prepared::Refused(reason)) => Err(reason.clone()),
                 (None, Prepared::OnResults(filter)) => {
                     self.on_results(shard, filter, &condition.used).await?
@@ -119,19 +115,25 @@ fn reason_of(error: &filter::Error) -> String {
     error.to_string().chars().take(LONGEST_REASON).collect()
 }
 
-/// The predicates read only the columns with these `names`: properties and `id`.
+/// Each predicate comes with the names of the columns that it reads: properties and `id`.
 async fn evaluate(
     shard: &ShardColumns<'_>,
-    predicates: &[&Predicate],
-    names: &BTreeSet<String>,
+    predicates: &[(&Predicate, &BTreeSet<String>)],
 ) -> Result<Vec<Verdicts>, Fault> {
     if predicates.is_empty() {
         return Ok(Vec::new());
     }
+    let mut names = BTreeSet::from_iter(predicates.iter().flat_map(|&(_, names)| names).cloned());
     let ids = if names.contains("id") { Some(shard.ids().await?) } else { None };
     let chunks = shard.chunks().await?;
     let mut verdicts = vec![Ok(Marks::new(shard.vertices())); predicates.len()];
-    let (properties, fields) = properties_among(names, shard.snapshot);
+    for (field, reason) in shard.prepare(&properties_among(&names, shard.snapshot).1).await? {
+        let damaged = &shard.snapshot.fields[field].name;
+        names.remove(damaged);
+        let readers = predicates.iter().zip(&mut verdicts).filter(|((_, names), _)| names.contains(damaged));
+        readers.for_each(|(_, verdict)| *verdict = Err(reason.clone()));
+    }
+    let (properties, fields) = properties_among(&names, shard.snapshot);
     let mut window = 0..1;
     while !window.is_empty() {
         let mut read = shard.properties(&fields, &chunks, window.clone()).await?.into_iter();
@@ -143,7 +145,7 @@ async fn evaluate(
             }
             rows.push(Rows { indices, columns });
         }
-        shard.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
+        shard.node.workers.map(predicates.iter().zip(&mut verdicts), |((predicate, _), verdict)| {
             if let Ok(marks) = verdict
                 && let Err(error) = rows.iter().try_for_each(|rows| marks.add(predicate, rows))
             {
@@ -207,6 +209,7 @@ mod tests {
             text_ids: false,
             edge_fields: Vec::new(),
             row_pieces: Vec::new(),
+            chunks: Vec::new(),
             mirroring: Default::default(),
         };
         Filters::prepare(conditions.into(), &snapshot, Elsewhere::default()).prepared
@@ -216,7 +219,8 @@ mod tests {
     fn a_filter_that_cannot_be_parsed_or_bound_is_refused_alone_and_briefly() {
         let texts = ["id >".into(), format!("{} = 1", "x".repeat(100_000)), "id > 1".into()];
         let prepared = prepare(texts.map(|text| Condition { text, used: Vec::new() }).into());
-        let [Prepared::Refused(_), Prepared::Refused(reason), Prepared::OnSnapshot(_)] = &prepared[..] else {
+        let [Prepared::Refused(_), Prepared::Refused(reason), Prepared::OnSnapshot(..)] = &prepared[..]
+        else {
             panic!("the wrong filters were refused");
         };
         assert!(reason.len() <= LONGEST_REASON);

@@ -60,6 +60,9 @@ impl Scan<'_> {
             Err(error) => return Ok(Err(Failure::Expression(error))),
         };
         let (properties, fields) = properties_among(names, shard.snapshot);
+        if let Some((_, reason)) = shard.prepare(&fields).await?.pop_first() {
+            return Ok(Err(Failure::Columns(reason)));
+        }
         for (chunk, indices) in chunks.iter().enumerate() {
             let of_chunk = shard.properties(&fields, &chunks, chunk..chunk + 1).await?;
             let mut done = 0;

@@ -3,8 +3,6 @@
 //! The types of those results' columns are known only once they are stored, so an expression that reads any has its types
 //! checked when it runs.
 
-use std::collections::BTreeSet;
-
 use phantom_algorithms::Registry;
 use phantom_filter::{Filter, Quantity, RowQuery};
 use phantom_format::columns::Field;
@@ -34,22 +32,6 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
         }
     }
     Ok(())
-}
-
-/// The numbers of the snapshot's columns that a job reads, if it has any expression and needs nothing else of the load.
-pub fn columns_named_by(job: &Job, snapshot: &Snapshot, algorithms: Registry) -> Option<Vec<usize>> {
-    if job.reads_stored_rows || algorithms.edge_query(job).is_some() {
-        return None;
-    }
-    let mut names = BTreeSet::new();
-    for text in job.filters() {
-        names.extend(Filter::parse(text).ok()?.columns_in(&snapshot.fields));
-    }
-    for measure in algorithms.measures(job) {
-        names.extend(Quantity::parse(&measure).ok()?.columns_in(&snapshot.fields));
-    }
-    let named = snapshot.fields.iter().enumerate().filter(|(_, field)| names.contains(field.name.as_str()));
-    algorithms.reads_columns(job).then(|| named.map(|(number, _)| number).collect())
 }
 
 /// Whether any of some names is a column of a used result. If so, all of them are checked to exist.

@@ -58,8 +58,6 @@ pub struct CheckedBatch {
     pub verdicts: Vec<Verdict>,
     /// What each of those jobs uses.
     pub uses: Vec<Vec<PlannedUse>>,
-    /// The numbers of the columns that each of them names, if it has a filter.
-    pub named_columns: Vec<Option<Vec<usize>>>,
 }
 
 /// As [`check_batch`], and also fails each job that names a column which its submitter's rights leave closed.
@@ -115,10 +113,6 @@ fn check_batch(
             uses.push(planned.unwrap_or_default());
         }
     }
-    let named_columns = verdicts
-        .iter()
-        .map(|job| expressions::columns_named_by(job.as_ref().ok()?, snapshot?, algorithms))
-        .collect();
     let snapshot = snapshot.map(|snapshot| snapshot.id);
     Ok(CheckedBatch {
         key,
@@ -134,7 +128,6 @@ fn check_batch(
         snapshot,
         verdicts,
         uses,
-        named_columns,
     })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Such a job is in the catalogue at once, but in no queue. When an attempt at the load has stored its topology, its
 //! snapshot becomes a *preview*: the leader knows it in memory only, and the scheduler forms groups on it and starts
-//! each job once the columns that it names are stored. What their passes store is not heard of until the load is committed, so no job is done
+//! each job once the columns are stored, if it names any. What their passes store is not heard of until the load is committed, so no job is done
 //! before that. If the attempt is stopped instead, all that ran on its preview is dropped and the jobs wait again.
 
 use std::collections::BTreeSet;
@@ -30,11 +30,8 @@ const SWEEPS_THAT_REPAY_PLACEMENT_ON_ONE_NODE: f64 = 2000.0;
 
 /// What a load needs to know of a batch that is submitted to it.
 pub(super) struct EarlyBatch {
-    pub first: JobId,
     pub user: Option<String>,
     pub sweeps: f64,
-    /// By job.
-    pub named_columns: Vec<Option<Vec<usize>>>,
 }
 
 impl Cluster {
@@ -49,7 +46,7 @@ impl Cluster {
 
     /// Notes that a batch has been submitted to a load. Returns the snapshot of its preview, if it has one.
     pub(super) fn note_early_batch(&mut self, key: &LoadKey, batch: EarlyBatch) -> Option<RunId> {
-        let EarlyBatch { first, user, sweeps, named_columns } = batch;
+        let EarlyBatch { user, sweeps } = batch;
         let repaying_sweeps = match self.members.ring().nodes().len() {
             1 => SWEEPS_THAT_REPAY_PLACEMENT_ON_ONE_NODE,
             _ => SWEEPS_THAT_REPAY_PLACEMENT,
@@ -61,15 +58,6 @@ impl Cluster {
         // Another user's few jobs say nothing of what the snapshot is for.
         load.is_awaited_by_owner |= user == load.user;
         awaited.is_little_work = load.is_awaited_by_owner && load.sweeps < repaying_sweeps;
-        load.named_columns.retain(|&id, _| self.tables.jobs.is_open(id));
-        for (id, named) in (first.0..).map(JobId).zip(named_columns) {
-            let Some(named) = named else { continue };
-            let all = awaited.columns.get_or_insert_default();
-            all.extend(&named);
-            all.sort_unstable();
-            all.dedup();
-            load.named_columns.insert(id, named);
-        }
         if load.awaited != before {
             self.say_if_awaited(key);
         }

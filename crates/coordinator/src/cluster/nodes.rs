@@ -69,6 +69,10 @@ impl Cluster {
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Leaving => self.on_leaving(node),
             Report::Damage => self.replication.note_damage(node),
+            Report::Seek(sought) => {
+                let found = self.find(&sought);
+                self.cx.send(session, Order::Found(found));
+            }
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
             Report::Kept(_) | Report::LacksBase => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
@@ -397,6 +401,7 @@ fn is_garbage(view: View, object: Object) -> bool {
     run.term() <= Term::of(view.members.epoch())
         && !view.replication.lists(object)
         && view.runs.get(run).is_none()
+        && !view.loads.iter().any(|load| load.stored.as_ref().is_some_and(|stored| stored.id == run))
         && !view.tables.may_be_unlisted(object)
 }
 

@@ -42,7 +42,6 @@ impl Cluster {
             jobs: lines,
             verdicts,
             uses,
-            named_columns,
             user,
             ..
         } = checked;
@@ -65,7 +64,7 @@ impl Cluster {
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
         let preview = load.as_ref().and_then(|load| {
             let sweeps = verdicts.iter().flatten().map(|job| self.algorithms.sweeps(job)).sum();
-            self.note_early_batch(load, EarlyBatch { first: ids.start, user, sweeps, named_columns })
+            self.note_early_batch(load, EarlyBatch { user, sweeps })
         });
         let snapshot = preview.unwrap_or(snapshot);
         let awaits_load = load.is_some();

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use phantom_api::{ErrorKind, JobId};
+use phantom_api::ErrorKind;
 use phantom_protocol::RunId;
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
@@ -102,14 +102,11 @@ pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verd
 pub fn is_premature(view: View, decision: &Decision) -> bool {
     let Decision::StartPass(pass, _) = decision else { return false };
     let Some(load) = view.loads.previewed_as(pass.snapshot) else { return false };
-    let stored = view.attempt_at_load(load).and_then(Attempt::stored_columns);
-    let can_read = |id: &JobId| {
-        let columns = load.named_columns.get(id).zip(stored);
-        columns.is_some_and(|(named, stored)| named.iter().all(|column| stored.contains(column)))
-    };
-    let mut filtered =
-        pass.lanes.iter().zip(&pass.jobs_by_lane).filter(|(lane, _)| view.algorithms.reads_columns(lane));
-    !filtered.all(|(_, jobs)| jobs.iter().all(can_read))
+    let has_columns = view.attempt_at_load(load).is_some_and(Attempt::has_stored_columns);
+    pass.lanes.iter().any(|lane| {
+        let reads_rows = lane.reads_stored_rows || view.algorithms.edge_query(lane).is_some();
+        view.algorithms.reads_columns(lane) && (reads_rows || !has_columns)
+    })
 }
 
 /// Turns a decision that [is premature](is_premature) into a reason to wait.

@@ -8,7 +8,7 @@ use std::ops::{Index, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{Error, Graph, JobId, Property, Reused};
+use phantom_api::{Error, Graph, Property, Reused};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
@@ -23,6 +23,7 @@ use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Membership;
 use crate::origin::{Asked, Origin};
+use crate::placement::ByShard;
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::Ticket;
@@ -60,6 +61,7 @@ pub struct Load {
     /// Known from its first attempt on.
     pub division: Option<Division>,
     pub splits: Splits,
+    pub stored: Option<StoredSnapshot>,
     /// The [room](crate::queries::users::room) on the disks when its first attempt began.
     pub room_at_start: Option<u64>,
     /// What its nodes are told, once any job has been submitted to it.
@@ -67,8 +69,6 @@ pub struct Load {
     /// The [sweeps](crate::effort) of those jobs, and whether any of them is its owner's.
     pub sweeps: f64,
     pub is_awaited_by_owner: bool,
-    /// The columns that each of those jobs names, if it has a filter and was submitted to this leader.
-    pub named_columns: BTreeMap<JobId, Vec<usize>>,
     pub preview: Option<Preview>,
     /// Whether an attempt at it has been stopped to make room for other work.
     pub was_suspended: bool,
@@ -94,6 +94,15 @@ pub struct Preview {
     pub snapshot: RunId,
     /// What the passes on it have reported stored. They are heard when the snapshot has been committed.
     pub held_reports: Vec<(RunId, NodeId, Event)>,
+}
+
+/// The snapshot of an attempt that has stored all of it, and may yet be interrupted while it builds the layout.
+pub struct StoredSnapshot {
+    pub id: RunId,
+    pub summary: Summary,
+    /// Where it was stored, and where later attempts may have copied it since.
+    pub replicas: Arc<ByShard>,
+    pub possible_holders: ByShard,
 }
 
 /// How a load's work is divided. Each attempt keeps what it can of the last one's, so that the nodes' saved work fits.
@@ -152,12 +161,12 @@ impl Load {
             input,
             id,
             division: None,
+            stored: None,
             room_at_start: None,
             splits: Splits::new(planned.identities),
             awaited: None,
             sweeps: 0.0,
             is_awaited_by_owner: false,
-            named_columns: BTreeMap::new(),
             preview: None,
             was_suspended: false,
             has_yielded_rows: false,

@@ -98,7 +98,7 @@ async fn properties_follow_their_vertices_and_are_null_for_the_rest() {
 
     snapshot.assert_is(&vertices, &edges);
     for shard in snapshot.shards() {
-        assert!(snapshot.pieces.contains_key(&(shard, Piece::chunk(1, 0, 2))), "columns come in chunks");
+        assert!(snapshot.summary.shards[shard.index()].chunks > 1, "columns come in chunks");
         let triples = snapshot.column(shard, 0);
         let notes = snapshot.column(shard, 1);
         for (index, key) in snapshot.keys(shard).into_iter().enumerate() {
