@@ -1,6 +1,6 @@
 //! The algorithms that a binary knows, by the names that jobs use.
 
-use phantom_format::jobs::{Job, Measure};
+use phantom_format::jobs::{EdgeQuery, Job, Measure};
 
 use crate::algorithm::{Algorithm, Alone, SharedAlgorithm};
 use crate::entry::Entry;
@@ -17,6 +17,8 @@ const STANDARD: &[Entry] = &[
     Entry::of::<Alone<crate::degree::Degrees>>("degree"),
     Entry::of::<Alone<crate::triangles::Triangles>>("triangles"),
     Entry::of::<Alone<crate::cycles::Cycles>>("cycles"),
+    Entry::of::<Alone<crate::sssp::ShortestPaths>>("sssp"),
+    Entry::of::<Alone<crate::temporal_reach::TemporalReach>>("temporal_reach"),
     Entry::of::<crate::aggregate::Aggregate>("aggregate"),
     Entry::of::<crate::summary::Summary>("summary"),
 ];
@@ -65,14 +67,19 @@ impl Registry {
         self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()
     }
 
+    /// What a job wants to know of each edge from its stored rows, if anything.
+    pub fn edge_query(self, job: &Job) -> Option<EdgeQuery> {
+        (self.checked(job).ok()?.edge_query)(job)
+    }
+
     /// Whether a job must be [answered from the stored rows](Algorithm::needs_stored_rows) of its snapshot.
     pub fn needs_stored_rows(self, job: &Job, snapshot_has_edge_columns: bool) -> bool {
         self.checked(job).is_ok_and(|entry| (entry.needs_stored_rows)(job, snapshot_has_edge_columns))
     }
 
-    /// Whether a job has any expression over the vertices' columns.
+    /// Whether a job has any expression over columns.
     pub fn reads_columns(self, job: &Job) -> bool {
-        job.filters().next().is_some() || !self.measures(job).is_empty()
+        job.filters().next().is_some() || self.edge_query(job).is_some() || !self.measures(job).is_empty()
     }
 
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.

@@ -123,6 +123,8 @@ pub enum Event {
     Busy(f64),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
+    /// The program of a pass has done this share of its work. Few programs can tell.
+    Advanced(f64),
     /// The node's parts of this superstep's checkpoint are fsynced at all their replicas. These lanes had been
     /// answered by then, so a pass that resumes from it will not answer them again.
     Checkpointed(u64, LaneSet, RouteVersion),
@@ -134,6 +136,8 @@ pub enum Event {
     Saving(u64),
     /// A member has stored so many bytes as its part of a checkpoint, counting one copy.
     Saved(u64),
+    /// A lane has its answer after this superstep, though that has yet to be stored. Only rank 0 says.
+    LaneEnded(usize, u64),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
     /// As [`Answered`](Self::Answered), for the last lanes of a pass that has ended.

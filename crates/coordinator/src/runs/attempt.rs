@@ -130,6 +130,8 @@ pub struct PassProgress {
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
     pub busy: f64,
+    /// By lane, the last superstep of those that have ended.
+    ended: BTreeMap<usize, u64>,
     /// How many jobs it began with.
     pub jobs: usize,
     /// Whether it is a quick job that was let in ahead of the queue.
@@ -156,6 +158,8 @@ pub enum Milestone {
     Hung,
     /// A pass has reached this superstep.
     Superstep(u64),
+    /// It has done this share of its work.
+    Advanced(f64),
     /// Every member of a pass has stored some lane's answer, or a checkpoint.
     Stored,
     /// A member has evaluated a pass's filters, which keep so many of so many vertices.
@@ -310,6 +314,7 @@ impl Attempt {
                 pass.first_reached_at.get_or_insert(now);
                 return Some(Milestone::Superstep(superstep));
             }
+            (Progress::Pass(_), Event::Advanced(share)) => return Some(Milestone::Advanced(share)),
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
                 let is_whole = pass.stored.note_checkpoint(node, superstep, answered, members);
                 return is_whole.then_some(Milestone::Stored);
@@ -327,6 +332,10 @@ impl Attempt {
             }
             (Progress::Pass(pass), Event::Busy(share)) => {
                 pass.busy += LATEST_SAMPLE * (share - pass.busy);
+                return None;
+            }
+            (Progress::Pass(pass), Event::LaneEnded(lane, superstep)) if pass.demands.contains_key(&lane) => {
+                pass.ended.insert(lane, superstep);
                 return None;
             }
             (Progress::Pass(pass), Event::Computed) => {
@@ -413,6 +422,7 @@ impl PassProgress {
             first_reached_at: None,
             served: 0.0,
             busy: 1.0,
+            ended: BTreeMap::new(),
             jobs,
             is_express,
             layout: layout.id,
@@ -422,5 +432,10 @@ impl PassProgress {
             report: PassReport::default(),
             stored: Stored::default(),
         }
+    }
+
+    /// The superstep that a lane has reached, when the pass is at this one.
+    pub fn superstep_of(&self, lane: usize, superstep: u64) -> u64 {
+        self.ended.get(&lane).copied().unwrap_or(superstep)
     }
 }

@@ -52,10 +52,12 @@ fn outputs_are_encoded_as_their_version_says() {
             Values::Reals(numbers().map(|number| number as f32).collect()).into(),
             PartColumn { present: Some(present), values: Values::Integers(integers.collect()) },
             Values::Doubles(numbers().map(|number| number as f64 / 7.0).collect()).into(),
+            Values::Dates(numbers().map(|number| number as i32 - 9).collect()).into(),
+            Values::Timestamps(numbers().map(|number| (number as i64 - 9) << 40).collect()).into(),
         ];
         for count in 0..=columns.len() {
             bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (4, 3, 3_261_583_909), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (4, 4, 1_329_170_214), "{ADVICE}");
 }
