@@ -17,7 +17,7 @@ A plan has only the place of each vector, since all of them together can be giga
 
 Delta's kernel is given an engine of our own, of about 200 lines. Its default engine has a runtime and a client of its own. The price is the kernel's
 internal interface, so its version is pinned. The crates are heavy: the kernel turns on every cloud of `object_store`, and with them `aws-lc`, and `iceberg` brings
-an older Arrow beside ours.
+an older Arrow beside ours. The kernel also turns on the logger's colours, which filled our log files with escape codes until they were turned off by name.
 
 **A wrong guess.** Stored pages were looked up by their column's name, so a renamed column was reported as damaged. They are now read by position.
 

@@ -89,11 +89,13 @@ impl Args {
         let is_disk_stalled = || IS_DISK_STALLED.get().is_some_and(|is_stalled| is_stalled());
         let writer = Mutex::new(Holding { log, is_disk_stalled, held: Vec::new() });
         // A full disk or a closed pipe must not take the process down with its log.
-        let lines = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false);
+        let lines =
+            tracing_subscriber::fmt::layer().with_writer(writer).with_ansi(false).log_internal_errors(false);
         let lines = if self.log_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
         // Libraries' debugging lines can quote requests, and so secrets.
         let filter = Targets::new().with_target("phantom", self.log_level).with_default(Level::WARN);
-        tracing_subscriber::registry().with(lines).with(filter).init();
+        // Unlike `init`, this does not let in what libraries say through `log`, such as a warning for each bad handshake.
+        tracing::subscriber::set_global_default(tracing_subscriber::registry().with(lines).with(filter))?;
         Ok(())
     }
 }

@@ -104,7 +104,7 @@ fn main() -> ExitCode {
         _ => storm,
     };
     if replay.is_some() {
-        tracing_subscriber::fmt().without_time().with_target(false).init();
+        tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
     }
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let run = |seed| storm(seed).inspect_err(|error| println!("seed {seed}: {error:#}")).ok();
