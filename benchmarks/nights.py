@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Loads consecutive nights of a window of thirty days, each like the last, and compares some with a fresh load.
+"""Loads the nights of a window of thirty days, each like the last, and compares some with a fresh load.
 
-    benchmarks/nights.py --binary PATH [--edges 3e7] [--nights 2] [--compare-every 1] [--nodes 4] [-- LOAD FLAGS]
+    benchmarks/nights.py --binary PATH [--edges 3e7] [--nights 2] [--compare-every 1] [-- LOAD FLAGS]
 
-The edges are in a folder for each day. Bytes are all that crossed the loopback interface, so give this a network namespace:
+Bytes are all that crossed the loopback interface, so give this a network namespace:
 
     unshare --net sh -c 'ip link set lo up && benchmarks/nights.py ...'
 """
@@ -41,9 +41,21 @@ class Lake:
     def advance_to(self, night: int) -> None:
         """Adds the days that the table lacks. A night's rows are in order of their days."""
         out = self.folder / "night"
-        flags = ["--string-ids"] * self.options.string_ids + ["--amounts"] * ("--edge-columns" in self.options.flags)
+        flags = ["--string-ids"] * self.options.string_ids + ["--amounts"] * (
+            "--edge-columns" in self.options.flags
+        )
         shutil.rmtree(out, ignore_errors=True)
-        self.run("generate", "--model=payments", "--edges", self.options.edges, "--night", night, "--out", out, *flags)
+        self.run(
+            "generate",
+            "--model=payments",
+            "--edges",
+            self.options.edges,
+            "--night",
+            night,
+            "--out",
+            out,
+            *flags,
+        )
         rows = pyarrow.dataset.dataset(sorted((out / "edges").iterdir())).to_table()
         shutil.rmtree(out / "edges")
         each = len(rows) // DAYS
@@ -52,13 +64,17 @@ class Lake:
             if not partition.exists():
                 partition.mkdir(parents=True)
                 part = rows.slice(day * each, each)
-                pyarrow.parquet.write_table(part, partition / "0.parquet", row_group_size=1 << 17, use_dictionary=False)
+                pyarrow.parquet.write_table(
+                    part, partition / "0.parquet", row_group_size=1 << 17, use_dictionary=False
+                )
 
     def load(self, name: str, night: int, *flags: str) -> None:
         processes = [Path("/proc", str(node["pid"])) for node in self.run("status")["nodes"]]
         tables = ["--edges", self.folder / "payments", "--vertices", self.folder / "night" / "vertices"]
         before = sample(processes)
-        graph = self.run("load", name, *tables, "--edge-where", f"day >= {night}", *flags, *self.options.flags)
+        graph = self.run(
+            "load", name, *tables, "--edge-where", f"day >= {night}", *flags, *self.options.flags
+        )
         after = sample(processes)
         jobs = self.folder / "job.jsonl"
         jobs.write_text('{"name": "ranks", "algorithm": "pagerank", "iterations": 1}')
@@ -66,7 +82,11 @@ class Lake:
         report = self.run("report")
         slots = report["mirrors"] + report["phantoms"]
         self.run("rm", *(job["id"] for job in batch["jobs"]))
-        print_row(f"{name}: stored {graph['bytes'] / 1e6:.1f} MB, {slots} slots, reused {graph['reused']}", before, after)
+        print_row(
+            f"{name}: stored {graph['bytes'] / 1e6:.1f} MB, {slots} slots, reused {graph['reused']}",
+            before,
+            after,
+        )
 
     def print_state(self) -> None:
         time.sleep(1)
