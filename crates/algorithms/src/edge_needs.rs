@@ -29,7 +29,26 @@ pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
         Wanted::Times(_) => word * (edges + 2 * rows_of(edges).saturating_sub(edges)),
     });
     values.sum::<u64>()
+        + if (entry.derives_layout)(job) { census.bytes } else { 0 }
         + BLOCK_BYTES * census.edge_ends
         + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
         + (entry.needs)(jobs, 1).row_end_bytes as u64 * rows_of(census.edge_ends)
+}
+
+/// What it takes to derive the layout of some jobs, beyond that layout: the blocks that are left, and the sorts.
+pub fn deriving_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
+    /// The keys, degrees and counters of a master, and a slot's place in the cuts and among the sorted terminals.
+    const VERTEX_BYTES: u64 = 48;
+    const SLOT_BYTES: u64 = 32;
+    let bytes =
+        2 * BLOCK_BYTES * census.edge_ends + VERTEX_BYTES * census.vertices + SLOT_BYTES * census.slots;
+    if jobs.iter().any(|job| (entry.derives_layout)(job)) { bytes } else { 0 }
+}
+
+/// Whether two jobs' edges let them share a pass. A pass has one layout, and its lanes differ at most in which edges they have.
+pub fn can_share_edges(entry: &Entry, job: &Job, other: &Job) -> bool {
+    let is_masked = |job: &Job| {
+        !(entry.derives_layout)(job) && (entry.edge_query)(job).is_none_or(|it| it.wanted == Wanted::Presence)
+    };
+    (is_masked(job) && is_masked(other)) || (entry.edge_query)(job) == (entry.edge_query)(other)
 }

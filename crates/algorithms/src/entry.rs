@@ -20,6 +20,7 @@ pub struct Entry {
     pub columns: fn(&Job) -> Vec<String>,
     pub measures: fn(&Job) -> Vec<Measure>,
     pub edge_query: fn(&Job) -> Option<EdgeQuery>,
+    pub derives_layout: fn(&Job) -> bool,
     /// Is also told whether the snapshot has edge columns.
     pub needs_stored_rows: fn(&Job, bool) -> bool,
     pub sweeps: fn(&Job) -> f64,
@@ -50,6 +51,11 @@ impl Entry {
                 false => parameters::<A>(job).measures(),
             },
             edge_query: edge_query::<A>,
+            derives_layout: |job| {
+                job.edge_where.is_some()
+                    && !job.reads_stored_rows
+                    && parameters::<A>(job).edge_values(true).is_none()
+            },
             needs_stored_rows: |job, has_edge_columns| {
                 let algorithm = parameters::<A>(job);
                 algorithm.needs_stored_rows(has_edge_columns)
@@ -133,12 +139,6 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
     }
     if job.stop_where.is_some() && !A::HAS_STOPS {
         return Err(format!("unknown field `stop_where`: {name} takes none"));
-    }
-    if job.edge_where.is_some()
-        && algorithm.edge_values(true).is_none()
-        && algorithm.row_measures().is_empty()
-    {
-        return Err(format!("{name} takes no `edge_where` yet; load with --edge-where"));
     }
     if job.missing_sources.is_some() && A::SOURCES == Sources::Never {
         return Err(format!("unknown field `missing_sources`: {name} takes no sources"));

@@ -7,7 +7,7 @@ use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::{Job, Measure, Totals};
 use phantom_layout::Census;
 
-use crate::edge_needs::edge_bytes;
+use crate::edge_needs::{can_share_edges, deriving_bytes, edge_bytes};
 use crate::entry::Entry;
 use crate::registry::Registry;
 
@@ -61,8 +61,10 @@ fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
 
 /// Adds the inputs of some jobs to their program's footprint. They have been made before the program takes any memory.
 fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
-    let making =
-        (joining_bytes(jobs, census) + folding_bytes(entry, jobs, census)).saturating_sub(footprint.total());
+    let making = (deriving_bytes(entry, jobs, census)
+        + joining_bytes(jobs, census)
+        + folding_bytes(entry, jobs, census))
+    .saturating_sub(footprint.total());
     let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
     Footprint { fixed, scratch: footprint.scratch + making, ..footprint }
 }
@@ -76,7 +78,9 @@ impl Registry {
         }
         let jobs = [pass, &[job]].concat();
         jobs.iter().map(|job| wording(job)).sum::<u64>() <= MOST_WORDING
-            && self.checked_all(&jobs).is_ok_and(|entry| (entry.can_share)(&jobs))
+            && self
+                .checked_all(&jobs)
+                .is_ok_and(|entry| can_share_edges(entry, first, job) && (entry.can_share)(&jobs))
     }
 
     /// How many lanes a pass of jobs like this one runs at once, unless memory is short.

@@ -72,6 +72,11 @@ impl Registry {
         (self.checked(job).ok()?.edge_query)(job)
     }
 
+    /// Whether a job runs on a layout of only those edges that pass its `edge_where`, because its algorithm does not apply that.
+    pub fn derives_layout(self, job: &Job) -> bool {
+        self.checked(job).is_ok_and(|entry| (entry.derives_layout)(job))
+    }
+
     /// Whether a job must be [answered from the stored rows](Algorithm::needs_stored_rows) of its snapshot.
     pub fn needs_stored_rows(self, job: &Job, snapshot_has_edge_columns: bool) -> bool {
         self.checked(job).is_ok_and(|entry| (entry.needs_stored_rows)(job, snapshot_has_edge_columns))

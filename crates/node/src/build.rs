@@ -10,7 +10,7 @@ use phantom_engine::replicate_records;
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Builder, Mirroring, TooLarge};
-use phantom_protocol::{Build, Fault, Route, ShardSize};
+use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tracing::debug;
@@ -50,7 +50,7 @@ async fn lay_out_arrivals(
     order: Arc<Build>,
     mut arrivals: UnboundedReceiver<Arrival>,
 ) -> Result<LocalGraph, Fault> {
-    let mut builder = start(&order)?;
+    let mut builder = start(&order.snapshot, &order.peers)?;
     let mut shared = SharedBlocks::among(&order.routes);
     let mut missing = order.routes.len();
     while missing > 0 {
@@ -71,14 +71,15 @@ async fn lay_out_arrivals(
 /// Derives the layout from the stored keys and topology of each shard that this node owns. Blocks until it is built.
 pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<LocalGraph, Fault> {
     let workers = &affordable_workers(&run.node);
-    let mut builder = start(order)?;
+    let mut builder = start(&order.snapshot, &order.peers)?;
     let shards =
         workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
     builder.add(shards.into_iter().collect::<Result<_, Malformed>>()?, workers);
     finish(run, order, builder)
 }
 
-fn start(Build { snapshot, peers, .. }: &Build) -> Result<Builder, Fault> {
+/// Begins this node's layout among some peers.
+pub fn start(snapshot: &Snapshot, peers: &Peers) -> Result<Builder, Fault> {
     let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
     let assignment = Assignment { ranks: peers.ranks.to_vec(), sizes, nodes: peers.members.len() };
     Builder::new(&assignment, peers.rank, snapshot.mirroring).map_err(no_room)
@@ -98,7 +99,7 @@ fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Faul
     })
 }
 
-fn no_room(too_large: TooLarge) -> Fault {
+pub fn no_room(too_large: TooLarge) -> Fault {
     Fault::NoRoom(too_large.to_string())
 }
 

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use crate::graph::block::{GROUP, Link, pack_block};
+use crate::graph::block::{GROUP, Link, Way, pack_block};
 use crate::graph::codec::{Malformed, Reader, ensure};
 use crate::graph::cursor::{Cursor, LinkBatch};
 
@@ -60,6 +60,27 @@ impl Segment {
     /// The same links in the same order, each seen from its other end.
     pub fn transposed(self) -> Self {
         Self { is_transposed: !self.is_transposed, ..self }
+    }
+
+    /// The same with fewer edges. `kept` has a bit for each from bit `*first` on, in the order of their rows, and that is
+    /// moved past them.
+    pub(crate) fn keeping(&self, kept: &[u64], first: &mut usize) -> Self {
+        let bit = |edge: usize| kept.get(edge / 64).map_or(0, |word| word >> (edge % 64) & 1);
+        let mut links = vec![Link::default(); self.links];
+        let mut len = 0;
+        let mut edge = *first;
+        Self { is_transposed: false, ..self.clone() }.visit(|batch| {
+            // Which links stay is too random for a branch, so each is written and only those are counted.
+            for ((&row, &column), &way) in batch.rows.iter().zip(batch.columns).zip(batch.ways) {
+                let [leaves, enters] = [way & 1, way >> 1].map(|has| has as usize);
+                let ways = (bit(edge) | bit(edge + leaves) << 1) & u64::from(way);
+                links[len] = Link::new(row, column, Way::from_bits(ways));
+                len += usize::from(ways != 0);
+                edge += leaves + enters;
+            }
+        });
+        *first = edge;
+        Self { is_transposed: self.is_transposed, ..Self::pack(&links[..len]) }
     }
 
     /// The number of links.

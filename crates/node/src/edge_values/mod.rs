@@ -123,7 +123,7 @@ impl RowReader<'_> {
     }
 
     /// Tells this layout from any other of its snapshot.
-    fn layout_digest(&self) -> [u8; 32] {
+    pub fn layout_digest(&self) -> [u8; 32] {
         let peers = &self.graph.peers;
         let mut hasher = blake3::Hasher::new();
         hasher.update(bytemuck::cast_slice(&[peers.rank, peers.members.len()]));

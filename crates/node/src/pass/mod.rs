@@ -5,6 +5,7 @@
 //! [`parts`] also hold the inputs, so a pass that resumes evaluates no filter.
 
 mod answers;
+mod derived;
 mod edges;
 mod keeper;
 mod parts;
@@ -63,6 +64,7 @@ pub async fn run(
         }
     };
     let mut inputs = lookups.inputs(&order.jobs, &graph, run.node.config.algorithms);
+    let mut layout = graph.layout.clone();
     if let Some(mut rounds) = rounds {
         let elsewhere = Elsewhere::default();
         let reader = RowReader {
@@ -73,6 +75,7 @@ pub async fn run(
             sharing: order.sharing,
         };
         edges::add_values(&reader, &mut rounds, &mut inputs).await?;
+        layout = derived::layout_for(&reader, &inputs)?;
     }
     gauges::report_selections(run, &graph, &inputs);
 
@@ -87,7 +90,7 @@ pub async fn run(
     };
     let pass = phantom_engine::Pass {
         snapshot: graph.snapshot.id.0,
-        layout: graph.layout.clone(),
+        layout,
         exchange,
         workers: affordable_workers(&run.node),
         copies: order.copies,
