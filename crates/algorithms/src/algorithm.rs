@@ -138,6 +138,8 @@ pub struct Planned<A> {
     pub job: A,
     /// Whether it has a filter.
     pub is_filtered: bool,
+    /// Whether it has an `edge_where`.
+    pub has_edge_filter: bool,
     /// Whether it has a `stop_where`.
     pub has_stops: bool,
     /// How many sources it names. If a filter picks them, they are taken to be enough to fill any pass's lanes.

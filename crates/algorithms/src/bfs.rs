@@ -7,6 +7,7 @@ use phantom_engine::{
     Cost, Direction, Extent, Graph, Key, Levels, Merge, Narrowing, Needs, Or, OutputRow, Result, Searched,
     Searches, Start, Stops, Vertex, Vertices, ones,
 };
+use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources, kept};
@@ -28,6 +29,10 @@ impl SharedAlgorithm for Bfs {
 
     fn columns(&self) -> &'static [&'static str] {
         if self.paths { &["distance", "parent"] } else { &["distance"] }
+    }
+
+    fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
+        has_edge_filter.then_some(Wanted::Presence)
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
@@ -117,7 +122,10 @@ impl Bfs {
         let stops_at = |v: Vertex| stops.iter().any(|it| it.certain.contains(v) || it.doubtful.contains(v));
         let targets =
             graph.filter(&graph.vertices(), |v| if entered.contains(v) { self.paths } else { stops_at(v) });
-        graph.edge_map(self.direction, &offers, &targets).await?;
+        match graph.has_edge_values() {
+            true => graph.edge_map_with(self.direction, &offers, &targets, |offer, _| offer).await?,
+            false => graph.edge_map(self.direction, &offers, &targets).await?,
+        };
         let reached = graph.copy(entered);
         graph.for_each_received(&offers, |v, _| _ = targets.contains(v).then(|| reached.insert(v)));
         let distance =

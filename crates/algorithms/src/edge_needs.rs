@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use phantom_engine::{Copies, Cost, edge_mask_bytes};
 use phantom_format::jobs::{Job, Wanted};
 use phantom_layout::Census;
 
@@ -28,8 +29,16 @@ pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
         // An edge's word holds its only time. The times of a very long edge are held twice while they are joined.
         Wanted::Times(_) => word * (edges + 2 * rows_of(edges).saturating_sub(edges)),
     });
+    let beside_the_layout = match entry.lanes {
+        _ if (entry.derives_layout)(job) => census.bytes,
+        // A rehearsal finds out whether its program needs the edges' numbers.
+        1 => 0,
+        lanes => {
+            Cost::OF_EDGE_NUMBERS.on(census, Copies::Stored) + edge_mask_bytes(lanes.min(jobs.len()), census)
+        }
+    };
     values.sum::<u64>()
-        + if (entry.derives_layout)(job) { census.bytes } else { 0 }
+        + beside_the_layout
         + BLOCK_BYTES * census.edge_ends
         + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
         + (entry.needs)(jobs, 1).row_end_bytes as u64 * rows_of(census.edge_ends)

@@ -107,6 +107,7 @@ fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
         job: parameters(job),
         // A job that has skipped all its sources runs on the empty graph.
         is_filtered: job.filter.is_some() || job.skips_missing_sources(),
+        has_edge_filter: job.edge_where.is_some(),
         has_stops: job.stop_where.is_some(),
         // However small a share of the picked sources is, it may still fill the lanes.
         sources: planned_sources(job)

@@ -10,6 +10,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{Graph, Narrowing, Needs, Peel, Peeling, Result, Shells, Subgraph, ones};
+use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -31,6 +32,10 @@ impl SharedAlgorithm for Cores {
 
     fn columns(&self) -> &'static [&'static str] {
         if self.k.is_none() { &["core"] } else { &[] }
+    }
+
+    fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
+        has_edge_filter.then_some(Wanted::Presence)
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {

@@ -7,7 +7,8 @@
 //! ```
 //!
 //! where `dangling` is the total rank of the vertices with no out-edge. A `direction` reverses the edges, or makes
-//! them undirected. With a `tolerance` it stops once an iteration
+//! them undirected. With a `weight`, a vertex shares its rank in proportion to its edges' weights, and is dangling if those
+//! sum to 0. With a `tolerance` it stops once an iteration
 //! changes the ranks by less, in L1. It has then *converged*, which a job that first runs out of iterations has not.
 //! That fails it, unless it has named their number itself.
 //!
@@ -21,10 +22,10 @@ use std::cmp::Reverse;
 use phantom_engine::{
     Arrival, Cost, Direction, Error, Field, Graph, Narrowing, Needs, Result, Sum, Vertex, Walk, ones,
 };
+use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
-use crate::edge_column::EdgeColumn;
 use crate::undirected_rank::{self, Ranks};
 
 /// Narrowing a walk costs about as much as this many of its steps save afterwards.
@@ -37,13 +38,12 @@ pub struct PageRank {
     iterations: Option<u64>,
     tolerance: Option<f64>,
     direction: Direction,
-    #[serde(rename = "weight")]
-    _weight: Option<EdgeColumn>,
+    weight: Option<String>,
 }
 
 impl Default for PageRank {
     fn default() -> Self {
-        Self { damping: 0.85, iterations: None, tolerance: None, direction: Direction::Out, _weight: None }
+        Self { damping: 0.85, iterations: None, tolerance: None, direction: Direction::Out, weight: None }
     }
 }
 
@@ -68,6 +68,11 @@ impl SharedAlgorithm for PageRank {
 
     fn columns(&self) -> &'static [&'static str] {
         &["rank"]
+    }
+
+    fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
+        let is_masked = has_edge_filter && self.direction != Direction::Both;
+        self.weight.clone().map(Wanted::Sum).or(is_masked.then_some(Wanted::Presence))
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
@@ -106,7 +111,8 @@ impl SharedAlgorithm for PageRank {
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
-        Self::narrowed_needs(jobs, width, Narrowing::NONE).unwrap_or_else(undirected_rank::needs)
+        Self::narrowed_needs(jobs, width, Narrowing::NONE)
+            .unwrap_or_else(|| undirected_rank::needs(jobs[0].job.weight.is_some()))
     }
 
     fn narrowed_needs(jobs: &[Planned<Self>], width: usize, narrowing: Narrowing) -> Option<Needs> {
@@ -147,8 +153,14 @@ impl PageRank {
     /// Answers the only job of a pass.
     async fn run_undirected(&self, graph: &mut Graph) -> Result<()> {
         let tolerance = self.tolerance.unwrap_or(0.0);
-        let Ranks { rank, iterations, change } =
-            undirected_rank::iterate(graph, 0, self.damping, self.iterations(), tolerance).await?;
+        let Ranks { rank, iterations, change } = undirected_rank::iterate(
+            graph,
+            self.weight.is_some(),
+            self.damping,
+            self.iterations(),
+            tolerance,
+        )
+        .await?;
         if change >= tolerance && self.must_converge() {
             return Err(Error::Failed(unconverged(iterations, change)));
         }
@@ -170,8 +182,9 @@ impl PageRank {
     }
 
     /// The steps to make its walk for. A change is a difference of nearly equal ranks, and needs their full precision.
+    /// Weights need its full range.
     fn steps(&self) -> u64 {
-        if self.tolerance.is_some() { Walk::ENDLESS } else { self.iterations() }
+        if self.tolerance.is_some() || self.weight.is_some() { Walk::ENDLESS } else { self.iterations() }
     }
 }
 
@@ -179,8 +192,11 @@ fn needs(jobs: &[Planned<PageRank>], width: usize, narrowing: Narrowing) -> Need
     let (places, _) = count_lanes(jobs, Narrowing::NONE);
     let (lanes, followers) = count_lanes(jobs, narrowing);
     let steps = jobs.iter().map(|it| it.job.steps()).max().unwrap_or(0);
-    let needs =
-        Walk::needs_of_some(self::width(places, steps, width), self::width(lanes, steps, width), steps);
+    let lanes = self::width(lanes, steps, width);
+    let mut needs = Walk::needs_of_some(self::width(places, steps, width), lanes, steps);
+    if jobs.iter().any(|it| it.has_edge_filter || it.job.weight.is_some()) {
+        needs = Walk::with_edge_values(needs, lanes, jobs[0].job.weight.is_some());
+    }
     Needs {
         state: needs.state + Cost::bytes(size_of::<f64>()) * followers,
         row_bytes: size_of::<f32>(),

@@ -1,6 +1,6 @@
-//! PageRank on the simple undirected graph, for one job. A walk follows edges only one way, so this uses a mailbox.
+//! PageRank on the undirected graph, for one job. A walk follows edges only one way, so this uses a mailbox.
 
-use phantom_engine::{Cost, Direction, Field, Graph, Needs, Result, Sum, Vertex};
+use phantom_engine::{Cost, Direction, Field, Graph, Mailbox, Needs, Result, Sum, Vertex};
 
 /// The ranks after some iterations.
 pub struct Ranks {
@@ -10,40 +10,47 @@ pub struct Ranks {
     pub change: f64,
 }
 
-pub fn needs() -> Needs {
+pub fn needs(is_weighted: bool) -> Needs {
     let mailboxes = Cost::of_mailbox::<Sum<f64>>().max(Cost::of_mailbox::<Sum<u32>>());
-    let state = mailboxes + Cost::bytes(size_of::<f64>() + size_of::<u32>()) + Cost::bits(1);
+    let state = mailboxes + Cost::bytes(2 * size_of::<f64>()) + Cost::bits(1);
+    // Mirrors always hold the messages that edges change.
+    let state = state + Cost { proxy_bits: 64 * u64::from(is_weighted), ..Cost::NOTHING };
     Needs { state, row_bytes: size_of::<f32>(), ..Needs::default() }
 }
 
-/// Iterates on a job's graph so many times, or until an iteration changes the ranks by less than a tolerance, or the job is
+/// Iterates on the only job's graph so many times, or until an iteration changes the ranks by less than a tolerance, or the job is
 /// withdrawn.
 pub async fn iterate(
     graph: &mut Graph,
-    job: usize,
+    is_weighted: bool,
     damping: f64,
     most: u64,
     tolerance: f64,
 ) -> Result<Ranks> {
-    graph.enter(job);
     let vertices = graph.vertices();
-    let degree = graph.degrees(Direction::Both).await?;
+    let scale = if is_weighted { Some(graph.weight_scale().await?) } else { None };
+    let shares = graph.mailbox();
+    let degree = graph.field::<f64>();
+    graph.vertex_map(&vertices, |v| shares.send(v, Sum(1.0)));
+    spread(graph, &shares, scale).await?;
+    graph.vertex_map(&vertices, |v| degree.set(v, shares.received(v).0));
+
     let sources = graph.sources();
     let share_of_a_source = 1.0 / graph.count(&sources).await?.max(1) as f64;
     let teleport = |v: Vertex| if sources.contains(v) { share_of_a_source } else { 0.0 };
     let rank = graph.field();
-    let shares = graph.mailbox();
     graph.vertex_map(&vertices, |v| rank.set(v, teleport(v)));
 
     let mut change = f64::INFINITY;
     let mut iteration = graph.start_loop(0)?;
-    while *iteration < most && graph.is_open(job) {
+    while *iteration < most && graph.is_open(0) {
         let dangling = graph.reduce(&vertices, |v| {
-            shares.send(v, Sum(rank.get(v) / f64::from(degree.get(v).max(1))));
-            Sum(if degree.get(v) == 0 { rank.get(v) } else { 0.0 })
+            let is_dangling = degree.get(v) == 0.0;
+            shares.send(v, Sum(if is_dangling { 0.0 } else { rank.get(v) / degree.get(v) }));
+            Sum(if is_dangling { rank.get(v) } else { 0.0 })
         });
         let Sum(dangling) = dangling.await?;
-        graph.edge_map(Direction::Both, &shares, &vertices).await?;
+        spread(graph, &shares, scale).await?;
         let changes = graph.reduce(&vertices, |v| {
             let old = rank.get(v);
             rank.set(v, damping * shares.received(v).0 + teleport(v) * (1.0 - damping + damping * dangling));
@@ -57,4 +64,13 @@ pub async fn iterate(
         graph.next_round(&iteration)?;
     }
     Ok(Ranks { rank, iterations: *iteration, change })
+}
+
+/// Sends each share to all neighbours. Given the scale of the weights, each edge multiplies it by its own.
+async fn spread(graph: &mut Graph, shares: &Mailbox<Sum<f64>>, scale: Option<f64>) -> Result<bool> {
+    let vertices = graph.vertices();
+    let Some(scale) = scale else { return graph.edge_map(Direction::Both, shares, &vertices).await };
+    graph
+        .edge_map_with(Direction::Both, shares, &vertices, |Sum(it), edge| Sum(it * (edge.weight() * scale)))
+        .await
 }

@@ -47,11 +47,14 @@ pub struct Cost {
 }
 
 /// Whether message slots keep the last value that they carried, where a superstep can use that. They do if mirrors hold
-/// values too, and if those and all masters twice over can be numbered in 31 bits.
+/// values too.
 pub(crate) fn slots_remember(census: &Census, copies: Copies) -> bool {
-    copies == Copies::Stored
-        && census.mirrors > 0
-        && 2 * census.vertices + census.mirrors + census.slots < 1 << 31
+    copies == Copies::Stored && census.mirrors > 0 && slots_can_remember(census)
+}
+
+/// Whether all message slots, and all masters twice over, can be numbered in 31 bits.
+pub(crate) fn slots_can_remember(census: &Census) -> bool {
+    2 * census.vertices + census.mirrors + census.slots < 1 << 31
 }
 
 impl Cost {

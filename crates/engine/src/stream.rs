@@ -5,6 +5,8 @@ use std::convert::identity;
 use phantom_format::groups::GROUP;
 use phantom_layout::{Cursor, Entry, Lists};
 
+use crate::edge_masks::{Masks, unpack};
+
 /// The entries that are handed on together.
 pub(crate) const CHUNK: usize = 1024;
 
@@ -30,21 +32,32 @@ impl Stream {
         self.len
     }
 
-    /// Calls `visit` with all the entries of some rows, a chunk at a time.
+    /// Calls `visit` with the entries of some rows that the masks keep, a chunk at a time.
     #[inline]
-    pub fn read(&mut self, lists: &Lists, rows: &[u32], mut visit: impl FnMut(&mut [Entry])) {
+    pub fn read(
+        &mut self,
+        lists: &Lists,
+        masks: Option<Masks>,
+        rows: &[u32],
+        mut visit: impl FnMut(&mut [Entry]),
+    ) {
         if lists.len() > 0 {
-            lists.for_rows(rows, |&row| row as usize, identity, |_, entries| self.add(entries, &mut visit));
+            lists.for_rows(
+                rows,
+                |&row| row as usize,
+                identity,
+                |_, entries| self.add(entries, masks, &mut visit),
+            );
             self.flush(visit);
         }
     }
 
-    /// Adds some entries, and calls `visit` with each chunk that they fill.
+    /// Adds those of some entries that the masks keep, and calls `visit` with each chunk that they fill.
     #[inline(always)]
-    pub fn add(&mut self, mut entries: Cursor, mut visit: impl FnMut(&mut [Entry])) {
+    pub fn add(&mut self, mut entries: Cursor, masks: Option<Masks>, mut visit: impl FnMut(&mut [Entry])) {
         self.read_so_far += 1;
         while !entries.is_empty() {
-            self.len += entries.unpack(&mut self.entries[self.len..]);
+            self.len += unpack(&mut entries, masks, &mut self.entries[self.len..]);
             if self.len == CHUNK {
                 self.flush(&mut visit);
             }

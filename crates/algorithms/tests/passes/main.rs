@@ -14,6 +14,7 @@ mod rig;
 mod searches;
 mod sharing;
 mod structure;
+mod windows;
 
 use std::sync::Arc;
 

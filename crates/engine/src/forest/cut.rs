@@ -11,6 +11,7 @@ use super::links::{Link, Piece};
 use super::local::Pieces;
 use crate::bits::Bits;
 use crate::channel::{Traffic, WORTH_FORKING};
+use crate::edge_masks::for_each_master;
 use crate::plan::{Plan, Span};
 use crate::post::Letter;
 use crate::wire::Batch;
@@ -93,7 +94,7 @@ impl Traffic for Cut<'_> {
         for (&slot, &root) in batch.slots.iter().zip(&batch.values) {
             let mark = Letter { peer: from as u32, slot, value: () }.mark(self.layout, side);
             let mut first = None;
-            self.layout.for_each_master(side, mark, |master| {
+            for_each_master(self.layout, forest.edges.as_ref(), side, mark, |master| {
                 if let Some(element) = forest.element(master) {
                     // Other nodes may have been told of either root, so this must keep the order of their pointers.
                     forest.unite_by(*first.get_or_insert(element), element, |root| here(root).place());

@@ -9,6 +9,7 @@ use super::handle::Graph;
 use super::output::Output;
 use crate::bits::{ones, transpose};
 use crate::checkpoint::Owner;
+use crate::edge::EdgeInput;
 use crate::footprint::WAITING_OUTPUTS;
 use crate::lanes::LaneMask;
 use crate::pass::{Answer, Narrowing};
@@ -68,6 +69,11 @@ impl Graph {
     /// Whether two jobs have the same filter, and are sure to have the same sources.
     pub fn has_same_graph(&self, job: usize, other: usize) -> bool {
         self.jobs[job].first_alike == self.jobs[other].first_alike
+    }
+
+    /// The values on the edges of a job's graph, if it has any.
+    pub(crate) fn edges_of_graph(&self, job: usize) -> Option<EdgeInput> {
+        self.jobs[job].edges.clone()
     }
 
     /// A new field that says which of some sets each vertex is in. The first set is the lowest bit.

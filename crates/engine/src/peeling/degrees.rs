@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_format::groups::GROUP;
-use phantom_layout::{Entry, Layout, Lists};
+use phantom_layout::{Entry, Layout, Lists, extract_bits};
 use phantom_runtime::prefetch;
 use phantom_transport::{Broken, Exchange};
 
@@ -19,6 +19,7 @@ use crate::cells::Cells;
 use crate::channel::Traffic;
 use crate::direction::Direction;
 use crate::edge_map::sieve::CHUNK;
+use crate::edge_masks::{LaneEdges, Masks};
 use crate::engine::Engine;
 use crate::merge::{Or, Sum};
 use crate::vertex::Context;
@@ -92,6 +93,7 @@ pub(super) fn fill_with_all(context: &Context, lane: &Lane) {
 pub(super) async fn fill(
     engine: &mut Engine,
     hubs: &Hubs,
+    edges: Option<&LaneEdges>,
     lanes: &[(&Lane, &Subgraph)],
     candidates: Candidates,
 ) -> Result<(), Broken> {
@@ -106,9 +108,11 @@ pub(super) async fn fill(
             choose_vertices(layout, lanes, candidates, first, masks);
         }
     });
+    assert!(lanes.is_sorted_by_key(|(_, subgraph)| subgraph.lane), "masks have the lanes in order");
+    let chosen = lanes.iter().map(|(_, subgraph)| 1 << subgraph.lane).sum();
     let lanes: Vec<&Lane> = lanes.iter().map(|&(lane, _)| lane).collect();
     lanes.iter().for_each(|lane| lane.close_all_slots(layout));
-    engine.find_lanes_of_slots(masks, lanes.len()).await?;
+    engine.find_lanes_of_slots(masks, lanes.len(), None).await?;
     open_slots(&context, &lanes, masks);
 
     // A slot that ends at a peer's mirror stands for any number of neighbours, which that peer counts.
@@ -121,6 +125,8 @@ pub(super) async fn fill(
         layout,
         hubs,
         masks,
+        edges,
+        chosen,
         mirrors: runs.into_iter().filter(SlotRun::starts_at_mirrors).collect(),
         locks: lanes.iter().map(|_| Mutex::new(())).collect(),
         lanes,
@@ -179,6 +185,9 @@ struct Counting<'a> {
     hubs: &'a Hubs,
     /// By mark.
     masks: &'a [AtomicU32],
+    edges: Option<&'a LaneEdges>,
+    /// The bits of its lanes in the masks of those.
+    chosen: u64,
     mirrors: Vec<SlotRun>,
     lanes: Vec<&'a Lane>,
     /// A thread adds to a lane's degrees only while it holds that lane's lock.
@@ -186,6 +195,23 @@ struct Counting<'a> {
 }
 
 impl Counting<'_> {
+    /// As [`count_rows`], given the masks beside the lists if there are any.
+    fn count_rows(
+        &self,
+        (lists, edges): (&Lists, Option<Masks>),
+        rows: &[u32],
+        masks: &[AtomicU32],
+        skip_mutual: bool,
+        visit: &mut impl FnMut(usize, Bytes),
+    ) {
+        let unless_skipped = |entry: Entry| u32::from(skip_mutual & entry.mutual()).wrapping_sub(1);
+        let Some(edges) = edges else {
+            return count_rows(lists, rows, masks, |_, entry| unless_skipped(entry), visit);
+        };
+        let lanes = |position, entry| extract_bits(edges.of_entry(position, entry), self.chosen) as u32;
+        count_rows(lists, rows, masks, |position, it| lanes(position, it) & unless_skipped(it), visit);
+    }
+
     /// Sets the degrees of some masters to the neighbours that their own rows tell of.
     fn count_masters(&self, first: usize) {
         let masters = first..self.layout.numbering.masters().min(first + ROWS);
@@ -206,8 +232,10 @@ impl Counting<'_> {
         for flow in Direction::Both.flows() {
             let side = &self.layout.sides[1 - flow.side];
             let of_terminals = &self.masks[self.layout.first_terminal_marks()[1 - flow.side]..];
-            count_rows(&side.neighbours, &rows, self.masks, flow.skip_mutual, &mut add);
-            count_rows(&side.terminals_of, &rows, of_terminals, flow.skip_mutual, &mut add);
+            let [listed, phantoms] = [LaneEdges::neighbours, LaneEdges::terminals]
+                .map(|of| self.edges.map(|edges| of(edges, 1 - flow.side)));
+            self.count_rows((&side.neighbours, listed), &rows, self.masks, flow.skip_mutual, &mut add);
+            self.count_rows((&side.terminals_of, phantoms), &rows, of_terminals, flow.skip_mutual, &mut add);
         }
         let totals: &[[u8; TOGETHER]] = bytemuck::cast_slice(&totals);
         for (position, lane) in self.lanes.iter().enumerate() {
@@ -238,7 +266,8 @@ impl Traffic for Counting<'_> {
         let rows = Vec::from_iter(rows.map(|row| row as u32));
         let skip_mutual = Direction::Both.flows()[run.side].skip_mutual;
         batch.clear(run.side);
-        count_rows(&side.members, &rows, self.masks, skip_mutual, &mut |mirror, counts| {
+        let members = (&side.members, self.edges.map(|edges| edges.members(run.side)));
+        self.count_rows(members, &rows, self.masks, skip_mutual, &mut |mirror, counts| {
             let slot = mirror - side.peers[run.peer].mirrors.start;
             let wanted = bytes_of(mask(mirror)).map(|flags| flags * 0xff);
             batch.add(slot, std::array::from_fn(|i| counts[i] & wanted[i]), run.peer, exchange);
@@ -292,11 +321,13 @@ fn sum(a: Bytes, b: Bytes) -> Bytes {
 }
 
 /// Counts the entries of some rows that are in each lane. A row comes to `visit` in parts of at most 255 entries.
+///
+/// `counts_in` gives the lanes in which the entry at a position may count.
 fn count_rows(
     lists: &Lists,
     rows: &[u32],
     masks: &[AtomicU32],
-    skip_mutual: bool,
+    counts_in: impl Fn(usize, Entry) -> u32,
     visit: &mut impl FnMut(usize, Bytes),
 ) {
     const PART: usize = u8::MAX as usize;
@@ -304,10 +335,11 @@ fn count_rows(
     if lists.len() == 0 {
         return;
     }
-    let mut count = |entries: &[Entry; ROOM], parts: &mut Vec<(usize, usize)>| {
+    let mut count = |entries: &[Entry; ROOM], parts: &mut Vec<(usize, usize, usize)>| {
         let mut start = 0;
-        for (row, end) in parts.drain(..) {
-            visit(row, count_part(&entries[start..end], &entries[start + AHEAD..], masks, skip_mutual));
+        for (row, position, end) in parts.drain(..) {
+            let counts_in = |i, entry| counts_in(position + i, entry);
+            visit(row, count_part(&entries[start..end], &entries[start + AHEAD..], masks, counts_in));
             start = end;
         }
     };
@@ -316,8 +348,9 @@ fn count_rows(
     let mut parts = Vec::with_capacity(ROWS);
     lists.for_whole_rows(rows, 0, |i, mut row| {
         while !row.is_empty() {
+            let position = row.positions().start;
             len += row.unpack(&mut entries[len..len + PART + GROUP]);
-            parts.push((rows[i] as usize, len));
+            parts.push((rows[i] as usize, position, len));
             if len >= CHUNK {
                 count(&entries, &mut parts);
                 len = 0;
@@ -329,12 +362,16 @@ fn count_rows(
 
 /// Counts at most 255 entries, and starts to fetch the masks of as many later ones.
 #[inline(always)]
-fn count_part(entries: &[Entry], later: &[Entry], masks: &[AtomicU32], skip_mutual: bool) -> Bytes {
+fn count_part(
+    entries: &[Entry],
+    later: &[Entry],
+    masks: &[AtomicU32],
+    counts_in: impl Fn(usize, Entry) -> u32,
+) -> Bytes {
     let mut total = [0; _];
-    for (entry, later) in entries.iter().zip(later) {
+    for (i, (&entry, later)) in entries.iter().zip(later).enumerate() {
         prefetch(masks, later.number());
-        let skipped = u32::from(skip_mutual & entry.mutual());
-        total = sum(total, bytes_of(masks[entry.number()].load(Relaxed) & skipped.wrapping_sub(1)));
+        total = sum(total, bytes_of(masks[entry.number()].load(Relaxed) & counts_in(i, entry)));
     }
     total
 }

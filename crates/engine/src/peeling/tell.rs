@@ -10,6 +10,7 @@ use super::lane::{Lane, Notes, ROW_WORK};
 use crate::bits::Bits;
 use crate::direction::Direction;
 use crate::edge_map::sieve::Sieve;
+use crate::edge_masks::{LaneEdges, Masks, unpack};
 use crate::scatter::{Sink, Staging};
 use crate::stream::CHUNK;
 
@@ -21,6 +22,7 @@ pub(super) struct Teller<'a> {
     staging: Option<Staging<'a, Degrees<'a>>>,
     notes: Notes,
     reader: Reader,
+    edges: Option<LaneEdges>,
 }
 
 impl<'a> Teller<'a> {
@@ -31,12 +33,13 @@ impl<'a> Teller<'a> {
             staging: is_shared.then(|| Staging::to(Degrees(lane), Some(&lane.stripes))),
             notes: lane.notes.lock().pop().unwrap_or_default(),
             reader: Reader { entries: [Entry::default(); _], sieve: Sieve::new() },
+            edges: lane.edges.lock().clone(),
         }
     }
 
     /// Tells all neighbours of some masters. Says how much work that was, and how many notes it has made.
     pub fn tell_neighbours(&mut self, masters: &[u32]) -> (usize, usize) {
-        let Self { lane, layout, staging, notes, reader } = self;
+        let Self { lane, layout, staging, notes, reader, edges } = self;
         let count = |notes: &Notes| notes.iter().map(Vec::len).sum::<usize>();
         let earlier_notes = count(notes);
         let first_mirror = layout.numbering.masters();
@@ -44,7 +47,7 @@ impl<'a> Teller<'a> {
         for flow in Direction::Both.flows() {
             let side = &layout.sides[flow.side];
             work += reader.sift(
-                &side.neighbours,
+                (&side.neighbours, edges.as_ref().map(|edges| edges.neighbours(flow.side))),
                 (masters, 0),
                 lane.remaining(),
                 flow.skip_mutual,
@@ -56,7 +59,7 @@ impl<'a> Teller<'a> {
                 },
             );
             work += reader.sift(
-                &side.terminals_of,
+                (&side.terminals_of, edges.as_ref().map(|edges| edges.terminals(flow.side))),
                 (masters, 0),
                 &lane.open[1 + flow.side],
                 flow.skip_mutual,
@@ -70,10 +73,11 @@ impl<'a> Teller<'a> {
 
     /// Tells the members of some of a side's mirrors.
     pub fn tell_members(&mut self, side: usize, mirrors: &[u32], skip_mutual: bool) {
-        let Self { lane, layout, staging, reader, .. } = self;
+        let Self { lane, layout, staging, reader, edges, .. } = self;
+        let masks = edges.as_ref().map(|edges| edges.members(side));
         let side = &layout.sides[side];
         let first = side.mirror_proxies().start;
-        reader.sift(&side.members, (mirrors, first), lane.remaining(), skip_mutual, |kept| {
+        reader.sift((&side.members, masks), (mirrors, first), lane.remaining(), skip_mutual, |kept| {
             lower(lane, staging, kept, |master| (master.number(), 1));
         });
     }
@@ -107,7 +111,7 @@ impl Reader {
     #[inline]
     fn sift(
         &mut self,
-        lists: &Lists,
+        (lists, masks): (&Lists, Option<Masks>),
         (rows, first): (&[u32], usize),
         set: &Bits,
         skip_mutual: bool,
@@ -126,7 +130,7 @@ impl Reader {
         let mut len = 0;
         lists.for_whole_rows(rows, first, |_, mut row: Cursor| {
             while !row.is_empty() {
-                len += row.unpack(&mut entries[len..]);
+                len += unpack(&mut row, masks, &mut entries[len..]);
                 if len == CHUNK {
                     flush(entries, std::mem::take(&mut len));
                 }

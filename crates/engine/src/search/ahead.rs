@@ -15,6 +15,7 @@ use phantom_layout::Layout;
 use super::hop::{ROW, Room, WORTH_A_BARRIER, heavy_weight};
 use super::lane::Lane;
 use super::{Front, NOWHERE};
+use crate::edge_masks::for_each_master;
 use crate::merge::Merge;
 use crate::post::{Letter, down_slots};
 use crate::stream::Stream;
@@ -148,35 +149,42 @@ impl Run<'_> {
         let masters = layout.numbering.masters();
         let is_final = is_final(layout, lane, distance);
         let is_open = lane.open.test();
+        let edges = lane.edges.as_ref();
         let mut corrected = Vec::new();
         for side in lane.direction.flows().iter().map(|flow| flow.side) {
             let offers = &mut self.offers[side];
             let offered_before = offers.len();
-            stream.read(&layout.sides[side].neighbours, level, |entries| {
-                // Most neighbours are closed, and which is too random for a branch.
-                let mut kept = 0;
-                for i in 0..entries.len() {
-                    entries[kept] = entries[i];
-                    kept += usize::from(is_open(entries[i].number()));
-                }
-                for proxy in
-                    entries[..kept].iter().map(|entry| entry.number()).filter(|&proxy| is_open(proxy))
-                {
-                    lane.open.remove(proxy);
-                    if !is_final {
-                        self.to_reopen.push(proxy as u32);
+            stream.read(
+                &layout.sides[side].neighbours,
+                edges.map(|it| it.neighbours(side)),
+                level,
+                |entries| {
+                    // Most neighbours are closed, and which is too random for a branch.
+                    let mut kept = 0;
+                    for i in 0..entries.len() {
+                        entries[kept] = entries[i];
+                        kept += usize::from(is_open(entries[i].number()));
                     }
-                    if proxy >= masters {
-                        offers.push((proxy, distance - lane.nearest));
-                    } else if lane.reached().insert(proxy) {
-                        next.push(proxy as u32);
-                    } else if correct(lane, proxy, distance) {
-                        corrected.push(proxy as u32);
+                    for proxy in
+                        entries[..kept].iter().map(|entry| entry.number()).filter(|&proxy| is_open(proxy))
+                    {
+                        lane.open.remove(proxy);
+                        if !is_final {
+                            self.to_reopen.push(proxy as u32);
+                        }
+                        if proxy >= masters {
+                            offers.push((proxy, distance - lane.nearest));
+                        } else if lane.reached().insert(proxy) {
+                            next.push(proxy as u32);
+                        } else if correct(lane, proxy, distance) {
+                            corrected.push(proxy as u32);
+                        }
                     }
-                }
-            });
+                },
+            );
             let first_terminal = layout.first_terminal_marks()[side];
-            stream.read(&layout.sides[side].terminals_of, level, |terminals| {
+            let phantoms = edges.map(|it| it.terminals(side));
+            stream.read(&layout.sides[side].terminals_of, phantoms, level, |terminals| {
                 offers.extend(
                     terminals.iter().map(|it| (first_terminal + it.number(), distance - lane.nearest)),
                 );
@@ -205,7 +213,7 @@ pub(super) fn accept(layout: &Layout, lane: &Lane, offers: &Offers) {
     for (side, offers) in offers.iter().enumerate() {
         for offer in offers {
             let distance = lane.nearest + offer.value;
-            layout.for_each_master(1 - side, offer.mark(layout, 1 - side), |master| {
+            for_each_master(layout, lane.edges.as_ref(), 1 - side, offer.mark(layout, 1 - side), |master| {
                 if !lane.open.contains(master) {
                     return;
                 }

@@ -15,6 +15,7 @@ use super::lane::Lane;
 use crate::bits::ones;
 use crate::cells::Words;
 use crate::edge_map::rows::Rows;
+use crate::edge_masks::{LaneEdges, Masks};
 use crate::footprint::{Cost, Needs};
 use crate::stream::Stream;
 use crate::vertex::Context;
@@ -41,6 +42,8 @@ pub(super) fn mask_bits(lanes: usize) -> usize {
 /// The memory that the lanes share.
 #[derive(Default)]
 pub(super) struct Room {
+    /// The lanes of each edge, by their [places](Lane::place), if any lane lacks some.
+    pub edges: Option<LaneEdges>,
     /// For each proxy, the lanes of a pull whose frontier it is in.
     pub masks: Mutex<Option<Words>>,
     /// It is made when it is first needed, which is never on one node or for one lane.
@@ -52,6 +55,10 @@ pub(super) struct Room {
 }
 
 impl Room {
+    pub fn new(edges: Option<LaneEdges>) -> Self {
+        Self { edges, ..Self::default() }
+    }
+
     pub fn needs(lanes: usize) -> Needs {
         // The private sets of 16 threads are reserved. A node with more threads has the memory for them.
         const PRIVATE_SETS: usize = 16;
@@ -71,6 +78,7 @@ impl Room {
 #[derive(Clone, Copy)]
 pub(super) struct Table<'a> {
     pub lists: &'a Lists,
+    pub edges: Option<Masks<'a>>,
     pub pieces: &'a [Piece],
     /// The proxy of row 0.
     pub first_row: usize,
@@ -208,13 +216,14 @@ impl Hop<'_> {
                     marks[mark / 64] |= 1 << (mark % 64);
                 }
             };
+            let edges = push.lane.edges.as_ref().and(table.edges).map(|all| all.skipping(push.lane.place));
             let whole = [table.lists.piece(0..table.lists.rows())];
             let pieces = if push.threads == 1 { &whole } else { table.pieces };
             while let Some(piece) =
                 pieces.get(next_piece.fetch_add(1, Relaxed)).filter(|_| table.lists.len() > 0)
             {
                 let senders = Rows::In(&push.lane.frontier, table.first_row);
-                senders.read(table.lists, piece, |_, entries| stream.add(entries, &mut mark));
+                senders.read(table.lists, piece, |_, entries| stream.add(entries, edges, &mut mark));
             }
             stream.flush(mark);
         }

@@ -29,7 +29,7 @@ pub(super) fn prepare(layout: &Layout, lane: &Lane, room: &Room) -> Front {
     }
     let sides = lane.direction.flows().iter().map(|flow| &layout.sides[flow.side]);
     let lists = sides.flat_map(|side| [&side.neighbours, &side.terminals_of]);
-    let tables = lists.map(|lists| Table { lists, pieces: &[], first_row: 0, first_entry: 0 });
+    let tables = lists.map(|lists| Table { lists, edges: None, pieces: &[], first_row: 0, first_entry: 0 });
     let weight: usize = tables.map(|table| table.sample(|master| lane.frontier.word(master)).weight()).sum();
     let is_heavy = weight > heavy_weight(layout, 1);
     Front { nearest: next, heavy: if is_heavy { next } else { NOWHERE }, breadth, ..nothing }
@@ -60,13 +60,15 @@ impl<'a> Level<'a> {
 
     pub fn neighbours(&self, side: usize) -> Table<'a> {
         let lists = &self.context.layout.sides[side].neighbours;
-        Table { lists, pieces: &self.plan.neighbours[side], first_row: 0, first_entry: 0 }
+        let edges = self.room.edges.as_ref().map(|edges| edges.neighbours(side));
+        Table { lists, edges, pieces: &self.plan.neighbours[side], first_row: 0, first_entry: 0 }
     }
 
     pub fn members(&self, side: usize) -> Table<'a> {
         let lists = &self.context.layout.sides[side].members;
         let first_row = self.context.layout.sides[side].mirror_proxies().start;
-        Table { lists, pieces: &self.plan.members[side], first_row, first_entry: 0 }
+        let edges = self.room.edges.as_ref().map(|edges| edges.members(side));
+        Table { lists, edges, pieces: &self.plan.members[side], first_row, first_entry: 0 }
     }
 
     /// The half after the barrier. `pushed` has, by side, a bit for each lane whose masters have pushed before it.
@@ -101,8 +103,8 @@ impl<'a> Level<'a> {
         });
 
         if !pulling.is_empty() {
-            let active = u64::MAX >> (64 - pulling.len());
-            let senders = Senders::gather(self.context, self.room, pulling, &[0..masters, copies.proxies()]);
+            let senders = Senders::gather(self.context, self.room, &pulling, &[0..masters, copies.proxies()]);
+            let active = senders.bits_of(&pulling);
             workers.for_each(hop.backwards.pieces.len(), |piece| {
                 senders.pull(
                     layout,

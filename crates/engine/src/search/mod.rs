@@ -23,6 +23,7 @@ mod senders;
 mod signals;
 
 use std::ops::Add;
+use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 
@@ -32,6 +33,7 @@ use self::level::Level;
 use self::remote::RemoteHalf;
 use crate::checkpoint::Owner;
 use crate::direction::Direction;
+use crate::edge_masks::{EdgeMasks, LaneEdges, Meaning};
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
@@ -72,6 +74,7 @@ pub struct Searched {
     pub levels: Levels,
     /// Those of them from which it has yet to go on. There are none if it has ended.
     pub frontier: Vertices,
+    pub(crate) edges: Option<LaneEdges>,
 }
 
 /// Searches that advance together.
@@ -128,18 +131,26 @@ impl Searches {
         Needs { state: lanes.into_iter().fold(room.state, Cost::add), ..room }
     }
 
-    /// Begins some searches.
+    /// Begins some searches. Each follows only the edges that pass its job's `edge_where`.
     pub fn new(graph: &mut Graph, starts: Vec<Start>) -> Self {
-        Self::owned(graph, starts, Owner::job)
+        let jobs = Vec::from_iter(starts.iter().map(|start| start.job));
+        let masks = graph.edge_masks(&jobs, Meaning::Edge);
+        Self::owned(graph, starts, masks, Owner::job)
     }
 
-    fn owned(graph: &mut Graph, starts: Vec<Start>, owner_of: fn(usize) -> Owner) -> Self {
+    fn owned(
+        graph: &mut Graph,
+        starts: Vec<Start>,
+        masks: Option<Arc<EdgeMasks>>,
+        owner_of: fn(usize) -> Owner,
+    ) -> Self {
         assert!(starts.len() <= Self::LANES, "each search has a bit of a word");
         let room = Room::needs(starts.len());
         graph.meter.note(room);
         let to_catch_up = if graph.engine.is_replaying() { CATCHING_UP } else { 0 };
         let _charge = graph.meter.charge(room.state);
-        Self { lanes: Lane::start_all(graph, starts, owner_of), room: Room::default(), to_catch_up, _charge }
+        let lanes = Lane::start_all(graph, starts, masks.as_ref(), owner_of);
+        Self { lanes, room: Room::new(masks.map(|masks| masks.whole())), to_catch_up, _charge }
     }
 
     /// Whether all have been handed back or dropped.
@@ -244,7 +255,7 @@ impl Graph {
             extent,
         };
         let starts = directions.iter().enumerate().map(start).collect();
-        let mut searches = Searches::owned(self, starts, |_| Owner::PASS);
+        let mut searches = Searches::owned(self, starts, None, |_| Owner::PASS);
         let mut ended = Vec::new();
         while !searches.is_empty() {
             ended.extend(searches.advance_all(&mut self.engine).await?);

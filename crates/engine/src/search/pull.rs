@@ -14,6 +14,7 @@ use super::hop::Table;
 use super::lane::Lane;
 use crate::bits::{clip, ones, transpose};
 use crate::cells::AHEAD;
+use crate::edge_masks::EdgeLanes;
 
 /// The words of rows in a block, which are one cache line of each lane's sets.
 const WORDS: usize = 8;
@@ -52,7 +53,12 @@ struct Reading<'a> {
 impl Pull<'_> {
     /// Says about how many entries it has read.
     #[inline(never)]
-    pub fn run(&self, masks: impl Masks, mut found: impl FnMut(usize, usize, u64)) -> usize {
+    pub fn run(
+        &self,
+        masks: impl Masks,
+        edges: impl EdgeLanes,
+        mut found: impl FnMut(usize, usize, u64),
+    ) -> usize {
         let Table { lists, first_row, .. } = *self.table;
         let proxies = first_row + self.piece.rows.start..first_row + self.piece.rows.end;
         // Where distances do not count, a master that has been found is a sender at once. Hubs come first, so one
@@ -63,7 +69,7 @@ impl Pull<'_> {
         let mut wanted = [[0; 64]; WORDS];
         // By word and proxy, the lanes that want it and have found no sender yet.
         let mut missing = [[0; 64]; WORDS];
-        let mut reader = Reader::new(self.table, masks, spreading);
+        let mut reader = Reader::new(self.table, masks, edges, spreading);
         for start in (proxies.start / ROWS * ROWS..proxies.end).step_by(ROWS) {
             let words = || (start..proxies.end).step_by(64).take(WORDS).enumerate();
             let mut unions = [0; WORDS];
@@ -101,9 +107,10 @@ impl Pull<'_> {
 }
 
 /// Reads blocks of rows, and strikes out each row's lanes that have a sender in it.
-struct Reader<'a, M> {
+struct Reader<'a, M, E> {
     table: &'a Table<'a>,
     masks: M,
+    edges: E,
     /// The lanes in which a proxy that has found a sender becomes one.
     spreading: u64,
     /// How many groups a wanted row of the last block took in rounds, or would have.
@@ -125,11 +132,11 @@ struct Chunk {
     senders: [u64; Sweep::CHUNK],
 }
 
-impl<'a, M: Masks> Reader<'a, M> {
-    fn new(table: &'a Table<'a>, masks: M, spreading: u64) -> Self {
+impl<'a, M: Masks, E: EdgeLanes> Reader<'a, M, E> {
+    fn new(table: &'a Table<'a>, masks: M, edges: E, spreading: u64) -> Self {
         let proxies = Vec::with_capacity(ROWS);
         let readings = Vec::with_capacity(ROWS);
-        Self { table, masks, spreading, groups_a_row: 1.0, work: 0, proxies, readings, chunk: None }
+        Self { table, masks, edges, spreading, groups_a_row: 1.0, work: 0, proxies, readings, chunk: None }
     }
 
     /// `wanted` has a bit for each proxy from `start` on that has any lane in `missing`.
@@ -168,7 +175,7 @@ impl<'a, M: Masks> Reader<'a, M> {
         while len > 0 && groups + rounds <= most {
             groups += len;
             rounds += 1;
-            len = read_round(&mut readings[..len], missing, self.masks, self.spreading);
+            len = read_round(&mut readings[..len], missing, self.masks, self.edges, self.spreading);
         }
         self.work += groups * GROUP;
         (len == 0).then_some(groups)
@@ -177,7 +184,7 @@ impl<'a, M: Masks> Reader<'a, M> {
     /// Reads every entry of a block. Says how many were in rows that rounds would have read to their end too.
     #[inline(never)]
     fn sweep(&mut self, block: &Piece, missing: &mut [u64; ROWS]) -> usize {
-        let Self { table, masks, spreading, .. } = *self;
+        let Self { table, masks, edges, spreading, .. } = *self;
         let new = || Chunk {
             entries: [Entry::default(); _],
             ends: [(0, 0); _],
@@ -193,7 +200,8 @@ impl<'a, M: Masks> Reader<'a, M> {
             let mut senders = 0;
             for i in 0..positions.len().min(Sweep::CHUNK) {
                 masks.prefetch(chunk.entries[i + AHEAD].number());
-                senders = senders & chunk.continues[i] as u64 | masks.load(chunk.entries[i].number());
+                let sending = masks.load(chunk.entries[i].number()) & edges.at(positions.start + i);
+                senders = senders & chunk.continues[i] as u64 | sending;
                 chunk.senders[i] = senders;
             }
             let mut start = 0;
@@ -235,8 +243,10 @@ fn read_round(
     readings: &mut [Reading],
     missing: &mut [u64; ROWS],
     masks: impl Masks,
+    edges: impl EdgeLanes,
     spreading: u64,
 ) -> usize {
+    let mut starts = [0; ROWS_AHEAD];
     let mut groups = [[Entry::default(); GROUP]; ROWS_AHEAD];
     let mut kept = 0;
     let ahead = ROWS_AHEAD.min(readings.len());
@@ -244,13 +254,15 @@ fn read_round(
         if let Some(due) = next.checked_sub(ahead) {
             let reading = readings[due];
             let group = &groups[due % ROWS_AHEAD];
-            let senders = group.iter().fold(0, |senders, entry| senders | masks.load(entry.number()));
+            let lanes = edges.of_group(starts[due % ROWS_AHEAD], reading.entries.positions().start);
+            let senders = (0..GROUP).fold(0, |senders, i| senders | masks.load(group[i].number()) & lanes[i]);
             let is_missing = strike_out(reading.proxy as usize, senders, missing, masks, spreading);
             readings[kept] = reading;
             kept += usize::from(is_missing & !reading.entries.is_empty());
         }
         if let Some(reading) = readings.get_mut(next) {
             let group = &mut groups[next % ROWS_AHEAD];
+            starts[next % ROWS_AHEAD] = reading.entries.positions().start;
             *group = reading.entries.next_group();
             group.iter().for_each(|entry| masks.prefetch(entry.number()));
         }

@@ -47,6 +47,7 @@ impl<'a> RemoteHalf<'a> {
         let hops = [0, 1].map(|side| {
             let terminals_of = Table {
                 lists: &layout.sides[side].terminals_of,
+                edges: level.room.edges.as_ref().map(|edges| edges.terminals(side)),
                 pieces: &level.plan.terminals_of[side],
                 first_row: 0,
                 first_entry: level.plan.first_terminal[side],
@@ -74,10 +75,9 @@ impl<'a> RemoteHalf<'a> {
         let pulls_on = |side: usize, lane: &Lane| pulls[side].iter().any(|other| other.number == lane.number);
         let lanes: Vec<_> =
             level.lanes.iter().filter(|lane| pulls_on(0, lane) || pulls_on(1, lane)).collect();
-        let pulling = [0, 1]
-            .map(|side| lanes.iter().rfold(0, |bits, lane| bits << 1 | u64::from(pulls_on(side, lane))));
         let masters = 0..level.context.masters();
-        let senders = Senders::gather(level.context, level.room, lanes, &[masters]);
+        let senders = Senders::gather(level.context, level.room, &lanes, &[masters]);
+        let pulling = pulls.each_ref().map(|lanes| senders.bits_of(lanes));
         Self { level, offers, hops, pushes, pulling, senders, tasks }
     }
 
@@ -134,7 +134,7 @@ impl<'a> RemoteHalf<'a> {
             for first in (marks.start / 64 * 64..marks.end).step_by(64).filter(|_| !marks.is_empty()) {
                 let terminals =
                     first.max(marks.start) - first_terminal..(first + 64).min(marks.end) - first_terminal;
-                let sending = self.senders.behind(&layout.sides[side].terminals, terminals);
+                let sending = self.senders.behind(layout, side, terminals);
                 let skipped = marks.start.saturating_sub(first);
                 ones(0, active)
                     .for_each(|lane| signals.add(lanes[lane].number, first, sending[lane] << skipped));

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use phantom_layout::{Layout, Piece, Terminals};
+use phantom_layout::{Layout, Piece};
 use phantom_runtime::prefetch;
 
 use super::hop::{Room, Table, mask_bits};
@@ -12,9 +12,12 @@ use super::lane::Lane;
 use super::pull::{Masks, Pull, by_lane};
 use crate::bits::{BLOCK, Bits, transpose};
 use crate::cells::Words;
+use crate::edge_masks::{EdgeLanes, Unmasked};
 use crate::vertex::Context;
 
 /// Some lanes and their masks. Bit `i` of a mask is for `lanes[i]`.
+///
+/// If edges have masks too, the bits of both must line up. A lane is then repeated in the places of those that do not pull.
 pub(super) struct Senders<'a> {
     pub lanes: Vec<&'a Lane>,
     masks: Option<Words>,
@@ -41,8 +44,15 @@ macro_rules! with_masks {
 
 impl<'a> Senders<'a> {
     /// Makes the masks of some ranges of proxies.
-    pub fn gather(context: &Context, room: &'a Room, lanes: Vec<&'a Lane>, proxies: &[Range<usize>]) -> Self {
+    pub fn gather(context: &Context, room: &'a Room, pulling: &[&'a Lane], proxies: &[Range<usize>]) -> Self {
         const TOGETHER: usize = 4 * BLOCK;
+        let mut lanes = Vec::new();
+        for (position, &lane) in pulling.iter().enumerate() {
+            lanes.resize(
+                1 + if room.edges.is_some() { lane.place - pulling[0].place } else { position },
+                lane,
+            );
+        }
         let mut senders = Self { lanes, masks: room.masks.lock().take(), room };
         let len = context.layout.proxies().div_ceil(64) * mask_bits(senders.lanes.len());
         if len == 0 {
@@ -60,6 +70,12 @@ impl<'a> Senders<'a> {
         senders
     }
 
+    /// The bits of some of its lanes.
+    pub fn bits_of(&self, lanes: &[&Lane]) -> u64 {
+        let position = |lane: &&Lane| self.lanes.iter().rposition(|other| other.place == lane.place);
+        lanes.iter().filter_map(position).map(|position| 1 << position).sum()
+    }
+
     /// Finds the wanted proxies of a piece that have a sender in their row. Only `active` lanes take part.
     ///
     /// `found` is called in ascending order of proxy, with a lane's position, the first proxy of a word, and bits.
@@ -72,18 +88,26 @@ impl<'a> Senders<'a> {
         found: impl FnMut(usize, usize, u64),
     ) {
         let pull = Pull { layout, lanes: &self.lanes, table, piece, active };
-        self.room.count(with_masks!(self, |masks| pull.run(masks, found)));
+        self.room.count(match table.edges.map(|all| all.skipping(self.lanes[0].place)) {
+            Some(edges) => with_masks!(self, |masks| pull.run(masks, edges, found)),
+            None => with_masks!(self, |masks| pull.run(masks, Unmasked, found)),
+        });
     }
 
     /// Says, for each lane, which of up to 64 terminals have their master in its frontier.
-    pub fn behind(&self, all: &Terminals, terminals: Range<usize>) -> [u64; 64] {
+    pub fn behind(&self, layout: &Layout, side: usize, terminals: Range<usize>) -> [u64; 64] {
+        let all = &layout.sides[side].terminals;
         let mut square = [0; 64];
         let first = terminals.start;
         with_masks!(self, |masks| {
-            all.for_each(terminals, |terminal, master| {
+            all.for_each(terminals.clone(), |terminal, master| {
                 square[(terminal - first) % 64] = masks.load(master.number())
             })
         });
+        if let Some(edges) = &self.room.edges {
+            let edges = edges.terminals(side).skipping(self.lanes[0].place);
+            square.iter_mut().zip(terminals).for_each(|(lanes, terminal)| *lanes &= edges.at(terminal));
+        }
         by_lane(&mut square, self.lanes.len());
         square
     }

@@ -15,6 +15,7 @@ use phantom_layout::{Entry, Lists, Piece, Sweep};
 
 use super::MOST_LANES;
 use super::code::Code;
+use super::edges::{Effects, Listed};
 
 /// The most rows and entries in a block. What it is expanded to fits in a core's own cache.
 const WEIGHT: usize = 1 << 14;
@@ -29,7 +30,10 @@ const LONG: usize = 64;
 #[derive(Clone, Copy)]
 pub(super) struct Table<'a> {
     pub lists: &'a Lists,
-    pub beside: Option<(&'a Lists, usize)>,
+    pub edges: Listed<'a>,
+    pub beside: Option<(&'a Lists, Listed<'a>, usize)>,
+    /// The lanes of a row of values.
+    pub width: usize,
 }
 
 pub(super) struct Block {
@@ -43,6 +47,7 @@ pub(super) struct Block {
 #[derive(Default)]
 struct Plain {
     indices: Vec<i32>,
+    effects: Effects,
     /// A row, counted from the block's first, and where its indices end. A row may come more than once.
     ends: Vec<(u32, u32)>,
 }
@@ -93,7 +98,9 @@ impl Block {
 
     /// The memory of its plain copy.
     pub fn size(&self) -> usize {
-        self.plain.as_ref().map_or(0, |plain| size_of_val(&plain.indices[..]) + size_of_val(&plain.ends[..]))
+        self.plain.as_ref().map_or(0, |plain| {
+            size_of_val(&plain.indices[..]) + plain.effects.size() + size_of_val(&plain.ends[..])
+        })
     }
 
     /// Makes a plain copy of the entries that have a lane in common with their row, if those are at most `most_eighths`
@@ -108,10 +115,14 @@ impl Block {
         scratch: &mut Scratch,
     ) -> bool {
         self.expand(table, scratch);
-        let Plain { indices, ends } = &mut scratch.expanded;
+        let Plain { indices, effects, ends } = &mut scratch.expanded;
         // These reads are at random, and overlap only in a loop of their own.
         scratch.lanes.clear();
         scratch.lanes.extend(indices.iter().map(|&index| lanes_at(index as usize)));
+        effects.restrict(&mut scratch.lanes);
+        // Effects go where their entries do, so it is the entries' places that are sifted and put in order.
+        let originals =
+            (effects.size() > 0).then(|| std::mem::replace(indices, (0..indices.len() as i32).collect()));
         let mut lengths = vec![0u32; self.piece.rows.len()];
         let mut kept = 0;
         let mut start = 0;
@@ -128,11 +139,16 @@ impl Block {
             *end = kept as u32;
         }
         let rows = lengths.iter().filter(|&&length| length > 0).count();
-        let bytes = kept * size_of::<i32>() + rows * size_of::<(u32, u32)>();
+        let effect_bytes = effects.size() / start.max(1);
+        let bytes = kept * (size_of::<i32>() + effect_bytes) + rows * size_of::<(u32, u32)>();
         if kept * 8 <= start * most_eighths
             && room.try_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).is_ok()
         {
-            self.plain = Some(Plain::by_length(&indices[..kept], ends, lengths, rows));
+            let plain = self.plain.insert(Plain::by_length(&indices[..kept], ends, lengths, rows));
+            if let Some(originals) = originals {
+                plain.effects = effects.select(&plain.indices, table.width);
+                plain.indices.iter_mut().for_each(|place| *place = originals[*place as usize]);
+            }
         }
         self.plain.is_some()
     }
@@ -156,23 +172,34 @@ impl Block {
 
     fn add_up<C: Code, const W: usize>(&self, table: Table, values: Values<[C; W]>, scratch: &mut Scratch) {
         let locate = values.locator();
-        let ends = match &self.plain {
+        let (ends, effects) = match &self.plain {
             Some(plain) => {
                 scratch.expanded.indices.clear();
                 scratch.expanded.indices.extend(plain.indices.iter().copied().map(locate));
-                &plain.ends
+                (&plain.ends, &plain.effects)
             }
             None => {
                 self.expand(table, scratch);
                 scratch.expanded.indices.iter_mut().for_each(|index| *index = locate(*index));
-                &scratch.expanded.ends
+                (&scratch.expanded.ends, &scratch.expanded.effects)
             }
         };
         let places = &mut scratch.expanded.indices;
         places.extend([0; AHEAD]);
         let sums = scratch.sums.as_chunks_mut().0;
         // SAFETY: the locator gives only places within the rows, counted from the start of their second half.
-        unsafe { add_rows(values.rows.as_ptr().add(values.masters), places, ends, sums) };
+        unsafe {
+            let origin = values.rows.as_ptr().add(values.masters);
+            match (&effects.lanes[..], &effects.weights[..]) {
+                ([], []) => add_rows(origin, places, ends, sums, |_, row| row.map(C::term)),
+                (lanes, []) => {
+                    add_rows(origin, places, ends, sums, |at, row| masked(row, lanes[at]).map(C::term))
+                }
+                (_, weights) => {
+                    add_rows(origin, places, ends, sums, |at, row| row.map(|it| it.term() * weights[at]))
+                }
+            }
+        }
     }
 
     /// Reads its entries from the compressed lists.
@@ -180,11 +207,12 @@ impl Block {
         let Scratch { expanded, chunk, chunk_ends, .. } = scratch;
         expanded.indices.clear();
         expanded.ends.clear();
+        expanded.effects.clear();
         chunk.resize(Sweep::CHUNK + GROUP, Entry::default());
         chunk_ends.resize(Sweep::CHUNK + 1, (0, 0));
         let chunk_ends = chunk_ends.first_chunk_mut().expect("there is room for a chunk's rows");
         let rows = self.piece.rows.clone();
-        let mut append = |lists: &Lists, piece: &Piece, first_index: usize| {
+        let mut append = |lists: &Lists, edges: Listed, piece: &Piece, first_index: usize| {
             let mut sweep = lists.sweep(piece);
             while let Some((positions, chunk_rows)) = sweep.next_chunk(chunk, chunk_ends) {
                 let before = expanded.indices.len() as u32;
@@ -192,17 +220,17 @@ impl Block {
                     .iter()
                     .map(|&(row, end)| (row - rows.start as u32, before + end));
                 expanded.ends.extend(ends);
-                expanded.indices.extend(
-                    chunk[..positions.len()].iter().map(|entry| (first_index + entry.number()) as i32),
-                );
+                let entries = &chunk[..positions.len()];
+                expanded.indices.extend(entries.iter().map(|entry| (first_index + entry.number()) as i32));
+                expanded.effects.extend(edges, positions, entries);
             }
         };
-        append(table.lists, &self.piece, 0);
+        append(table.lists, table.edges, &self.piece, 0);
         // Of a hub's blocks, the first has the entries of the other lists.
-        if let Some((lists, first_index)) = table.beside
+        if let Some((lists, edges, first_index)) = table.beside
             && (self.hub.is_none() || self.piece.entries.start == table.lists.span(rows.clone()).start)
         {
-            append(lists, &lists.piece(rows.clone()), first_index);
+            append(lists, edges, &lists.piece(rows.clone()), first_index);
         }
     }
 }
@@ -220,7 +248,11 @@ impl Plain {
             *next += 1;
         }
 
-        let mut plain = Self { indices: vec![0; indices.len()], ends: Vec::with_capacity(rows) };
+        let mut plain = Self {
+            indices: vec![0; indices.len()],
+            effects: Effects::default(),
+            ends: Vec::with_capacity(rows),
+        };
         let mut cursors = lengths;
         let mut end = 0;
         for &row in &order[order.len() - rows..] {
@@ -270,7 +302,19 @@ impl<R> Values<'_, R> {
     }
 }
 
-/// Adds to each row's sum the values at its places, which are followed by [`AHEAD`] more.
+/// A row with zeros in place of the lanes that a mask lacks.
+#[inline(always)]
+fn masked<C: Code, const W: usize>(mut row: [C; W], lanes: u16) -> [C; W] {
+    let words_a_lane = size_of::<C>() / size_of::<u32>();
+    for (position, word) in bytemuck::cast_slice_mut::<C, u32>(&mut row).iter_mut().enumerate() {
+        let bit = 1 << (position / words_a_lane);
+        *word &= u32::from(u32::from(lanes) & bit == bit).wrapping_neg();
+    }
+    row
+}
+
+/// Adds to each row's sum the values at its places, which are followed by [`AHEAD`] more. `terms` is given the number of each place
+/// and its values.
 ///
 /// # Safety
 /// Each place, counted from `origin`, must be that of a value which no other thread writes.
@@ -280,12 +324,15 @@ unsafe fn add_rows<C: Code, const W: usize>(
     places: &[i32],
     ends: &[(u32, u32)],
     sums: &mut [[f64; W]],
+    terms: impl Fn(usize, [C; W]) -> [f64; W],
 ) {
     let load = |place: i32| phantom_runtime::prefetch_address(origin.wrapping_offset(place as isize));
-    let read = |place: i32, later: i32| {
+    let mut count = 0;
+    let mut read = |place: i32, later: i32| {
         load(later);
+        count += 1;
         // SAFETY: by the caller's promise.
-        unsafe { (*origin.offset(place as isize)).get() }.map(C::term)
+        terms(count - 1, unsafe { (*origin.offset(place as isize)).get() })
     };
     let add = |a: [f64; W], b: [f64; W]| std::array::from_fn(|lane| a[lane] + b[lane]);
     places[..AHEAD].iter().copied().for_each(load);

@@ -1,4 +1,4 @@
-//! Each master's out-degree in each lane's subgraph, in a byte unless it is a hub's.
+//! Each master's out-degree in each lane's subgraph, in a byte unless it is a hub's. With weights it is their sum.
 
 use std::cell::Cell;
 
@@ -15,6 +15,8 @@ pub(super) type Hub = (u32, [u32; MOST_LANES]);
 pub(super) struct Degrees {
     /// By master and lane.
     bytes: Cells<u8>,
+    /// The same, in place of those, if edges have weights.
+    sums: Option<Cells<f64>>,
     width: usize,
     /// The hubs' masters in order, and their degrees by hub and lane.
     hubs: Vec<u32>,
@@ -23,10 +25,11 @@ pub(super) struct Degrees {
 
 impl Degrees {
     /// Degrees that are still to be [set](Self::set).
-    pub fn new(context: &Context, width: usize) -> Self {
+    pub fn new(context: &Context, width: usize, are_weighted: bool) -> Self {
         let len = context.masters() * width;
         let bytes = Cells::unzeroed(len, len, &context.workers, &context.pool);
-        Self { bytes, width, hubs: Vec::new(), hubs_degrees: Vec::new() }
+        let sums = are_weighted.then(|| Cells::unzeroed(len, len, &context.workers, &context.pool));
+        Self { bytes, sums, width, hubs: Vec::new(), hubs_degrees: Vec::new() }
     }
 
     /// The most bits that the hubs take for each edge.
@@ -35,7 +38,9 @@ impl Degrees {
     }
 
     pub fn size(&self) -> usize {
-        self.bytes.len() + self.size_of_hubs()
+        self.bytes.len()
+            + self.sums.as_ref().map_or(0, |sums| sums.len() * size_of::<f64>())
+            + self.size_of_hubs()
     }
 
     pub fn size_of_hubs(&self) -> usize {
@@ -48,6 +53,11 @@ impl Degrees {
     /// No other thread may touch this master's degrees meanwhile.
     #[inline]
     pub unsafe fn set<const W: usize>(&self, master: usize, degrees: [f64; W], hubs: &mut Vec<Hub>) {
+        if let Some(sums) = &self.sums {
+            // SAFETY: by the caller's promise.
+            let sums = unsafe { &sums.share().as_chunks::<W>().0[master] };
+            return sums.iter().zip(degrees).for_each(|(sum, degree)| sum.set(degree));
+        }
         // SAFETY: by the caller's promise.
         let bytes = unsafe { &self.bytes.share().as_chunks::<W>().0[master] };
         bytes.iter().zip(degrees).for_each(|(byte, degree)| byte.set(degree as u8));
@@ -69,6 +79,10 @@ impl Degrees {
     /// A master's degrees in all lanes.
     #[inline(always)]
     pub fn get<const W: usize>(&self, master: usize) -> [f64; W] {
+        if let Some(sums) = &self.sums {
+            // SAFETY: as below.
+            return unsafe { sums.share().as_chunks::<W>().0[master].each_ref().map(Cell::get) };
+        }
         // SAFETY: degrees are written only while they are being counted.
         let bytes = unsafe { self.bytes.share().as_chunks::<W>().0[master].each_ref().map(Cell::get) };
         // All bytes are tested and converted alike, which keeps them in one register.
@@ -81,10 +95,14 @@ impl Degrees {
 
     /// A master's degree in one lane.
     #[inline(always)]
-    pub fn in_lane(&self, master: usize, lane: usize) -> u32 {
+    pub fn in_lane(&self, master: usize, lane: usize) -> f64 {
+        if let Some(sums) = &self.sums {
+            // SAFETY: as in `get`.
+            return unsafe { sums.share()[master * self.width + lane].get() };
+        }
         // SAFETY: as in `get`.
         let byte = unsafe { self.bytes.share()[master * self.width + lane].get() };
-        if byte == HUB { self.of_hub(master)[lane] } else { byte.into() }
+        if byte == HUB { self.of_hub(master)[lane].into() } else { byte.into() }
     }
 
     #[cold]

@@ -1,6 +1,7 @@
 //! Preparing a walk on this node, and the second half of a step: each master adds up what has reached it, and works out
 //! what it sends next, while the sum is still in the cache.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -8,6 +9,7 @@ use parking_lot::Mutex;
 use super::amounts::{Amounts, Half};
 use super::code::{Code, Format, for_format};
 use super::degrees::{Degrees, Hub};
+use super::edges::Edges;
 use super::route::Route;
 use super::traffic::Step;
 use super::{Arrival, MOST_LANES, Walk};
@@ -51,7 +53,13 @@ pub(super) struct Settling<'a, F, G> {
 impl Kernel {
     /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
     /// hubs' degrees and the plain rows share `room`.
-    pub async fn prepare(engine: &mut Engine, walk: &Walk, masks: &Field<u16>, room: usize) -> Result<Self> {
+    pub async fn prepare(
+        engine: &mut Engine,
+        walk: &Walk,
+        masks: &Field<u16>,
+        edges: Arc<Edges>,
+        room: usize,
+    ) -> Result<Self> {
         let context = engine.context.clone();
         let amounts = &*walk.amounts;
         let lanes = Vec::from_iter((0..context.layout.marks()).map(|_| AtomicU16::new(u16::MAX)));
@@ -66,11 +74,13 @@ impl Kernel {
                 members.insert_word(first, in_any_lane);
             }
         });
-        let route = |side| Route::new(&context, side, amounts.width, amounts.words, amounts.remembers);
-        let degrees = Degrees::new(&context, amounts.width);
+        let route = |side| Route::new(&context, side, amounts, edges.clone());
+        let is_weighted = matches!(*edges, Edges::Weighted(_));
+        let degrees = Degrees::new(&context, amounts.width, is_weighted);
         let leaving = usize::from(walk.is_reversed);
         // The layout has only the out-degrees of the whole snapshot.
-        let counts_degrees = walk.is_filtered || walk.is_reversed;
+        let is_filtered = walk.is_filtered || edges.masks().is_some();
+        let counts_degrees = is_filtered || is_weighted || walk.is_reversed;
         let mut kernel = Self {
             members,
             lanes,
@@ -78,8 +88,8 @@ impl Kernel {
             route: route(leaving ^ usize::from(counts_degrees)),
             has_stepped: false,
         };
-        if walk.is_filtered {
-            engine.find_lanes_of_slots(&kernel.lanes, amounts.width).await?;
+        if is_filtered {
+            engine.find_lanes_of_slots(&kernel.lanes, amounts.width, edges.masks()).await?;
         }
         if counts_degrees {
             kernel.count_degrees(engine, walk).await?;
@@ -92,8 +102,8 @@ impl Kernel {
         }
 
         if walk.steps >= WORTH_COPYING {
-            // With many lanes the time goes on reading values, and a copy gains only what it leaves out.
-            let most_eighths = if amounts.words >= 8 { 6 } else { 8 };
+            // With many lanes the time goes on reading values, and a copy gains only what it leaves out, or the gathering of weights.
+            let most_eighths = if amounts.words >= 8 && !is_weighted { 6 } else { 8 };
             let plain_bytes = room.saturating_sub(kernel.degrees.size_of_hubs());
             kernel.route.make_plain(&context, &kernel.lanes, most_eighths, plain_bytes);
         }
@@ -231,7 +241,7 @@ impl Kernel {
                         let arrival =
                             Arrival { lane, received, dangling: dangling[lane], is_source: is_source[lane] };
                         let amount = is_in[lane] * amount(arrival);
-                        let edges = if degrees[lane] > 1.0 { degrees[lane] } else { 1.0 };
+                        let edges = if degrees[lane] > 0.0 { degrees[lane] } else { 1.0 };
                         // The difference is 1 for a vertex with no out-edge, and else 0.
                         now_dangling[lane] += amount * (edges - degrees[lane]);
                         new_amounts[lane] = amount;

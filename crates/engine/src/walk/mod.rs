@@ -9,12 +9,15 @@
 //! - [`amounts`] holds the shares, in one of the forms of [`code`], and [`degrees`] what they were divided by.
 //! - [`traffic`] carries them down the message [`slots`], as [`differences`], and takes the step's only barrier.
 //! - [`kernel`] then has each master sum its row, in the [`blocks`] of a [`route`], and settles it at once.
+//!
+//! Lanes may differ in their [`edges`]. Or else they all have the same weights, and share amounts in proportion to those.
 
 mod amounts;
 mod blocks;
 mod code;
 mod degrees;
 mod differences;
+mod edges;
 mod kernel;
 mod route;
 mod slots;
@@ -28,12 +31,13 @@ use phantom_runtime::prefetch;
 use self::amounts::{Amounts, Half};
 use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
 use self::degrees::Degrees;
+use self::edges::Edges;
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
 pub(crate) use self::slots::SlotRun;
 use crate::cells::{AHEAD, Cells};
 use crate::checkpoint::Owner;
-use crate::error::Result;
-use crate::footprint::{Cost, Needs, slots_remember};
+use crate::error::{Error, Result};
+use crate::footprint::{Cost, Needs, slots_can_remember, slots_remember};
 use crate::graph::Graph;
 use crate::lanes::ones;
 use crate::merge::Sum;
@@ -130,6 +134,18 @@ impl Walk {
         }
     }
 
+    /// What a walk needs beyond that if its jobs have values on their edges. One with weights must be [endless](Self::ENDLESS).
+    pub fn with_edge_values(needs: Needs, lanes: usize, are_weights: bool) -> Needs {
+        // Its slots remember, whatever the pass's copies.
+        let row_bits = needs.state.remembered_bits;
+        let state = Cost { remembered_bits: 0, inbox_bits: 0, ..needs.state }
+            + Cost { proxy_bits: row_bits, slot_bits: row_bits, ..Cost::NOTHING };
+        let sum_bits = 64 * lanes.next_power_of_two() as u64;
+        let sums = Cost { vertex_bits: sum_bits, unsaved_bits: sum_bits, slot_bits: 2 * 8, ..Cost::NOTHING };
+        let plain = Cost { edge_bits: if are_weights { 80 } else { 16 }, ..Cost::NOTHING };
+        Needs { state: state + sums * usize::from(are_weights), optional: needs.optional + plain, ..needs }
+    }
+
     /// As [`needs`](Self::needs), if only so many of its places [have a lane](Self::of_some).
     pub fn needs_of_some(places: usize, lanes: usize, steps: u64) -> Needs {
         // It is narrowed by its places, and may then have all its lanes to set aside.
@@ -175,7 +191,15 @@ impl Walk {
         let counts = graph.count_each(&sources).await?.into_iter().zip(&places);
         drop(sources);
         let format = Format::for_steps(steps);
-        let remembers = slots_remember(&graph.budget.census, graph.engine.copies);
+        // An inbox adds values up as they arrive, before their edges have had any effect.
+        let has_edge_values = jobs.iter().any(|&job| graph.edges_of_graph(job).is_some());
+        if has_edge_values && !slots_can_remember(&graph.budget.census) {
+            return Err(Error::Failed(
+                "a node has too many vertices and message slots for `edge_where` or `weight`; add nodes"
+                    .into(),
+            ));
+        }
+        let remembers = has_edge_values || slots_remember(&graph.budget.census, graph.engine.copies);
         let amounts = Amounts::new(&graph.engine.context, &jobs, format.words(), remembers);
         let mut walk = Self {
             source_counts: counts.filter(|&(_, &job)| is_wanted(job)).map(|(count, _)| count).collect(),
@@ -211,7 +235,9 @@ impl Walk {
             ..Census::default()
         };
         let room = graph.spare_bytes() + (PLAIN + hubs).on(&here, graph.engine.copies);
-        self.kernel = Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, room as usize).await?);
+        let edges = Arc::new(Edges::of(graph, &self.jobs).await?);
+        self.kernel =
+            Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, edges, room as usize).await?);
         self.masks = Some(masks);
         Ok(())
     }
@@ -325,7 +351,8 @@ impl Walk {
                 _ => self.amounts.rows::<Narrow>()[place].get().term() * Narrow::SCALE,
             }
         };
-        share * f64::from(kernel.degrees.in_lane(master, lane).max(1))
+        let degree = kernel.degrees.in_lane(master, lane);
+        if degree > 0.0 { share * degree } else { share }
     }
 
     /// Whether [`narrow`](Self::narrow) would make steps cheaper if only these jobs went on, given a bit for each.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 
 use phantom_layout::Layout;
@@ -9,6 +10,7 @@ use phantom_layout::Layout;
 use super::amounts::{Amounts, Half};
 use super::blocks::{Block, Scratch, Table};
 use super::code::Code;
+use super::edges::Edges;
 use super::slots::SlotRun;
 use crate::bits::Bits;
 use crate::cells::Cells;
@@ -40,11 +42,13 @@ pub(super) struct Route {
     pub batches: Vec<Vec<Section>>,
     /// Where arrivals are added up, if message slots do not remember their values.
     pub inbox: Option<Cells<f64>>,
+    edges: Arc<Edges>,
+    width: usize,
 }
 
 impl Route {
-    /// A route for rows of so many lanes and words.
-    pub fn new(context: &Context, side: usize, width: usize, words: usize, remembers: bool) -> Self {
+    pub fn new(context: &Context, side: usize, amounts: &Amounts, edges: Arc<Edges>) -> Self {
+        let Amounts { width, words, remembers, .. } = *amounts;
         let layout = &*context.layout;
         let masters = context.masters();
         let most_rows = (WORDS_A_BLOCK / words).min(2048);
@@ -81,7 +85,7 @@ impl Route {
         let has_arrivals = layout.sides[1 - side].slots() > 0;
         let inbox = || Cells::pooled(masters * width, masters * width, &context.workers, &context.pool);
         let inbox = (has_arrivals && !remembers).then(inbox);
-        Self { side, blocks: blocks.into_iter().flatten().collect(), batches, inbox }
+        Self { side, blocks: blocks.into_iter().flatten().collect(), batches, inbox, edges, width }
     }
 
     /// The memory that it takes.
@@ -101,18 +105,22 @@ impl Route {
     }
 
     /// For each master, what it hears from: its neighbours here, and the slots that end at it or at its read copies.
-    fn arriving<'a>(&self, layout: &'a Layout) -> Table<'a> {
+    fn arriving<'a>(&'a self, layout: &'a Layout) -> Table<'a> {
         let side = &layout.sides[1 - self.side];
         let has_terminals = self.inbox.is_none() && side.terminal_count() > 0;
+        let [edges, phantoms, _] = self.edges.listed(1 - self.side);
         Table {
             lists: &side.neighbours,
-            beside: has_terminals.then_some((&side.terminals_of, layout.proxies())),
+            edges,
+            width: self.width,
+            beside: has_terminals.then_some((&side.terminals_of, phantoms, layout.proxies())),
         }
     }
 
     /// For each merging mirror, its members.
-    pub fn merging<'a>(&self, layout: &'a Layout) -> Table<'a> {
-        Table { lists: &layout.sides[self.side].members, beside: None }
+    pub fn merging<'a>(&'a self, layout: &'a Layout) -> Table<'a> {
+        let [_, _, edges] = self.edges.listed(self.side);
+        Table { lists: &layout.sides[self.side].members, edges, beside: None, width: self.width }
     }
 
     /// Copies as many blocks as `bytes` allow, of those that keep at most `most_eighths` of their entries.
@@ -133,15 +141,19 @@ impl Route {
             }
             SCRATCH.set(scratch);
         };
+        let mut batches = std::mem::take(&mut self.batches);
+        let mut blocks = std::mem::take(&mut self.blocks);
         let arriving = self.arriving(layout);
         let merging = self.merging(layout);
         let first_mirror = layout.sides[self.side].mirror_proxies().start;
-        context.workers.map(&mut self.batches, |sections| {
+        context.workers.map(&mut batches, |sections| {
             copy(&mut sections.iter_mut().flat_map(|section| &mut section.members), merging, first_mirror);
         });
         context
             .workers
-            .map(self.blocks.chunks_mut(BLOCKS_A_TASK), |blocks| copy(&mut blocks.iter_mut(), arriving, 0));
+            .map(blocks.chunks_mut(BLOCKS_A_TASK), |blocks| copy(&mut blocks.iter_mut(), arriving, 0));
+        self.batches = batches;
+        self.blocks = blocks;
     }
 
     /// Calls `visit`, in parallel, with disjoint ranges of masters that together hold all `members`, and with the sum of

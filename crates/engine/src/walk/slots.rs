@@ -1,6 +1,6 @@
 //! Runs of message slots, and which lanes each slot carries.
 //!
-//! A slot carries a lane if that lane's subgraph has a vertex at each of its ends. Each node finds the lanes at its own
+//! A slot carries a lane if that lane's subgraph has a vertex at each of its ends, and an edge between them. Each node finds the lanes at its own
 //! ends and tells them to the other, so that both know what will travel.
 
 use std::ops::Range;
@@ -12,6 +12,7 @@ use phantom_runtime::varint;
 use phantom_transport::{Broken, Exchange};
 
 use crate::channel::{Traffic, WORTH_FORKING};
+use crate::edge_masks::{EdgeLanes, LaneEdges};
 use crate::engine::Engine;
 use crate::merge::Or;
 use crate::wire::SLOTS_A_BATCH;
@@ -126,13 +127,19 @@ impl Engine {
         &mut self,
         lanes: &[impl SharedLanes],
         width: usize,
+        edges: Option<&LaneEdges>,
     ) -> Result<(), Broken> {
         let layout = &*self.context.layout;
         let runs = [0, 1].into_iter().flat_map(|side| SlotRun::all(layout, side));
         let runs: Vec<SlotRun> = runs.flat_map(|run| run.split(SLOTS_A_BATCH)).collect();
         self.context.workers.map(&runs, |run| {
             let side = &layout.sides[run.side];
-            let of_master = |master: phantom_layout::Entry| lanes[master.number()].get();
+            let masks = edges.map(|it| {
+                if run.starts_at_mirrors() { it.members(run.side) } else { it.terminals(run.side) }
+            });
+            let of_master = |master: phantom_layout::Entry, place: usize| {
+                lanes[master.number()].get() & masks.map_or(u32::MAX, |masks| masks.at(place) as u32)
+            };
             if run.starts_at_mirrors() {
                 for mark in run.marks.clone() {
                     let mut members = side.members.row(mark - side.mirror_proxies().start);
@@ -140,7 +147,7 @@ impl Engine {
                     while near.count_ones() < width as u32
                         && let Some(member) = members.next()
                     {
-                        near |= of_master(member);
+                        near |= of_master(member, members.positions().start - 1);
                     }
                     lanes[mark].set(near);
                 }
@@ -149,7 +156,7 @@ impl Engine {
                 side.terminals.for_each(
                     run.marks.start - first..run.marks.end - first,
                     |terminal, master| {
-                        lanes[first + terminal].set(of_master(master));
+                        lanes[first + terminal].set(of_master(master, terminal));
                     },
                 );
             }

@@ -170,7 +170,7 @@ fn any_by_edge(ends: &[u64], passing: &Bitmap) -> Vec<u64> {
 
 /// Those of a word's bits that a mask picks, moved together.
 #[inline]
-fn extract_bits(word: u64, mask: u64) -> u64 {
+pub fn extract_bits(word: u64, mask: u64) -> u64 {
     #[cfg(target_feature = "bmi2")]
     // SAFETY: the build is for processors that have the instruction.
     return unsafe { std::arch::x86_64::_pext_u64(word, mask) };

@@ -12,7 +12,7 @@ mod order;
 mod tests;
 mod values;
 
-pub use self::fold::Folded;
+pub use self::fold::{Folded, extract_bits};
 pub use self::numbers::Beside;
 pub use self::order::{BlockEdge, EdgeOrder};
 pub use self::values::{EdgeValues, Filling};

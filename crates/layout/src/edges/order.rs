@@ -1,6 +1,7 @@
 //! Numbers the edges that touch a node, block by block, in the order of their stored rows.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_format::graph::{Segment, ShardId, Topology, Way};
 use phantom_runtime::Workers;
@@ -87,6 +88,30 @@ impl EdgeOrder {
     pub fn block(&self, local_shard: usize, other: ShardId) -> Range<usize> {
         let bounds = &self.bounds[local_shard][other.index()];
         bounds[0] as usize..bounds[bounds.len() - 1] as usize
+    }
+
+    /// A bit for each edge whose twin has the next number.
+    pub fn first_twins(&self, workers: &Workers) -> Vec<u64> {
+        let words = Vec::from_iter((0..self.edges.div_ceil(64)).map(|_| AtomicU64::new(0)));
+        workers.map(self.topologies.iter().zip(&self.bounds), |(topology, bounds)| {
+            let segments =
+                (0..).zip(bounds).flat_map(|(other, it)| topology.segments(ShardId(other)).iter().zip(it));
+            for (segment, &first) in segments {
+                let mut bits = vec![0; segment.links() / 32 + 2];
+                let mut bit = first as usize % 64;
+                segment.visit(|links| {
+                    for has_twins in links.ways.iter().map(|&way| way == Way::Both as u32) {
+                        bits[bit / 64] |= u64::from(has_twins) << (bit % 64);
+                        bit += 1 + usize::from(has_twins);
+                    }
+                });
+                words[first as usize / 64..]
+                    .iter()
+                    .zip(bits)
+                    .for_each(|(word, bits)| _ = word.fetch_or(bits, Relaxed));
+            }
+        });
+        words.into_iter().map(AtomicU64::into_inner).collect()
     }
 
     /// Visits a block's edges in order.
