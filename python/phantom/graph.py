@@ -97,6 +97,7 @@ class Graph:
         paths: bool | None = None,
         stop_where: str | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         sources_where: str | None = None,
         missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
@@ -113,18 +114,21 @@ class Graph:
             paths=paths,
             stop_where=stop_where,
             where=where,
+            edge_where=edge_where,
             sources_where=sources_where,
             missing_sources=missing_sources,
             uses=uses,
         )
 
-    def cc(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
+    def cc(self, *, where: str | None = None, edge_where: str | None = None, uses: Uses | None = None) -> Job:
         """`id` and weakly connected `component`, which is named by its smallest id."""
-        return self._run("cc", where=where, uses=uses)
+        return self._run("cc", where=where, edge_where=edge_where, uses=uses)
 
-    def scc(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
+    def scc(
+        self, *, where: str | None = None, edge_where: str | None = None, uses: Uses | None = None
+    ) -> Job:
         """`id` and strongly connected `component`, which is named by its smallest id."""
-        return self._run("scc", where=where, uses=uses)
+        return self._run("scc", where=where, edge_where=edge_where, uses=uses)
 
     def degree(
         self,
@@ -137,9 +141,11 @@ class Graph:
         """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`. A `weight` adds their sums."""
         return self._run("degree", weight=weight, where=where, edge_where=edge_where, uses=uses)
 
-    def triangles(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
+    def triangles(
+        self, *, where: str | None = None, edge_where: str | None = None, uses: Uses | None = None
+    ) -> Job:
         """`id`, its number of `triangles`, and its local clustering coefficient `lcc`."""
-        return self._run("triangles", where=where, uses=uses)
+        return self._run("triangles", where=where, edge_where=edge_where, uses=uses)
 
     def sssp(
         self,
@@ -236,9 +242,16 @@ class Graph:
             uses=uses,
         )
 
-    def kcore(self, k: int | None = None, *, where: str | None = None, uses: Uses | None = None) -> Job:
+    def kcore(
+        self,
+        k: int | None = None,
+        *,
+        where: str | None = None,
+        edge_where: str | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
         """The `id` of each member of the k-core; or, without `k`, `id` and `core` number for all."""
-        return self._run("kcore", k=k, where=where, uses=uses)
+        return self._run("kcore", k=k, where=where, edge_where=edge_where, uses=uses)
 
     def pagerank(
         self,
@@ -248,7 +261,9 @@ class Graph:
         tolerance: float | None = None,
         direction: Direction | None = None,
         sources: Sources | None = None,
+        weight: str | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         sources_where: str | None = None,
         missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
@@ -265,7 +280,9 @@ class Graph:
             tolerance=tolerance,
             direction=direction,
             sources=sources,
+            weight=weight,
             where=where,
+            edge_where=edge_where,
             sources_where=sources_where,
             missing_sources=missing_sources,
             uses=uses,
@@ -278,6 +295,7 @@ class Graph:
         samples: int | None = None,
         seed: int | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         sources_where: str | None = None,
         missing_sources: MissingSources | None = None,
         uses: Uses | None = None,
@@ -289,16 +307,22 @@ class Graph:
             samples=samples,
             seed=seed,
             where=where,
+            edge_where=edge_where,
             sources_where=sources_where,
             missing_sources=missing_sources,
             uses=uses,
         )
 
     def communities(
-        self, *, iterations: int | None = None, where: str | None = None, uses: Uses | None = None
+        self,
+        *,
+        iterations: int | None = None,
+        where: str | None = None,
+        edge_where: str | None = None,
+        uses: Uses | None = None,
     ) -> Job:
         """`id` and `community`, by label propagation."""
-        return self._run("communities", iterations=iterations, where=where, uses=uses)
+        return self._run("communities", iterations=iterations, where=where, edge_where=edge_where, uses=uses)
 
     def leiden(
         self,
@@ -311,7 +335,15 @@ class Graph:
         uses: Uses | None = None,
     ) -> Job:
         """`id` and `community`: connected communities of high modularity, each named by its smallest id."""
-        return self._run("leiden", resolution=resolution, seed=seed, weight=weight, where=where, edge_where=edge_where, uses=uses)
+        return self._run(
+            "leiden",
+            resolution=resolution,
+            seed=seed,
+            weight=weight,
+            where=where,
+            edge_where=edge_where,
+            uses=uses,
+        )
 
     def aggregate(
         self,
@@ -341,10 +373,19 @@ class Graph:
         *,
         one_row: bool | None = None,
         where: str | None = None,
+        edge_where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
         """`id` and the `values`, such as `{"size": "count(*)"}`, of the vertices that have the same `by`."""
-        return self._run("summary", by=by, values=dict(values), one_row=one_row, where=where, uses=uses)
+        return self._run(
+            "summary",
+            by=by,
+            values=dict(values),
+            one_row=one_row,
+            where=where,
+            edge_where=edge_where,
+            uses=uses,
+        )
 
     def submit(
         self,

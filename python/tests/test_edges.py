@@ -134,3 +134,18 @@ def test_the_next_night_has_another_day_and_new_accounts(
     assert 0 < len(accounts[1] - accounts[0]) < len(accounts[1]) / 100
     graph = cluster.load(name, nights[1].edges, nights[1].vertices, edge_columns=["amount", "ts"])
     graph.submit(nights[1].jobs).wait()
+
+
+def test_jobs_follow_only_the_rows_that_pass_and_ranks_follow_the_money(
+    cluster: phantom.Cluster, name: str
+) -> None:
+    payments = pa.table({"src": [1, 1, 1, 2, 3], "dst": [2, 2, 3, 1, 1], "amount": [10, 20, 10, 50, 1]})
+    graph = cluster.load(name, payments, edge_columns=["amount"])
+
+    def column(job: phantom.Job, name: str) -> list[float]:
+        return list(job.to_arrow().sort_by("id")[name].to_pylist())
+
+    assert column(graph.cc(edge_where="amount > 10"), "component") == [1, 1, 3]
+    assert column(graph.scc(edge_where="amount < 50"), "component") == [1, 2, 1]
+    ranks = graph.pagerank(weight="amount", sources=[1], damping=0.5, iterations=1)
+    assert column(ranks, "rank") == pytest.approx([0.5, 0.375, 0.125])

@@ -110,8 +110,9 @@ pub fn load_from(source: &Source, load: Command) -> Command {
             let load = files.edges.iter().fold(load, |load, path| load.path("--edges", path));
             files.vertices.iter().fold(load, |load, path| load.path("--vertices", path))
         }
-        Source::Generated(Spec { model, edges, pad_bytes, seed, vertices, exponent }) => load
+        Source::Generated(Spec { model, edges, pad_bytes, seed, vertices, exponent, amounts }) => load
             .words(&format!("--model {model} --edges {edges} --pad-bytes {pad_bytes} --seed {seed}"))
+            .words(if *amounts { "--amounts" } else { "" })
             .option("--vertex-count", *vertices)
             .option("--exponent", *exponent),
     }

@@ -23,9 +23,6 @@ pub struct Args {
     /// Write only the jobs, for a graph that `load --model` generates inside the cluster
     #[arg(long)]
     jobs_only: bool,
-    /// Give each edge an `amount`, and a time `ts` within thirty days
-    #[arg(long)]
-    amounts: bool,
     /// Use UUIDs as ids
     #[arg(long)]
     string_ids: bool,
@@ -50,14 +47,18 @@ pub struct Details {
     /// The power law's exponent [default: 2.2]
     #[arg(long, requires = "model")]
     pub exponent: Option<f64>,
+    /// Give each edge an `amount`, and a time `ts` within thirty days
+    #[arg(long, requires = "model")]
+    pub amounts: bool,
 }
 
 impl Args {
     pub fn run(self, console: &Console) -> Result<()> {
-        let Details { pad_bytes, seed, vertex_count: vertices, exponent } = self.details;
-        let spec = Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent };
+        let Details { pad_bytes, seed, vertex_count: vertices, exponent, amounts } = self.details;
+        let spec =
+            Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent, amounts };
         let [edges, vertices, jobs] = ["edges", "vertices", "jobs.jsonl"].map(|name| self.out.join(name));
-        let variant = Variant { has_amounts: self.amounts, has_uuids: self.string_ids, night: self.night };
+        let variant = Variant { has_amounts: amounts, has_uuids: self.string_ids, night: self.night };
         if self.jobs_only {
             spec.write_nights(variant, &self.out)?;
             console.answer(&json!({ "jobs": jobs }), format!("Wrote {}.", jobs.display()));

@@ -94,8 +94,8 @@ impl SourceFlags {
             bail!("with --model, --edges is a count and cannot be repeated");
         };
         let edges = parse_count(edges).map_err(Error::msg).context("--edges, with --model")?;
-        let Details { pad_bytes, seed, vertex_count: vertices, exponent } = self.details;
-        Ok(Source::Generated(Generated { model, edges, pad_bytes, seed, vertices, exponent }))
+        let Details { pad_bytes, seed, vertex_count: vertices, exponent, amounts } = self.details;
+        Ok(Source::Generated(Generated { model, edges, pad_bytes, seed, vertices, exponent, amounts }))
     }
 
     pub fn for_reference(self) -> Result<phantom_reference::Source> {

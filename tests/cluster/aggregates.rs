@@ -116,7 +116,7 @@ fn the_report_lists_each_skipped_source_once() -> Result<()> {
 }
 
 /// Payments among 400 accounts, of which one pair has more rows than a chunk. Some amounts are missing.
-fn payments(name: fn(u64) -> String) -> (String, String) {
+pub fn payments(name: fn(u64) -> String) -> (String, String) {
     let account = |draw| name(noise(draw) % 400 * (noise(draw + 7) % 400) / 400);
     let mut edges = "src,dst,amount,kind\n".to_owned();
     for row in 0..90_000 {
@@ -189,9 +189,5 @@ fn a_bad_weight_fails_its_job_and_names_the_ends_of_its_row() -> Result<()> {
     fixture.submit("g", &weighing("amount < 9"))?.arg("--wait").fail(&[r#"from "bob" to "cy""#])?;
     fixture.submit("g", &weighing("amount > 0"))?.arg("--wait").succeed()?;
     fixture.submit("g", &weighing("other.id = 'ann'"))?.fail(&["is no edge column"])?;
-    fixture.submit("g", &weighing("fee > 0"))?.fail(&["unknown column `fee`"])?;
-    fixture
-        .submit("g", &[json!({"algorithm": "cc", "edge_where": "amount > 0"})])?
-        .fail(&["--edge-where"])
-        .map(drop)
+    fixture.submit("g", &weighing("fee > 0"))?.fail(&["unknown column `fee`"]).map(drop)
 }

@@ -39,3 +39,4 @@ mod strangers;
 mod threads;
 mod upgrades;
 mod uses;
+mod windows;

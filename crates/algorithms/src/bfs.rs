@@ -87,7 +87,9 @@ fn needs(jobs: &[Planned<Bfs>], width: usize, narrowing: Narrowing) -> Needs {
     }
     // A search with stops has a set of the vertices that it may enter.
     let with_stops = jobs.iter().filter(|it| it.has_stops).count();
-    let state = searches.state + Cost::of_mailbox::<Parent>() + Cost::bits(2 + with_stops.min(width));
+    let offers = Cost::of_mailbox::<Parent>();
+    let offers = if jobs.iter().any(|it| it.has_edge_filter) { offers.with_stored_mirrors() } else { offers };
+    let state = searches.state + offers + Cost::bits(2 + with_stops.min(width));
     Needs { state, row_bytes: <(u32, Option<Key>)>::PACKED_BYTES, ..searches }
 }
 

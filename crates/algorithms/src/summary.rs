@@ -3,7 +3,7 @@
 //! The smallest id of a group is its *leader*. Members send it their numbers, which merge on the way, and read its totals.
 
 use phantom_engine::{Cost, Graph, Needs, Result, Vertex};
-use phantom_format::jobs::{Measure, Measured, Number, Purpose, Totals};
+use phantom_format::jobs::{Measure, Measured, Number, Purpose, Totals, Wanted};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -32,6 +32,11 @@ impl SharedAlgorithm for Summary {
     fn measures(&self) -> Vec<Measure> {
         let key = Measure { text: self.by.clone(), is_of_edges: false, purpose: Purpose::Key, rows: None };
         self.values.measures(false).into_iter().chain([key]).collect()
+    }
+
+    /// It follows no edge, so it has no use for a derived layout.
+    fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
+        has_edge_filter.then_some(Wanted::Presence)
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {

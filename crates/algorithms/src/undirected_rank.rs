@@ -11,10 +11,9 @@ pub struct Ranks {
 }
 
 pub fn needs(is_weighted: bool) -> Needs {
-    let mailboxes = Cost::of_mailbox::<Sum<f64>>().max(Cost::of_mailbox::<Sum<u32>>());
-    let state = mailboxes + Cost::bytes(2 * size_of::<f64>()) + Cost::bits(1);
-    // Mirrors always hold the messages that edges change.
-    let state = state + Cost { proxy_bits: 64 * u64::from(is_weighted), ..Cost::NOTHING };
+    let mailbox = Cost::of_mailbox::<Sum<f64>>();
+    let mailbox = if is_weighted { mailbox.with_stored_mirrors() } else { mailbox };
+    let state = mailbox + Cost::bytes(2 * size_of::<f64>()) + Cost::bits(1);
     Needs { state, row_bytes: size_of::<f32>(), ..Needs::default() }
 }
 

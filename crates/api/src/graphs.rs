@@ -139,6 +139,9 @@ pub struct Generated {
     pub vertices: Option<u64>,
     /// The power law's exponent, if not 2.2.
     pub exponent: Option<f64>,
+    /// Whether each row has the edge columns `amount` and `ts`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub amounts: bool,
 }
 
 /// How far a load has come.

@@ -95,9 +95,9 @@ pub fn plan_by(
 
 /// The generator that a client asked for.
 pub fn spec(
-    Generated { model, edges, pad_bytes, seed, vertices, exponent }: Generated,
+    Generated { model, edges, pad_bytes, seed, vertices, exponent, amounts }: Generated,
 ) -> Result<Spec, String> {
-    Ok(Spec { model: model.parse()?, edges, pad_bytes, seed, vertices, exponent })
+    Ok(Spec { model: model.parse()?, edges, pad_bytes, seed, vertices, exponent, amounts })
 }
 
 /// The tables that a client asked for.

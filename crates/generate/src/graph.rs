@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use crate::amounts::payment_columns;
 use crate::chains::Chains;
 use crate::lift::Sheets;
 use crate::payments::Payments;
@@ -95,8 +96,9 @@ impl Graph {
 
     pub fn edge_chunk(&self, rows: Range<u64>) -> Chunk {
         let (src, dst) =
-            rows.map(|row| self.edge(row)).map(|(src, dst)| (self.id(src), self.id(dst))).unzip();
-        Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), columns: Vec::new() }
+            rows.clone().map(|row| self.edge(row)).map(|(src, dst)| (self.id(src), self.id(dst))).unzip();
+        let columns = if self.spec.amounts { payment_columns(&self.spec, rows) } else { Vec::new() };
+        Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), columns }
     }
 }
 

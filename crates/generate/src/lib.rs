@@ -10,6 +10,7 @@
 //! and `lift`, and `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a
 //! folder, plain or as a `variant`. All draw from `random`. `quotient` has the small graph that a lifted one's answers follow from.
 
+mod amounts;
 mod chains;
 mod files;
 mod graph;
@@ -120,12 +121,15 @@ pub struct Spec {
     pub vertices: Option<u64>,
     /// Chung-Lu's degree exponent, if not 2.2.
     pub exponent: Option<f64>,
+    /// Whether the edges of its [plan](Self::plan) have an `amount` and a time `ts`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub amounts: bool,
 }
 
 impl Spec {
     /// The usual graph of this model and size, without padding.
     pub fn new(model: Model, edges: u64) -> Self {
-        Self { model, edges, pad_bytes: 0, seed: 0, vertices: None, exponent: None }
+        Self { model, edges, pad_bytes: 0, seed: 0, vertices: None, exponent: None, amounts: false }
     }
 
     /// The graph's schema and splits, as if it were in files.
@@ -135,7 +139,7 @@ impl Spec {
         Ok(Plan {
             ids: IdKind::Int,
             fields: properties::fields(self),
-            edge_fields: Vec::new(),
+            edge_fields: if self.amounts { amounts::payment_fields() } else { Vec::new() },
             edges: self.splits(Table::Edges, self.edges),
             vertices: self.splits(Table::Vertices, vertices),
             edge_rows: self.edges,

@@ -6,22 +6,18 @@
 
 use std::ops::Range;
 
-use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::columns::{Column, Field, Kind};
 use phantom_format::jobs::{Id, Job};
 use phantom_tables::Error;
 
+use crate::amounts::{DAYS, day_of, payment_columns, payment_fields};
 use crate::graph::{Graph, Shape};
 use crate::payments::MERCHANT_ONE_IN;
 use crate::random::{Random, Stream};
 use crate::{Model, Spec, Table, properties};
 
-const DAYS: u64 = 30;
 const ACCOUNT_DAYS: u64 = 300;
 const LAST_NIGHT: u64 = 100_000;
-
-/// 2026-03-01, in days since 1970.
-const FIRST_DAY: u64 = 20_513;
-const SECONDS_A_DAY: u64 = 86_400;
 
 /// How the files differ from the plain graph.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,14 +47,7 @@ impl Variant {
         let id = |name| Field::new(name, if self.has_uuids { Kind::Text } else { Kind::Int });
         match table {
             Table::Vertices => [vec![id("id")], properties::fields(spec)].concat(),
-            Table::Edges if self.has_amounts => {
-                vec![
-                    id("src"),
-                    id("dst"),
-                    Field::new("amount", Kind::Float),
-                    Field::new("ts", Kind::Timestamp),
-                ]
-            }
+            Table::Edges if self.has_amounts => [vec![id("src"), id("dst")], payment_fields()].concat(),
             Table::Edges => vec![id("src"), id("dst")],
         }
     }
@@ -73,7 +62,7 @@ impl Variant {
         // Rows are numbered from the first night's first.
         let first_row = (u128::from(self.night.unwrap_or(0)) * edges).div_ceil(DAYS.into()) as u64;
         let rows = first_row + rows.start..first_row + rows.end;
-        let day_of = |row: u64| (u128::from(row) * u128::from(DAYS) / edges) as u64;
+        let day_of = |row: u64| day_of(&graph.spec, row);
         let ends = |row: u64| {
             // The rings are planted anew whenever they leave the window.
             let place = row % graph.spec.edges;
@@ -84,8 +73,7 @@ impl Variant {
         let (src, dst): (Vec<_>, Vec<_>) = rows.clone().map(ends).unzip();
         let mut columns = vec![self.id_column(src.into_iter()), self.id_column(dst.into_iter())];
         if self.has_amounts {
-            let (amounts, times): (Vec<_>, Vec<_>) = rows.map(|row| payment(graph, row, day_of(row))).unzip();
-            columns.extend([Column::floats(amounts), Column::from_values(Kind::Timestamp, times)]);
+            columns.extend(payment_columns(&graph.spec, rows));
         }
         columns
     }
@@ -118,15 +106,6 @@ impl Variant {
     fn id_column(self, ids: impl Iterator<Item = i64>) -> Column {
         if self.has_uuids { Column::texts(ids.map(uuid)) } else { Column::ints(ids.collect()) }
     }
-}
-
-/// The amount and the time of a row. Amounts are about log-normal.
-fn payment(graph: &Graph, row: u64, day: u64) -> (f64, Value<'static>) {
-    let mut random = Random::new(graph.spec.seed, Stream::Payment, row);
-    let bell = random.unit() + random.unit() + random.unit() + random.unit() - 2.0;
-    let cents = libm::ceil(4000.0 * libm::exp(2.6 * bell));
-    let seconds = (FIRST_DAY + day) * SECONDS_A_DAY + random.below(SECONDS_A_DAY);
-    (cents / 100.0, Value::Int(seconds as i64 * 1_000_000))
 }
 
 /// Each half is a shuffle of all 64-bit numbers, so no two ids share one.

@@ -6,6 +6,7 @@ use clap::Parser;
 use phantom_simulation::{
     Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, money_storm,
     rack_lost_for_good, rack_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
+    window_storm,
 };
 use rayon::prelude::*;
 
@@ -39,6 +40,9 @@ struct Args {
     /// Runs jobs that read weights and times.
     #[arg(long)]
     money: bool,
+    /// Gives the graph edge columns, and the jobs filters on those.
+    #[arg(long)]
+    windows: bool,
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
@@ -70,6 +74,7 @@ fn main() -> ExitCode {
         uses,
         analysis,
         money,
+        windows,
         restless,
         sick,
         cramped,
@@ -81,6 +86,7 @@ fn main() -> ExitCode {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if analysis => analysis_storm,
+        _ if windows => window_storm,
         _ if money => money_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,

@@ -63,6 +63,12 @@ pub fn money_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec, money_pools, Setting::Groups)
 }
 
+/// As [`restless_storm`] or [`grouped_storm`], on a graph with edge columns, where most jobs have an `edge_where`.
+pub fn window_storm(seed: u64) -> Result<Tally> {
+    let setting = if seed.is_multiple_of(3) { Setting::Restless } else { Setting::Groups };
+    storm_on(seed, |spec| Spec { amounts: true, ..spec }, crate::windows::pools, setting)
+}
+
 /// As [`grouped_storm`], under leaders that split jobs, take lanes back and move passes at random. Some batches have a job
 /// that never ends, which the others must not wait for.
 pub fn restless_storm(seed: u64) -> Result<Tally> {

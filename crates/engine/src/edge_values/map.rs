@@ -22,7 +22,7 @@ impl Graph {
         along: impl Fn(M, Edge) -> M + Sync,
     ) -> Result<bool> {
         // Mirrors hold values here, even in a pass that streams its other messages.
-        let mirrors = Cost { proxy_bits: 8 * size_of::<M>() as u64, ..Cost::NOTHING };
+        let mirrors = Cost { proxy_bits: 2 * 8 * size_of::<M>() as u64, ..Cost::NOTHING };
         let _charge = self.meter.charge(Cost::OF_EDGE_NUMBERS + mirrors);
         if let Some(has_sent) = self.engine.begin::<Or<u8>>().await? {
             return Ok(has_sent != Or(0));

@@ -20,6 +20,11 @@ use crate::graph::Graph;
 impl Cost {
     /// What the [numbers beside the lists](Graph::edge_numbers) take, with the sort that finds them.
     pub const OF_EDGE_NUMBERS: Self = Self { edge_bits: 8 * 24, slot_bits: 8 * 24, ..Self::NOTHING };
+
+    /// What a mailbox takes if it goes through [`Graph::edge_map_with`], whose mirrors always hold values.
+    pub fn with_stored_mirrors(self) -> Self {
+        Self { proxy_bits: self.proxy_bits + self.mirror_bits, mirror_bits: 0, ..self }
+    }
 }
 
 impl Graph {

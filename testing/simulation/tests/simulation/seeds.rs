@@ -411,6 +411,16 @@ fn every_promise_holds_for_jobs_that_read_weights_and_times() {
     }
 }
 
+#[test]
+fn every_promise_holds_for_jobs_that_filter_the_edges_by_their_columns() {
+    let storm = phantom_simulation::window_storm;
+    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --windows: {error:#}"));
+    let tally = (0..90).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["pagerank", "kcore", "bfs", "betweenness"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
+}
+
 /// An aggregate is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
 #[test]
 fn an_aggregate_resumes_from_its_checkpoints() {

@@ -1,0 +1,39 @@
+//! The `amount` and the time `ts` of each row of edges.
+
+use std::ops::Range;
+
+use phantom_format::columns::{Column, Field, Kind, Value};
+
+use crate::Spec;
+use crate::random::{Random, Stream};
+
+/// The days that a graph's rows cover.
+pub const DAYS: u64 = 30;
+
+/// 2026-03-01, in days since 1970.
+const FIRST_DAY: u64 = 20_513;
+const SECONDS_A_DAY: u64 = 86_400;
+
+pub fn payment_fields() -> Vec<Field> {
+    vec![Field::new("amount", Kind::Float), Field::new("ts", Kind::Timestamp)]
+}
+
+/// A column of some rows for each of the [`payment_fields`].
+pub fn payment_columns(spec: &Spec, rows: Range<u64>) -> Vec<Column> {
+    let (amounts, times): (Vec<_>, Vec<_>) = rows.map(|row| payment(spec, row)).unzip();
+    vec![Column::floats(amounts), Column::from_values(Kind::Timestamp, times)]
+}
+
+/// The day of a row. Both count from the first night's first.
+pub fn day_of(spec: &Spec, row: u64) -> u64 {
+    (u128::from(row) * u128::from(DAYS) / u128::from(spec.edges)) as u64
+}
+
+/// The amount and the time of a row. Amounts are about log-normal.
+fn payment(spec: &Spec, row: u64) -> (f64, Value<'static>) {
+    let mut random = Random::new(spec.seed, Stream::Payment, row);
+    let bell = random.unit() + random.unit() + random.unit() + random.unit() - 2.0;
+    let cents = libm::ceil(4000.0 * libm::exp(2.6 * bell));
+    let seconds = (FIRST_DAY + day_of(spec, row)) * SECONDS_A_DAY + random.below(SECONDS_A_DAY);
+    (cents / 100.0, Value::Int(seconds as i64 * 1_000_000))
+}

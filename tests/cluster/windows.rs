@@ -1,0 +1,104 @@
+//! `edge_where` on every algorithm.
+
+use anyhow::{Result, ensure};
+use serde_json::{Value as Json, json};
+
+use crate::aggregates::payments;
+use crate::fixture::Fixture;
+
+fn every_algorithm() -> Vec<Json> {
+    let some = "score = 7";
+    vec![
+        json!({"algorithm": "bfs", "sources_where": some, "paths": true, "stop_where": "score = 3"}),
+        json!({"algorithm": "cc"}),
+        json!({"algorithm": "kcore"}),
+        json!({"algorithm": "pagerank"}),
+        json!({"algorithm": "pagerank", "direction": "both"}),
+        json!({"algorithm": "pagerank", "direction": "both", "weight": "1"}),
+        json!({"algorithm": "pagerank", "direction": "in", "weight": "1 + (src > dst)", "tolerance": 1e-5}),
+        json!({"algorithm": "betweenness", "samples": 20}),
+        json!({"algorithm": "communities"}),
+        json!({"algorithm": "leiden"}),
+        json!({"algorithm": "scc"}),
+        json!({"algorithm": "triangles"}),
+        json!({"algorithm": "cycles", "max_length": 4, "members": true}),
+        json!({"algorithm": "degree"}),
+        json!({"algorithm": "aggregate", "values": {"around": "avg(other.score)"}}),
+        json!({"algorithm": "summary", "by": "score", "values": {"size": "count(*)"}}),
+    ]
+}
+
+#[test]
+fn every_algorithm_sees_only_the_edges_that_pass_with_or_without_edge_columns() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let integer: fn(u64) -> String = |id| id.to_string();
+    let string: fn(u64) -> String = |id| format!("account-{id}");
+    let columns = "--edge-columns amount,kind";
+    for (graph, name, columns, filters) in [
+        ("a", integer, columns, ["amount > 800", "kind = 'wire' AND src + dst > 150", "FALSE"]),
+        ("b", string, columns, ["amount > 870", "src < dst OR amount IS NULL", "dst <> 'account-0'"]),
+        ("c", string, "", ["src >= dst", "src BETWEEN 'account-2' AND dst OR dst < 'account-11'", "TRUE"]),
+    ] {
+        let (edges, vertices) = payments(name);
+        let tables = [fixture.write("edges.csv", edges)?, fixture.write("vertices.csv", vertices)?];
+        let with_tables = |command: &str| {
+            fixture.command(command).words(columns).path("--edges", &tables[0]).path("--vertices", &tables[1])
+        };
+        with_tables(&format!("load {graph}")).succeed()?;
+        let mut jobs = Vec::new();
+        for (number, filter) in [filters[0]].into_iter().chain(filters).enumerate() {
+            for mut job in every_algorithm() {
+                job["edge_where"] = json!(filter);
+                job["where"] = json!((number % 2 == 0).then_some("score > 1"));
+                jobs.push(job);
+            }
+        }
+        for flags in ["--groups 1 --checkpoint-every 9", "--groups 2"] {
+            fixture.submit(graph, &jobs)?.words(flags).path("--out", fixture.path(graph)).succeed()?;
+            with_tables("verify")
+                .arg(fixture.path("jobs.jsonl"))
+                .path("--results", fixture.path(graph))
+                .succeed()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn paths_keep_to_the_window_and_a_bad_filter_or_weight_fails_only_its_job() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let rows = "src,dst,amount\n1,3,1\n1,2,5\n2,3,5\n3,1,5\n2,1,1\n3,4,9000000000000000000\n";
+    let edges = fixture.write("edges.csv", rows)?;
+    fixture.command("load g --edge-columns amount").path("--edges", edges).succeed()?;
+    let mut jobs = vec![
+        json!({"name": "near", "algorithm": "bfs", "sources": [1], "paths": true, "edge_where": "amount > 1"}),
+        json!({"name": "ring", "algorithm": "cycles", "max_length": 5, "edge_where": "amount > 1"}),
+        json!({"name": "negative", "algorithm": "pagerank", "weight": "5 - amount"}),
+        json!({"name": "unknown", "algorithm": "cc", "edge_where": "fee > 0"}),
+    ];
+    for algorithm in ["kcore", "pagerank", "scc"] {
+        for (name, filter) in [(algorithm.to_owned(), "TRUE"), (format!("{algorithm}-within"), "id < 4")] {
+            jobs.push(json!({"name": name, "algorithm": algorithm, "where": filter, "edge_where": "amount * 2 > 3"}));
+        }
+    }
+    fixture.submit("g", &jobs)?.arg("--wait").fail(&[])?;
+    for job in &jobs {
+        let name = job["name"].as_str().unwrap_or_default();
+        let cause = match name {
+            "negative" => Some("from 3 to 4"),
+            "unknown" => Some("`fee`"),
+            "kcore" | "pagerank" | "scc" => Some("overflow"),
+            _ => None,
+        };
+        let error = fixture.job(name)?.error;
+        let is_right =
+            cause.map_or(error.is_none(), |cause| error.as_ref().is_some_and(|it| it.contains(cause)));
+        ensure!(is_right, "{name}: {error:?}");
+    }
+    for (name, vertex) in [("near", 3), ("ring", 1)] {
+        let path: Json =
+            fixture.command(&format!("result {} --path-to {vertex}", fixture.job(name)?.id)).json()?;
+        ensure!(path.as_array().map(Vec::len) == Some(3), "{name}: {path}");
+    }
+    Ok(())
+}
