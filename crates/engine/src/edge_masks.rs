@@ -4,10 +4,11 @@
 //! lanes at once ANDs the mask into what it finds there. One that works for a single lane [sifts](Masks::sift) entries as it unpacks them.
 //! The node that lists an edge applies its mask, before a merging mirror and after a read copy, so no mask travels.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use phantom_format::groups::GROUP;
-use phantom_layout::{Beside, Census, Cursor, Entry, Layout};
+use phantom_layout::{Beside, Census, Entry, Layout};
 use phantom_runtime::{Pages, Workers, prefetch};
 
 use crate::bits::transpose;
@@ -194,14 +195,6 @@ pub(crate) fn for_each_master(
     });
 }
 
-/// As [`Cursor::unpack`], but keeps only the entries that a lane has.
-#[inline(always)]
-pub(crate) fn unpack(entries: &mut Cursor, masks: Option<Masks>, out: &mut [Entry]) -> usize {
-    let first = entries.positions().start;
-    let count = entries.unpack(out);
-    masks.map_or(count, |masks| masks.sift(first, &mut out[..count]))
-}
-
 /// The masks beside one list, or those of one side's terminals.
 #[derive(Clone, Copy)]
 pub(crate) struct Masks<'a> {
@@ -223,13 +216,40 @@ impl Masks<'_> {
         self.at(if self.are_of_terminals { entry.number() } else { position })
     }
 
-    /// Moves those that the first lane has to the front of the entries from a position on, and counts them.
+    /// Appends the first sixteen lanes of the entries at some positions.
     #[inline]
-    fn sift(self, first: usize, entries: &mut [Entry]) -> usize {
-        let mut kept = 0;
-        for i in 0..entries.len() {
-            entries[kept] = entries[i];
-            kept += self.of_entry(first + i, entries[i]) as usize & 1;
+    pub fn append_to(self, lanes: &mut Vec<u16>, positions: Range<usize>, entries: &[Entry]) {
+        match (self.are_of_terminals, self.lane, self.stride) {
+            (false, 0, 1) => lanes.extend(self.bytes[positions].iter().copied().map(u16::from)),
+            (false, 0, 2) => {
+                lanes.extend(self.bytes.as_chunks().0[positions].iter().copied().map(u16::from_le_bytes))
+            }
+            _ => {
+                lanes.extend(positions.zip(entries).map(move |(at, &entry)| self.of_entry(at, entry) as u16))
+            }
+        }
+    }
+
+    /// Starts loading the masks of a row.
+    #[inline(always)]
+    pub fn prefetch(self, positions: Range<usize>) {
+        if !self.are_of_terminals {
+            prefetch(self.bytes, positions.start * self.stride);
+            prefetch(self.bytes, positions.end * self.stride);
+        }
+    }
+
+    /// Moves those that the first lane has, of a `run` of entries from a position on, to follow the first `kept`. Says how many
+    /// are kept then.
+    #[inline(always)]
+    pub fn sift(self, position: usize, entries: &mut [Entry], run: Range<usize>, mut kept: usize) -> usize {
+        let bytes = &self.bytes[self.lane / 8..];
+        let bit = 1 << (self.lane % 8);
+        for (i, position) in run.zip(position..) {
+            let entry = entries[i];
+            let place = if self.are_of_terminals { entry.number() } else { position };
+            entries[kept] = entry;
+            kept += usize::from(bytes[place * self.stride] & bit != 0);
         }
         kept
     }
@@ -240,7 +260,7 @@ pub(crate) trait EdgeLanes: Copy {
     /// The bits beyond the lanes mean nothing.
     fn at(self, place: usize) -> u64;
 
-    /// Those of the entries that [`Cursor::next_group`] gives, if it moves from one position to another.
+    /// Those of the entries that a cursor's [`next_group`](phantom_layout::Cursor::next_group) gives, if it moves from one position to another.
     #[inline(always)]
     fn of_group(self, from: usize, to: usize) -> [u64; GROUP] {
         std::array::from_fn(|i| self.at((from + i).min(to.saturating_sub(1))))

@@ -5,7 +5,7 @@ use std::convert::identity;
 use phantom_format::groups::GROUP;
 use phantom_layout::{Cursor, Entry, Lists};
 
-use crate::edge_masks::{Masks, unpack};
+use crate::edge_masks::Masks;
 
 /// The entries that are handed on together.
 pub(crate) const CHUNK: usize = 1024;
@@ -57,7 +57,9 @@ impl Stream {
     pub fn add(&mut self, mut entries: Cursor, masks: Option<Masks>, mut visit: impl FnMut(&mut [Entry])) {
         self.read_so_far += 1;
         while !entries.is_empty() {
-            self.len += unpack(&mut entries, masks, &mut self.entries[self.len..]);
+            let position = entries.positions().start;
+            let run = self.len..self.len + entries.unpack(&mut self.entries[self.len..]);
+            self.len = masks.map_or(run.end, |masks| masks.sift(position, &mut self.entries, run, self.len));
             if self.len == CHUNK {
                 self.flush(&mut visit);
             }

@@ -30,7 +30,7 @@ pub enum Key {
     EdgeOrder([u8; 32]),
     /// The numbers beside that layout's lists.
     EdgeNumbers([u8; 32]),
-    /// What is left of that layout by the `edge_where` with the second digest.
+    /// What is left of that layout by the filters with the second digest.
     Derived([u8; 32], [u8; 32]),
 }
 

@@ -38,11 +38,11 @@ impl Cell {
     }
 
     /// A value of a stored result on a graph with integer ids, from a column that may name vertices.
-    pub fn of_stored(value: StoredValue, is_label: bool) -> Self {
+    pub fn of_stored(value: StoredValue, kind: Kind, is_label: bool) -> Self {
         match value {
             StoredValue::Null => Self::Null,
             StoredValue::Int(id) if is_label => Self::Label(Id::Int(id)),
-            StoredValue::Int(count) => Self::Count(count as u64),
+            StoredValue::Int(number) => Self::of_time(kind, number),
             StoredValue::Float(real) => Self::Real(real),
             StoredValue::String(_) => unreachable!("results store no strings"),
         }

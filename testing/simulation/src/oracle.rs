@@ -106,6 +106,11 @@ fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Vec<Cell>)>> {
     let keys = decode_keys(keys)?;
     let (rows, columns) = Part::decode(output)?.into_columns();
     ensure!(rows.len() == keys.len(), "an output does not line up with its shard");
-    let cells = |row| columns.iter().map(|it| Cell::of_stored(it.column.get(row), it.holds_keys)).collect();
+    let cells = |row| {
+        columns
+            .iter()
+            .map(|it| Cell::of_stored(it.column.get(row), it.column.kind(), it.holds_keys))
+            .collect()
+    };
     Ok(rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cells(row))).collect())
 }

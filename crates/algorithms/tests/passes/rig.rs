@@ -426,6 +426,11 @@ fn int(id: &Id) -> i64 {
 
 fn rows(keys: &[i64], part: &[u8]) -> Vec<(Id, Vec<Cell>)> {
     let (rows, columns) = Part::decode(part).expect("a part decodes").into_columns();
-    let cells = |row| columns.iter().map(|it| Cell::of_stored(it.column.get(row), it.holds_keys)).collect();
+    let cells = |row| {
+        columns
+            .iter()
+            .map(|it| Cell::of_stored(it.column.get(row), it.column.kind(), it.holds_keys))
+            .collect()
+    };
     rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cells(row))).collect()
 }

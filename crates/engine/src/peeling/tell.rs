@@ -1,5 +1,6 @@
 //! Telling the neighbours of removed vertices: lowering the degrees of masters, and making notes for message slots.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_format::groups::GROUP;
@@ -10,7 +11,7 @@ use super::lane::{Lane, Notes, ROW_WORK};
 use crate::bits::Bits;
 use crate::direction::Direction;
 use crate::edge_map::sieve::Sieve;
-use crate::edge_masks::{LaneEdges, Masks, unpack};
+use crate::edge_masks::{LaneEdges, Masks};
 use crate::scatter::{Sink, Staging};
 use crate::stream::CHUNK;
 
@@ -32,7 +33,7 @@ impl<'a> Teller<'a> {
             layout,
             staging: is_shared.then(|| Staging::to(Degrees(lane), Some(&lane.stripes))),
             notes: lane.notes.lock().pop().unwrap_or_default(),
-            reader: Reader { entries: [Entry::default(); _], sieve: Sieve::new() },
+            reader: Reader { entries: [Entry::default(); _], sieve: Sieve::new(), runs: Vec::new() },
             edges: lane.edges.lock().clone(),
         }
     }
@@ -103,6 +104,8 @@ impl Drop for Teller<'_> {
 struct Reader {
     entries: [Entry; CHUNK + GROUP],
     sieve: Sieve,
+    /// The rows among the entries whose masks are being loaded, each after its position.
+    runs: Vec<(usize, Range<usize>)>,
 }
 
 impl Reader {
@@ -120,23 +123,33 @@ impl Reader {
         if lists.len() == 0 {
             return 0;
         }
-        let Self { entries, sieve } = self;
+        let Self { entries, sieve, runs } = self;
         let mut read = 0;
-        let mut flush = |entries: &mut [Entry; CHUNK + GROUP], len: usize| {
+        let mut flush = |entries: &mut [Entry; CHUNK + GROUP], runs: &mut Vec<_>, mut len: usize| {
             read += len;
+            if let Some(masks) = masks {
+                len =
+                    runs.drain(..).fold(0, |kept, (position, run)| masks.sift(position, entries, run, kept));
+            }
             sieve.sift(&mut entries[..len.next_multiple_of(GROUP)], set, skip_mutual);
             visit(&mut entries[..sieve.among(len)]);
         };
         let mut len = 0;
         lists.for_whole_rows(rows, first, |_, mut row: Cursor| {
             while !row.is_empty() {
-                len += unpack(&mut row, masks, &mut entries[len..]);
+                let positions = row.positions();
+                let run = len..len + row.unpack(&mut entries[len..]);
+                len = run.end;
+                if let Some(masks) = masks {
+                    runs.push((positions.start, run));
+                    masks.prefetch(positions);
+                }
                 if len == CHUNK {
-                    flush(entries, std::mem::take(&mut len));
+                    flush(entries, runs, std::mem::take(&mut len));
                 }
             }
         });
-        flush(entries, len);
+        flush(entries, runs, len);
         read
     }
 }

@@ -15,7 +15,7 @@ use phantom_layout::{Entry, Lists, Piece, Sweep};
 
 use super::MOST_LANES;
 use super::code::Code;
-use super::edges::{Effects, Listed};
+use super::edges::{Effects, Listed, masked};
 
 /// The most rows and entries in a block. What it is expanded to fits in a core's own cache.
 const WEIGHT: usize = 1 << 14;
@@ -300,17 +300,6 @@ impl<R> Values<'_, R> {
             index - if index < masters { shift } else { 0 }
         }
     }
-}
-
-/// A row with zeros in place of the lanes that a mask lacks.
-#[inline(always)]
-fn masked<C: Code, const W: usize>(mut row: [C; W], lanes: u16) -> [C; W] {
-    let words_a_lane = size_of::<C>() / size_of::<u32>();
-    for (position, word) in bytemuck::cast_slice_mut::<C, u32>(&mut row).iter_mut().enumerate() {
-        let bit = 1 << (position / words_a_lane);
-        *word &= u32::from(u32::from(lanes) & bit == bit).wrapping_neg();
-    }
-    row
 }
 
 /// Adds to each row's sum the values at its places, which are followed by [`AHEAD`] more. `terms` is given the number of each place

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use phantom_layout::{Beside, EdgeValues, Entry, Side};
 
+use super::code::Code;
 use crate::edge::EdgeInput;
 use crate::edge_masks::{LaneEdges, Masks, Meaning};
 use crate::engine::Engine;
@@ -116,10 +117,7 @@ impl Effects {
     pub fn extend(&mut self, listed: Listed, positions: Range<usize>, entries: &[Entry]) {
         match listed {
             Listed::All => {}
-            Listed::Masked(masks) => {
-                self.lanes
-                    .extend(positions.zip(entries).map(|(at, &entry)| masks.of_entry(at, entry) as u16));
-            }
+            Listed::Masked(masks) => masks.append_to(&mut self.lanes, positions, entries),
             Listed::Weighted(weights, numbers) => {
                 const AHEAD: usize = 48;
                 self.weights.extend(positions.map(|position| {
@@ -154,6 +152,30 @@ impl Effects {
         let stops_any = (common.trailing_ones() as usize) < width;
         Self { lanes: if stops_any { lanes } else { Vec::new() }, weights: pick(&self.weights, places) }
     }
+}
+
+/// A row with zeros in place of the lanes that a mask lacks.
+#[inline(always)]
+pub(super) fn masked<C: Code, const W: usize>(mut row: [C; W], lanes: u16) -> [C; W] {
+    // Testing the bits themselves makes the compiler branch on the highest.
+    static KEPT_WORDS: [[[u32; 8]; 256]; 2] = [kept_words(1), kept_words(2)];
+    let words_a_lane = size_of::<C>() / size_of::<u32>();
+    for (part, words) in bytemuck::cast_slice_mut::<C, u32>(&mut row).chunks_mut(8).enumerate() {
+        let kept = &KEPT_WORDS[words_a_lane - 1][usize::from((lanes >> (part * 8 / words_a_lane)) as u8)];
+        words.iter_mut().zip(kept).for_each(|(word, kept)| *word &= kept);
+    }
+    row
+}
+
+/// For each mask of eight lanes, ones in those of the first eight words whose lane it has.
+const fn kept_words(words_a_lane: usize) -> [[u32; 8]; 256] {
+    let mut table = [[0; 8]; 256];
+    let mut i = 0;
+    while i < 256 * 8 {
+        table[i / 8][i % 8] = (((i / 8) >> (i % 8 / words_a_lane)) as u32 & 1).wrapping_neg();
+        i += 1;
+    }
+    table
 }
 
 /// The binary exponent of the greatest weight, and minus that of the least which is not zero.

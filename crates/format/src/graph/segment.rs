@@ -62,25 +62,44 @@ impl Segment {
         Self { is_transposed: !self.is_transposed, ..self }
     }
 
-    /// The same with fewer edges. `kept` has a bit for each from bit `*first` on, in the order of their rows, and that is
-    /// moved past them.
-    pub(crate) fn keeping(&self, kept: &[u64], first: &mut usize) -> Self {
-        let bit = |edge: usize| kept.get(edge / 64).map_or(0, |word| word >> (edge % 64) & 1);
-        let mut links = vec![Link::default(); self.links];
-        let mut len = 0;
-        let mut edge = *first;
+    /// The same with fewer edges. `kept` has a bit for each from the `first` on, in the order of their rows. A link is also
+    /// left out unless its row is in one set and its column in another, where those are given.
+    pub fn keeping(&self, kept: &[u64], first: usize, mut ends: [Option<&[u64]>; 2]) -> Self {
+        if self.is_transposed {
+            ends.reverse();
+        }
+        let bit =
+            |bits: &[u64], number: usize| bits.get(number / 64).map_or(0, |word| word >> (number % 64) & 1);
+        let is_in = |set: Option<&[u64]>, index: u32| set.map_or(1, |set| bit(set, index as usize));
+        let mut links = Vec::with_capacity(self.links);
+        let mut edge = first;
         Self { is_transposed: false, ..self.clone() }.visit(|batch| {
             // Which links stay is too random for a branch, so each is written and only those are counted.
-            for ((&row, &column), &way) in batch.rows.iter().zip(batch.columns).zip(batch.ways) {
-                let [leaves, enters] = [way & 1, way >> 1].map(|has| has as usize);
-                let ways = (bit(edge) | bit(edge + leaves) << 1) & u64::from(way);
-                links[len] = Link::new(row, column, Way::from_bits(ways));
-                len += usize::from(ways != 0);
-                edge += leaves + enters;
+            let mut within = [(0, 0); LinkBatch::MAX];
+            let mut len = 0;
+            let mut edges = 0;
+            for (((&row, &column), &way), link) in
+                batch.rows.iter().zip(batch.columns).zip(batch.ways).zip(0u16..)
+            {
+                within[len % LinkBatch::MAX] = (link, edges);
+                len += (is_in(ends[0], row) & is_in(ends[1], column)) as usize;
+                edges += 1 + u16::from(way == Way::Both as u32);
             }
+            let mut passing = [Link::default(); LinkBatch::MAX];
+            let mut count = 0;
+            for &(link, earlier) in &within[..len] {
+                let link = usize::from(link);
+                let edge = edge + usize::from(earlier);
+                let way = batch.ways[link];
+                let ways = (bit(kept, edge) | bit(kept, edge + (way & 1) as usize) << 1) & u64::from(way);
+                passing[count % LinkBatch::MAX] =
+                    Link::new(batch.rows[link], batch.columns[link], Way::from_bits(ways));
+                count += usize::from(ways != 0);
+            }
+            links.extend_from_slice(&passing[..count]);
+            edge += usize::from(edges);
         });
-        *first = edge;
-        Self { is_transposed: self.is_transposed, ..Self::pack(&links[..len]) }
+        Self { is_transposed: self.is_transposed, ..Self::pack(&links) }
     }
 
     /// The number of links.

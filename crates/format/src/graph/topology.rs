@@ -115,15 +115,12 @@ impl Topology {
         Ok(Self { shard, vertices, bytes, segments, offsets })
     }
 
-    /// The same shard with fewer edges, which has no stored [bytes](Self::bytes). `kept` has a bit for each of the
-    /// [edges](Self::edges) of each block, from the bit that `first` gives for that block's other shard.
-    pub fn keeping(&self, kept: &[u64], first: impl Fn(ShardId) -> usize) -> Self {
+    /// The same shard with other edges: for each shard in order, the segments of its block. It has no stored [bytes](Self::bytes).
+    pub fn with_blocks(&self, blocks: impl Iterator<Item = Vec<Segment>>) -> Self {
         let mut segments = Vec::new();
         let mut offsets = vec![0];
-        for other in (0..self.shards()).map(ShardId) {
-            let mut edge = first(other);
-            let fewer = self.segments(other).iter().map(|segment| segment.keeping(kept, &mut edge));
-            segments.extend(fewer.filter(|segment| segment.links() > 0));
+        for block in blocks {
+            segments.extend(block.into_iter().filter(|segment| segment.links() > 0));
             offsets.push(segments.len());
         }
         Self { bytes: Bytes::new(), segments, offsets, ..*self }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Segment, ShardId, Topology, Way};
 use phantom_runtime::Workers;
 
@@ -88,6 +89,37 @@ impl EdgeOrder {
     pub fn block(&self, local_shard: usize, other: ShardId) -> Range<usize> {
         let bounds = &self.bounds[local_shard][other.index()];
         bounds[0] as usize..bounds[bounds.len() - 1] as usize
+    }
+
+    /// The node's shards with only the edges whose bit is set in `kept`. Given the `vertices` that matter in each shard, an edge
+    /// within the node must also join two of those. A cut edge need not, since the peer does not know them.
+    pub fn keeping(&self, kept: &[u64], vertices: Option<&[Bitmap]>, workers: &Workers) -> Vec<Topology> {
+        let others = |topology: &Topology| (0..topology.shards()).map(ShardId);
+        let local = |shard: ShardId| self.topologies.binary_search_by_key(&shard, Topology::shard).ok();
+        let filter = |local_shard: usize, other: ShardId| {
+            let ends = match (local(other), vertices) {
+                (Some(far), _) if far < local_shard => return Vec::new(),
+                (Some(far), Some(sets)) => [local_shard, far].map(|shard| Some(sets[shard].words())),
+                _ => [None; 2],
+            };
+            let segments = self.topologies[local_shard].segments(other).iter();
+            let firsts = &self.bounds[local_shard][other.index()];
+            segments
+                .zip(firsts)
+                .map(|(segment, &first)| segment.keeping(kept, first as usize, ends))
+                .collect()
+        };
+        let blocks = workers.map(self.topologies.iter().enumerate(), |(local_shard, topology)| {
+            Vec::from_iter(others(topology).map(|other| filter(local_shard, other)))
+        });
+        workers.map(self.topologies.iter().enumerate(), |(local_shard, topology)| {
+            topology.with_blocks(others(topology).map(|other| match local(other) {
+                Some(far) if far < local_shard => {
+                    blocks[far][topology.shard().index()].iter().cloned().map(Segment::transposed).collect()
+                }
+                _ => blocks[local_shard][other.index()].clone(),
+            }))
+        })
     }
 
     /// A bit for each edge whose twin has the next number.

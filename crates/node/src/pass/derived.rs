@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use phantom_algorithms::{EdgeInput, Input};
+use phantom_format::columns::Bitmap;
 use phantom_layout::Layout;
 use phantom_protocol::Fault;
 
@@ -22,24 +23,43 @@ pub fn layout_for(reader: &RowReader, inputs: &[Input]) -> Result<Arc<Layout>, F
     let mut filtered = deriving.filter_map(|input| input.job.edge_where.as_ref().zip(input.edges.as_ref()));
     let Some((filter, edges)) = filtered.next() else { return Ok(graph.layout.clone()) };
 
-    let key = Key::Derived(reader.layout_digest(), blake3::hash(filter.as_bytes()).into());
+    // Leaving out other vertices' edges makes degrees depend on the cluster. A program for one job may size its state by them.
+    let vertices = (node.config.algorithms.width(&inputs[0].job) > 1).then(|| vertices_of(inputs)).flatten();
+    let mut digest = blake3::Hasher::new();
+    digest.update(blake3::hash(filter.as_bytes()).as_bytes());
+    vertices.iter().flatten().for_each(|set| _ = digest.update(bytemuck::cast_slice(set.words())));
+
+    let key = Key::Derived(reader.layout_digest(), digest.finalize().into());
     if sharing && let Some(layout) = node.cache.get(graph.snapshot.id, key.clone()) {
         return Ok(layout);
     }
-    let layout = Arc::new(derive(reader, edges)?);
+    let layout = Arc::new(derive(reader, edges, vertices.as_deref())?);
     if sharing {
         node.cache.put(graph.snapshot.id, key, layout.clone(), layout.census().bytes as usize);
     }
     Ok(layout)
 }
 
-fn derive(RowReader { node, graph, .. }: &RowReader, edges: &EdgeInput) -> Result<Layout, Fault> {
+/// For each shard, the vertices that any of some jobs has, unless one has all.
+fn vertices_of(inputs: &[Input]) -> Option<Vec<Bitmap>> {
+    let mut all = inputs[0].selection.as_deref()?.clone();
+    for input in &inputs[1..] {
+        for (all, set) in all.iter_mut().zip(input.selection.as_deref()?) {
+            *all = (all.as_arrow() | set.as_arrow()).into();
+        }
+    }
+    Some(all)
+}
+
+fn derive(
+    RowReader { node, graph, .. }: &RowReader,
+    edges: &EdgeInput,
+    vertices: Option<&[Bitmap]>,
+) -> Result<Layout, Fault> {
     let workers = &affordable_workers(node);
     let kept = edges.values.bits().expect("only presence was asked for");
-    let shards = workers.map(edges.order.topologies().iter().enumerate(), |(shard, topology)| {
-        let keys = graph.layout.keys(shard).collect();
-        (keys, topology.keeping(kept, |other| edges.order.block(shard, other).start))
-    });
+    let topologies = edges.order.keeping(kept, vertices, workers).into_iter().enumerate();
+    let shards = workers.map(topologies, |(shard, topology)| (graph.layout.keys(shard).collect(), topology));
     let mut builder = build::start(&graph.snapshot, &graph.peers)?;
     builder.add(shards, workers);
     builder.finish(workers).map_err(build::no_room)
