@@ -1,5 +1,6 @@
 //! Telling the neighbours of removed vertices: lowering the degrees of masters, and making notes for message slots.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_format::groups::GROUP;
@@ -10,6 +11,7 @@ use super::lane::{Lane, Notes, ROW_WORK};
 use crate::bits::Bits;
 use crate::direction::Direction;
 use crate::edge_map::sieve::Sieve;
+use crate::edge_masks::{LaneEdges, Masks};
 use crate::scatter::{Sink, Staging};
 use crate::stream::CHUNK;
 
@@ -21,6 +23,7 @@ pub(super) struct Teller<'a> {
     staging: Option<Staging<'a, Degrees<'a>>>,
     notes: Notes,
     reader: Reader,
+    edges: Option<LaneEdges>,
 }
 
 impl<'a> Teller<'a> {
@@ -30,13 +33,14 @@ impl<'a> Teller<'a> {
             layout,
             staging: is_shared.then(|| Staging::to(Degrees(lane), Some(&lane.stripes))),
             notes: lane.notes.lock().pop().unwrap_or_default(),
-            reader: Reader { entries: [Entry::default(); _], sieve: Sieve::new() },
+            reader: Reader { entries: [Entry::default(); _], sieve: Sieve::new(), runs: Vec::new() },
+            edges: lane.edges.lock().clone(),
         }
     }
 
     /// Tells all neighbours of some masters. Says how much work that was, and how many notes it has made.
     pub fn tell_neighbours(&mut self, masters: &[u32]) -> (usize, usize) {
-        let Self { lane, layout, staging, notes, reader } = self;
+        let Self { lane, layout, staging, notes, reader, edges } = self;
         let count = |notes: &Notes| notes.iter().map(Vec::len).sum::<usize>();
         let earlier_notes = count(notes);
         let first_mirror = layout.numbering.masters();
@@ -44,7 +48,7 @@ impl<'a> Teller<'a> {
         for flow in Direction::Both.flows() {
             let side = &layout.sides[flow.side];
             work += reader.sift(
-                &side.neighbours,
+                (&side.neighbours, edges.as_ref().map(|edges| edges.neighbours(flow.side))),
                 (masters, 0),
                 lane.remaining(),
                 flow.skip_mutual,
@@ -56,7 +60,7 @@ impl<'a> Teller<'a> {
                 },
             );
             work += reader.sift(
-                &side.terminals_of,
+                (&side.terminals_of, edges.as_ref().map(|edges| edges.terminals(flow.side))),
                 (masters, 0),
                 &lane.open[1 + flow.side],
                 flow.skip_mutual,
@@ -70,10 +74,11 @@ impl<'a> Teller<'a> {
 
     /// Tells the members of some of a side's mirrors.
     pub fn tell_members(&mut self, side: usize, mirrors: &[u32], skip_mutual: bool) {
-        let Self { lane, layout, staging, reader, .. } = self;
+        let Self { lane, layout, staging, reader, edges, .. } = self;
+        let masks = edges.as_ref().map(|edges| edges.members(side));
         let side = &layout.sides[side];
         let first = side.mirror_proxies().start;
-        reader.sift(&side.members, (mirrors, first), lane.remaining(), skip_mutual, |kept| {
+        reader.sift((&side.members, masks), (mirrors, first), lane.remaining(), skip_mutual, |kept| {
             lower(lane, staging, kept, |master| (master.number(), 1));
         });
     }
@@ -99,6 +104,8 @@ impl Drop for Teller<'_> {
 struct Reader {
     entries: [Entry; CHUNK + GROUP],
     sieve: Sieve,
+    /// The rows among the entries whose masks are being loaded, each after its position.
+    runs: Vec<(usize, Range<usize>)>,
 }
 
 impl Reader {
@@ -107,7 +114,7 @@ impl Reader {
     #[inline]
     fn sift(
         &mut self,
-        lists: &Lists,
+        (lists, masks): (&Lists, Option<Masks>),
         (rows, first): (&[u32], usize),
         set: &Bits,
         skip_mutual: bool,
@@ -116,23 +123,33 @@ impl Reader {
         if lists.len() == 0 {
             return 0;
         }
-        let Self { entries, sieve } = self;
+        let Self { entries, sieve, runs } = self;
         let mut read = 0;
-        let mut flush = |entries: &mut [Entry; CHUNK + GROUP], len: usize| {
+        let mut flush = |entries: &mut [Entry; CHUNK + GROUP], runs: &mut Vec<_>, mut len: usize| {
             read += len;
+            if let Some(masks) = masks {
+                len =
+                    runs.drain(..).fold(0, |kept, (position, run)| masks.sift(position, entries, run, kept));
+            }
             sieve.sift(&mut entries[..len.next_multiple_of(GROUP)], set, skip_mutual);
             visit(&mut entries[..sieve.among(len)]);
         };
         let mut len = 0;
         lists.for_whole_rows(rows, first, |_, mut row: Cursor| {
             while !row.is_empty() {
-                len += row.unpack(&mut entries[len..]);
+                let positions = row.positions();
+                let run = len..len + row.unpack(&mut entries[len..]);
+                len = run.end;
+                if let Some(masks) = masks {
+                    runs.push((positions.start, run));
+                    masks.prefetch(positions);
+                }
                 if len == CHUNK {
-                    flush(entries, std::mem::take(&mut len));
+                    flush(entries, runs, std::mem::take(&mut len));
                 }
             }
         });
-        flush(entries, len);
+        flush(entries, runs, len);
         read
     }
 }
