@@ -4,7 +4,7 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use phantom_format::graph::Piece;
@@ -45,6 +45,8 @@ struct State {
     entries: BTreeMap<(RunId, Key), Entry>,
     /// The entries' keys, by when they were last used.
     by_use: BTreeMap<u64, (RunId, Key)>,
+    /// What is [shared](Cache::share) for as long as anyone holds it.
+    in_use: BTreeMap<(RunId, Key), Weak<dyn Any + Send + Sync>>,
     /// Counts uses, and so serves as their clock.
     uses: u64,
     bytes: u64,
@@ -64,7 +66,9 @@ impl Cache {
     pub fn get<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key) -> Option<Arc<T>> {
         let key = (snapshot, key);
         let mut state = self.state.lock();
-        let Entry { value, bytes, .. } = state.remove(&key)?;
+        let Some(Entry { value, bytes, .. }) = state.remove(&key) else {
+            return state.in_use.get(&key)?.upgrade()?.downcast().ok();
+        };
         state.insert(key, value.clone(), bytes);
         value.downcast().ok()
     }
@@ -83,6 +87,15 @@ impl Cache {
             state.remove(&oldest);
         }
         state.insert(key, value, bytes);
+    }
+
+    /// As [`put`](Self::put), but the value is also found for as long as anyone holds it, however large it is.
+    pub fn share<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
+        self.put(snapshot, key.clone(), value.clone(), bytes);
+        let weak: Weak<T> = Arc::downgrade(&value);
+        let in_use = &mut self.state.lock().in_use;
+        in_use.retain(|_, other| other.strong_count() > 0);
+        in_use.insert((snapshot, key), weak);
     }
 
     /// Drops everything, because the node is short of memory.
@@ -131,5 +144,15 @@ mod tests {
         cache.put(RunId(1), key("huge"), Arc::new(4), 5000);
         let kept = ["a", "b", "c", "huge"].map(|name| cache.get::<i32>(RunId(1), key(name)).is_some());
         assert_eq!(kept, [true, false, true, false]);
+    }
+
+    #[test]
+    fn what_is_too_large_to_keep_is_shared_while_it_is_held() {
+        let cache = Cache::new(3000);
+        let held = Arc::new(1);
+        cache.share(RunId(1), Key::Order(0), held.clone(), 5000);
+        assert!(cache.get::<i32>(RunId(1), Key::Order(0)).is_some());
+        drop(held);
+        assert!(cache.get::<i32>(RunId(1), Key::Order(0)).is_none());
     }
 }

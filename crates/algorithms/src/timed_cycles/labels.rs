@@ -33,9 +33,16 @@ impl Order {
         self.leaving_after(back, forth).is_some_and(|it| it.time <= self.deadline(!back.time))
     }
 
+    /// Whether a vertex is on a cycle that comes to it along one of its labels from `forth`, and goes on as `back` did. One of the
+    /// two must have turned at the cycle's source.
+    #[inline]
+    pub fn meets(self, back: &Label, forth: &[Label]) -> bool {
+        self.leaving_after(back, forth).is_some_and(|it| self.follows(it.time, !back.time))
+    }
+
     /// Of the paths that leave a pivot after `back` has come to it, the one that ends first.
     #[inline]
-    pub fn leaving_after<'a>(self, back: &Label, forth: &'a [Label]) -> Option<&'a Label> {
+    fn leaving_after<'a>(self, back: &Label, forth: &'a [Label]) -> Option<&'a Label> {
         forth.get(forth.partition_point(|it| !self.follows(!back.origin, it.origin)))
     }
 
@@ -85,13 +92,18 @@ impl Tag {
 /// Moves the labels that are worth keeping to the front, and says how many they are. A path is not, if another has left the pivot no
 /// earlier and come no later. So those of one tag form *stairs*, on which origins and times both rise.
 pub fn keep_best(labels: &mut [Label], is_wanted: impl Fn(&Label) -> bool) -> usize {
-    labels.sort_unstable_by_key(|label| (label.tag, label.time, Reverse(label.origin)));
-    let mut kept = 0;
+    let mut wanted = 0;
     for at in 0..labels.len() {
+        labels[wanted] = labels[at];
+        wanted += usize::from(is_wanted(&labels[at]));
+    }
+    labels[..wanted].sort_unstable_by_key(|label| (label.tag, label.time, Reverse(label.origin)));
+    let mut kept = 0;
+    for at in 0..wanted {
         let label = labels[at];
         let is_new =
             labels[..kept].last().is_none_or(|last| last.tag != label.tag || last.origin < label.origin);
-        if is_new && is_wanted(&label) {
+        if is_new {
             labels[kept] = label;
             kept += 1;
         }

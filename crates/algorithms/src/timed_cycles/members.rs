@@ -84,25 +84,13 @@ impl Members {
                     return;
                 };
                 for [stairs, _] in common_stairs(own[level].of(v), other[left - 1].of(v)) {
-                    // The cycle's first row and its last meet here, so the time steps back by at most the window.
-                    let mut earlier = rows;
-                    for label in stairs.iter().rev() {
-                        let later;
-                        (earlier, later) = earlier
-                            .split_at(earlier.partition_point(|it| order.deadline(it.time) < label.time));
-                        let tag = Tag::new(label.tag.pivot(), length);
-                        let next = |time| is_in_time(label, time).then_some(Label { tag, time, ..*label });
-                        searcher.send(later, next, courier);
-                    }
+                    searcher.turn(rows, stairs, Tag::new(stairs[0].tag.pivot(), length), courier);
                 }
             };
             let mut next = relay.send_from(&self.retracing, send).await?;
             relay.sift(&mut next, |v, labels| {
-                let completes = |label: &Label| {
-                    let rest =
-                        order.leaving_after(label, stairs_of(other[left - 2].of(v), label.tag.pivot()));
-                    rest.is_some_and(|rest| order.follows(rest.time, !label.time))
-                };
+                let completes =
+                    |it: &Label| order.meets(it, stairs_of(other[left - 2].of(v), it.tag.pivot()));
                 let kept = searcher.admit(v, labels, completes);
                 for label in &labels[..kept] {
                     self.add(v, label.tag.length());

@@ -9,6 +9,7 @@
 //! known, the same searches find the [`members`] of the shortest cycles, or [one such cycle](one_path).
 
 mod labels;
+mod lengths;
 mod members;
 mod one_path;
 mod search;
@@ -18,9 +19,10 @@ use phantom_engine::{Error, Graph, Key, Max, Merge, Min, Output, Result, Sum, Ve
 use phantom_format::columns::Kind;
 
 use self::labels::Order;
+use self::lengths::Lengths;
 use self::members::Members;
 use self::one_path::OnePath;
-use self::search::{Batch, Lengths, Searcher, Sequel};
+use self::search::{Batch, Searcher, Sequel};
 
 /// About how many pivots the first batch has. Nothing is known yet of what they cost, and they are the greatest hubs.
 const FIRST_BATCH: u64 = 8;
@@ -43,7 +45,6 @@ pub struct Question {
 pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     let vertices = graph.vertices();
     let sources = graph.sources();
-    let degree = |v: Vertex| u64::from(v.degree_in_snapshot().undirected);
     let Sum(ends) = graph.reduce(&vertices, |v| Sum(degree(v))).await?;
     let count = graph.count(&sources).await?;
     if question.paths && count > 1 {
@@ -88,12 +89,17 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     Ok(graph.output(&members.found, |v| u32::from(members.least.get(v))))
 }
 
+fn degree(v: Vertex) -> u64 {
+    v.degree_in_snapshot().undirected.into()
+}
+
 /// How far the batches have come.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Progress {
     /// A batch has the pivots among so many consecutive [places](Vertex::place).
     stride: u64,
+    /// The work of the pivots that wait.
     left: u64,
 }
 
@@ -106,26 +112,28 @@ async fn search_from(
     whole: impl Fn(f64) -> f64,
 ) -> Result<()> {
     let waiting = graph.copy(pivots);
-    let count = graph.count(&waiting).await?;
+    // A hub has more paths to start, and they may pass more of the other hubs.
+    let tally = |v: Vertex| [Sum(1), Sum(1 + degree(v) * degree(v).isqrt())];
+    let [Sum(count), Sum(work)] = graph.reduce(&waiting, tally).await?;
     let Max(last) = graph.reduce(&waiting, |v| Max(v.place())).await?;
     let stride = FIRST_BATCH * (last + 1) / count.max(1);
-    let mut progress = graph.start_loop(Progress { stride, left: count })?;
+    let mut progress = graph.start_loop(Progress { stride, left: work })?;
     loop {
         let Min(first) = graph.reduce(&waiting, |v| Min(v.place())).await?;
         let stride = progress.stride.min(last.saturating_sub(first) + 1);
         let pivots = graph.filter(&waiting, |v| v.place() - first < stride);
-        let size = graph.count(&pivots).await?;
+        let [Sum(size), Sum(done)] = graph.reduce(&pivots, tally).await?;
         let outcome =
             graph.relay(&Batch { searcher, pivots: &pivots, may_give_up: size > 1, sequel }).await?;
         let load = f64::from_bits(outcome.0);
         if size <= 1 || load <= 1.0 {
             graph.vertex_map(&pivots, |v| waiting.remove(v));
-            progress.left -= size;
+            progress.left -= done;
         }
         if progress.left == 0 {
             return Ok(());
         }
-        graph.report_progress(whole(1.0 - progress.left as f64 / count as f64));
+        graph.report_progress(whole(1.0 - progress.left as f64 / work as f64));
         progress.stride = ((stride as f64 * (LOAD / load).min(4.0)) as u64).max(1);
         drop(pivots);
         graph.next_round(&progress)?;

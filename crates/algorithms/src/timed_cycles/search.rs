@@ -1,11 +1,10 @@
-//! The searches from one batch of pivots, and the lengths of the cycles that they close.
+//! The searches from one batch of pivots.
 
 use phantom_engine::{
-    Address, Courier, Field, Max, Piles, Relay, Relayed, Result, TimedRow, Timeline, Vertex, VertexSet,
-    Vertices,
+    Address, Courier, Field, Max, Piles, Relay, Relayed, Result, TimedRow, Timeline, Vertex, Vertices,
 };
 
-use super::labels::{Label, Order, Tag, all_stairs, common_stairs, keep_best, stairs_of};
+use super::labels::{Label, Order, Tag, all_stairs, keep_best, stairs_of};
 
 /// The two searches, which are also the two timelines.
 pub const FORTH: usize = 0;
@@ -78,13 +77,97 @@ impl Searcher<'_> {
         keep_best(labels, |label| label.tag.pivot() < own && is_wanted(label))
     }
 
-    /// The next level of one search.
+    /// Takes some stairs past a source, where a cycle's last row meets its first. So the time steps back, by at most the window.
+    #[inline]
+    pub fn turn(&self, rows: &[TimedRow], stairs: &[Label], tag: Tag, courier: &mut Courier<Label>) {
+        let mut earlier = rows;
+        for label in stairs.iter().rev() {
+            let later;
+            (earlier, later) =
+                earlier.split_at(earlier.partition_point(|it| self.order.deadline(it.time) < label.time));
+            self.send(
+                later,
+                |time| self.order.follows(time, label.origin).then_some(Label { tag, time, ..*label }),
+                courier,
+            );
+        }
+    }
+
+    /// Runs both searches. Levels grow steeply, so beyond half the longest cycle only those paths go on that the other search can complete.
+    async fn search(&self, relay: &mut Relay<'_>, pivots: &Vertices) -> Result<Levels> {
+        let max_length = usize::from(self.max_length);
+        let mut levels = Levels::default();
+        for (levels, timeline) in levels.iter_mut().zip(&self.timelines) {
+            for _ in 0..max_length / 2 {
+                levels.push(self.hop(relay, pivots, timeline, levels, |_, _, _| true).await?);
+            }
+        }
+        for search in [FORTH, BACK] {
+            let turned = self
+                .turned(relay, &self.timelines[1 - search], &levels[1 - search][..max_length / 2])
+                .await?;
+            let [own, other] = levels.get_disjoint_mut([search, 1 - search]).expect("they are two");
+            let may_close = |v: Vertex, label: &Label, rows: usize| {
+                let left = max_length - rows;
+                let pivot = label.tag.pivot();
+                let closes = |level: &Piles<Label>| {
+                    let stairs = stairs_of(level.of(v), pivot);
+                    self.order.closes_at_vertex(label, stairs) || self.order.closes_at_pivot(stairs, label)
+                };
+                let meets = |(rows, level): &(usize, Piles<Label>)| {
+                    *rows <= left && self.order.meets(label, stairs_of(level.of(v), pivot))
+                };
+                left > max_length / 2 || other[..left].iter().any(closes) || turned.iter().any(meets)
+            };
+            while own.len() + 1 < max_length {
+                own.push(self.hop(relay, pivots, &self.timelines[search], own, may_close).await?);
+            }
+        }
+        Ok(levels)
+    }
+
+    /// The paths of one search that have [turned](Self::turn) at any source and have no more rows than its `levels`, each with its rows.
+    async fn turned(
+        &self,
+        relay: &mut Relay<'_>,
+        timeline: &Timeline,
+        levels: &[Piles<Label>],
+    ) -> Result<Vec<(usize, Piles<Label>)>> {
+        let turn = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
+            for stairs in all_stairs(labels).filter(|_| self.length.get(v) > 0) {
+                self.turn(timeline.of(v), stairs, stairs[0].tag, courier);
+            }
+        };
+        let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
+            self.extend(
+                timeline.of(v),
+                labels,
+                |label, time| self.order.follows(time, label.origin),
+                courier,
+            );
+        };
+        let mut turned = Vec::new();
+        for before in 1..levels.len() {
+            for rows in before + 1..=levels.len() {
+                let mut next = match turned.last().filter(|_| rows > before + 1) {
+                    None => relay.pass_on(&levels[before - 1], turn).await?,
+                    Some((_, last)) => relay.pass_on(last, go_on).await?,
+                };
+                relay.sift(&mut next, |v, labels| self.admit(v, labels, |_| true));
+                turned.push((rows, next));
+            }
+        }
+        Ok(turned)
+    }
+
+    /// The next level of one search. `may_close` is asked about a vertex's label, with its number of rows.
     async fn hop(
         &self,
         relay: &mut Relay<'_>,
         pivots: &Vertices,
         timeline: &Timeline,
         levels: &[Piles<Label>],
+        may_close: impl Fn(Vertex, &Label, usize) -> bool + Sync,
     ) -> Result<Piles<Label>> {
         let start = |v: Vertex, courier: &mut Courier<Label>| {
             let tag = Tag::new(v.address(), self.length.get(v));
@@ -93,26 +176,27 @@ impl Searcher<'_> {
             }
         };
         let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
-            self.extend(
-                timeline.of(v),
-                labels,
-                |label, time| time <= self.order.deadline(label.origin),
-                courier,
-            );
+            let is_middle = 2 * levels.len() == usize::from(self.max_length);
+            let closing = is_middle
+                .then(|| Vec::from_iter(labels.iter().copied().filter(|it| may_close(v, it, levels.len()))));
+            let is_in_time = |label: &Label, time| time <= self.order.deadline(label.origin);
+            self.extend(timeline.of(v), closing.as_deref().unwrap_or(labels), is_in_time, courier);
         };
         let mut next = match levels.last() {
             None => relay.send_from(pivots, start).await?,
             Some(last) => relay.pass_on(last, go_on).await?,
         };
         relay.sift(&mut next, |v, labels| {
-            let is_beaten_in = |level: &Piles<Label>, label: &Label| {
-                let stairs = stairs_of(level.of(v), label.tag.pivot());
-                stairs
-                    .get(stairs.partition_point(|it| it.origin < label.origin))
-                    .is_some_and(|it| it.time <= label.time)
+            let is_wanted = |label: &Label| {
+                let beats = |level: &Piles<Label>| {
+                    let stairs = stairs_of(level.of(v), label.tag.pivot());
+                    stairs
+                        .get(stairs.partition_point(|it| it.origin < label.origin))
+                        .is_some_and(|it| it.time <= label.time)
+                };
+                may_close(v, label, levels.len() + 1) && !levels.iter().any(beats)
             };
-            let is_last = levels.len() + 2 == usize::from(self.max_length);
-            self.admit(v, labels, |label| is_last || !levels.iter().any(|level| is_beaten_in(level, label)))
+            self.admit(v, labels, is_wanted)
         });
         Ok(next)
     }
@@ -146,62 +230,8 @@ impl<S: Sequel> Relayed for Batch<'_, S> {
         if self.may_give_up {
             relay.keep_within_room();
         }
-        let mut levels = Levels::default();
-        for (levels, timeline) in levels.iter_mut().zip(&searcher.timelines) {
-            for _ in 1..searcher.max_length {
-                levels.push(searcher.hop(relay, pivots, timeline, levels).await?);
-            }
-        }
+        let levels = searcher.search(relay, pivots).await?;
         self.sequel.run(searcher, relay, pivots, &levels).await?;
         Ok(Max(relay.load().await?.to_bits()))
-    }
-}
-
-/// Lowers the lengths of the sources.
-pub struct Lengths<'a> {
-    /// Gets each pivot that may be that of some source's shortest cycle.
-    pub closing: Option<&'a VertexSet>,
-}
-
-impl Sequel for Lengths<'_> {
-    async fn run(
-        &self,
-        searcher: &Searcher<'_>,
-        relay: &mut Relay<'_>,
-        _: &Vertices,
-        levels: &Levels,
-    ) -> Result<()> {
-        let Searcher { order, length, .. } = searcher;
-        for (level, rows) in levels[FORTH].iter().zip(1..) {
-            // A pivot is told the lengths of its own cycles, and `u8::MAX` for any other.
-            let join = |v: Vertex, forth: &[Label], courier: &mut Courier<u8>| {
-                for (back, total) in levels[BACK].iter().zip(rows + 1..=searcher.max_length) {
-                    let is_wanted = total < length.get(v) + u8::from(self.closing.is_some());
-                    let is_last_row = total == rows + 1;
-                    for [forth, back] in
-                        common_stairs(forth, if is_wanted || is_last_row { back.of(v) } else { &[] })
-                    {
-                        let tag = forth[0].tag;
-                        if is_wanted && back.iter().any(|back| order.closes_at_vertex(back, forth)) {
-                            length.set(v, total);
-                            self.closing.inspect(|_| courier.send(tag.pivot(), u8::MAX));
-                        }
-                        if is_last_row
-                            && total <= tag.length()
-                            && back.iter().any(|it| order.closes_at_pivot(forth, it))
-                        {
-                            courier.send(tag.pivot(), total);
-                        }
-                    }
-                }
-            };
-            let told = relay.pass_on(level, join).await?;
-            let hear = |v: Vertex, lengths: &[u8]| {
-                length.update(v, |known| lengths.iter().copied().fold(known, u8::min));
-                self.closing.inspect(|closing| closing.insert(v));
-            };
-            relay.for_each(&told, hear);
-        }
-        Ok(())
     }
 }

@@ -94,12 +94,15 @@ impl Filling<'_> {
     /// Adds the values of the edges from the `first` on.
     pub fn add(&self, first: usize, Folded { words, rest }: Folded) {
         if *self.wanted == Wanted::Presence {
-            for (word, at) in words.into_iter().zip(first / 64..) {
-                let wide = u128::from(word) << (first % 64);
-                for (half, at) in [(wide as u64, at), ((wide >> 64) as u64, at + 1)] {
-                    if half != 0 {
-                        self.words[at].fetch_or(half, Relaxed);
-                    }
+            let mut carried = 0;
+            for (offset, &word) in words.iter().chain([&0]).enumerate() {
+                let wide = u128::from(word) << (first % 64) | carried;
+                carried = wide >> 64;
+                // Only the words at either end can also hold edges of another chunk.
+                match (wide as u64, (1..words.len() - 1).contains(&offset)) {
+                    (0, _) => {}
+                    (bits, true) => self.words[first / 64 + offset].store(bits, Relaxed),
+                    (bits, false) => _ = self.words[first / 64 + offset].fetch_or(bits, Relaxed),
                 }
             }
             return;

@@ -51,7 +51,7 @@ impl RowReader<'_> {
         })?;
         let order = Arc::new(order);
         if self.sharing {
-            self.node.cache.put(self.graph.snapshot.id, key, order.clone(), order.size());
+            self.node.cache.share(self.graph.snapshot.id, key, order.clone(), order.size());
         }
         Ok(order)
     }
@@ -67,7 +67,7 @@ impl RowReader<'_> {
             node.cache.get(snapshot, key.clone()).filter(|_| sharing).unwrap_or_else(|| {
                 let numbers = Arc::new(layout.edge_numbers(&order, &node.workers));
                 if sharing {
-                    node.cache.put(snapshot, key, numbers.clone(), numbers.size());
+                    node.cache.share(snapshot, key, numbers.clone(), numbers.size());
                 }
                 numbers
             })
