@@ -1,67 +1,81 @@
-"""Finds the fraud rings hidden in a million payments, and plots the largest.
+"""Finds the rings that launder money among a million payments, and draws the path that the money took.
 
     pip install '.[examples]'
     python python/examples/fraud_ring.py ring.png
 
-A risk score alone flags one account in twenty. What gives a ring away is that its risky accounts all pay
-each other, so it survives in the 5-core of risky personal accounts, where chance acquaintances do not.
+Large payments form many cycles by chance. What gives a ring away is that its payments follow each other
+within a day. Its mules then stand out, because they pay a member whose device they share.
 """
 
 import cmath
 import math
-import random
 import sys
 import tempfile
+from typing import Any
 
 import networkx as nx
-import pyarrow.compute as pc
-import pyarrow.parquet as pq
 from matplotlib.figure import Figure
 
 import phantom
 
+LARGE = "amount >= 200"
+DAY = 86_400
+Row = dict[str, Any]
+
 
 def main(picture: str) -> None:
     with tempfile.TemporaryDirectory() as folder, phantom.local(nodes=4) as cluster:
-        files = phantom.generate(folder, model="payments", edges=1_000_000)
-        graph = cluster.load("payments", files.edges, files.vertices)
-        print(f"{graph.vertices:,} accounts, {graph.edges:,} payments")
+        files = phantom.generate(folder, model="payments", edges=1_000_000, fraud=True)
+        graph = cluster.load("payments", files.edges, files.vertices, edge_columns=["amount", "ts"])
+        print(f"{graph.vertices:,} accounts, {graph.rows:,} payments")
 
-        core = graph.kcore(5, where="risk >= 0.9 AND kind = 'personal'").to_arrow(with_columns=["flagged"])
-        suspects = core["id"].to_pylist()
-        flagged = set(core.filter(core["flagged"])["id"].to_pylist())
+        timeless = graph.cycles(6, edge_where=LARGE)
+        rings = graph.cycles(6, time="ts", window=DAY, edge_where=LARGE, members=True)
+        feeds = "other.device = self.device AND other.r.length IS NOT NULL AND self.r.length IS NULL"
+        feeding = graph.aggregate({"feeds": f"sum({feeds})"}, uses={"r": rings})
+        accounts = feeding.to_arrow(with_columns="planted").to_pylist()
+        members = set(rings.to_arrow()["id"].to_pylist())
+        mules = {account["id"] for account in accounts if account["feeds"]}
 
-        # So few accounts are left that the rest fits on a laptop.
-        touching = pc.field("src").isin(suspects) | pc.field("dst").isin(suspects)
-        payments = pq.read_table(files.edges, filters=touching).to_pydict()
-        around = nx.DiGraph(zip(payments["src"], payments["dst"], strict=True))
+        # Only the scores look at what was planted.
+        score("on any cycle of large payments", set(timeless.to_arrow()["id"].to_pylist()), accounts, "ring")
+        score("on one in time order, within a day", members, accounts, "ring")
+        score("paying those from their device", mules, accounts, "mule")
 
-    # A payment within a ring is part of a triangle, and a chance one between two rings is not.
-    rings = list(nx.connected_components(nx.k_truss(nx.Graph(around.subgraph(suspects)), 3)))
-    print(f"{len(rings)} rings of {len(suspects)} accounts, of which only {len(flagged)} had been flagged")
-    plot(around, max(rings, key=len), flagged, picture)
+        deposits = graph.edges_among(members | mules).to_pylist()
+        deposits = [row for row in deposits if row["src"] in mules and row["dst"] in members]
+        fed = {row["dst"] for row in deposits}
+        leaders = graph.cycles(6, time="ts", window=DAY, edge_where=LARGE, sources=fed)
+        leader = max(leaders.to_arrow().to_pylist(), key=lambda row: (row["length"], row["id"]))["id"]
+        ring = leaders.to_arrow(path_to=leader).to_pylist()
+
+    plot([row for row in deposits if row["dst"] == leader], ring, picture)
     print(f"wrote {picture}")
 
 
-def plot(payments: nx.DiGraph, ring: set[int], flagged: set[int], picture: str) -> None:
-    nearby = nx.DiGraph(edge for edge in payments.edges if ring.intersection(edge))
-    inner = nearby.subgraph(ring)
-    # Members sit in a circle, and each counterparty is scattered behind a member that it dealt with.
-    angles = {account: math.tau * seat / len(ring) for seat, account in enumerate(ring)}
-    points = {account: cmath.rect(1, angle) for account, angle in angles.items()}
-    scatter = random.Random(1).uniform
-    for account in sorted(nearby.nodes - ring):
-        member = min(ring.intersection(nx.all_neighbors(nearby, account)))
-        points[account] = cmath.rect(scatter(1.4, 2), angles[member] + scatter(-0.2, 0.2))
+def score(what: str, found: set[int], accounts: list[Row], role: str) -> None:
+    planted = {account["id"] for account in accounts if account["planted"] == role}
+    hits = len(found & planted)
+    print(
+        f"{len(found):,} accounts {what}: precision {hits / len(found):.2f}, recall {hits / len(planted):.2f}"
+    )
+
+
+def plot(deposits: list[Row], ring: list[Row], picture: str) -> None:
+    # The ring sits in a circle, and the mules fan out to the left of its leader.
+    points = {row["src"]: -cmath.rect(1, -math.tau * seat / len(ring)) for seat, row in enumerate(ring)}
+    for seat, row in enumerate(deposits):
+        points[row["src"]] = -1 - cmath.rect(1.1, 2 * (seat + 0.5) / len(deposits) - 1)
     places = {account: (point.real, point.imag) for account, point in points.items()}
 
-    figure = Figure(figsize=(7, 7), layout="tight")
+    figure = Figure(figsize=(8, 5.5), layout="tight")
     axes = figure.subplots()
-    axes.set_title(f"A ring of {len(ring)} accounts among their {len(nearby) - len(ring)} counterparties")
-    nx.draw(nearby, places, ax=axes, arrows=False, node_size=10, node_color="silver", edge_color="gainsboro")
-    colours = ["black" if account in flagged else "crimson" for account in inner]
-    nx.draw(inner, places, ax=axes, node_size=160, node_color=colours, edge_color="crimson")
-    figure.text(0.5, 0.02, "Only those in black had been flagged.", ha="center")
+    axes.set_title(f"{len(deposits)} mules feed a ring of {len(ring)} accounts on {ring[0]['ts']:%d %B}")
+    for rows, colour in [(deposits, "grey"), (ring, "crimson")]:
+        labels = {(row["src"], row["dst"]): f"{row['amount']:,.0f} at {row['ts']:%H:%M}" for row in rows}
+        payments = nx.DiGraph(list(labels))
+        nx.draw(payments, places, ax=axes, node_size=160, node_color=colour, edge_color=colour)
+        nx.draw_networkx_edge_labels(payments, places, labels, ax=axes, font_size=8, label_pos=0.4)
     figure.savefig(picture, dpi=110)
 
 

@@ -27,10 +27,11 @@ def generate(
     amounts: bool = False,
     string_ids: bool = False,
     night: int | None = None,
+    fraud: bool = False,
 ) -> Generated:
     """Writes a graph into the folder `out`, as `phantom generate` does. It needs no cluster."""
     variant = {"amounts": amounts, "string_ids": string_ids, "night": night}
     paths = Command()(
-        "generate", out=out, edges=edges, model=model, pad_bytes=pad_bytes, seed=seed, **variant
+        "generate", out=out, edges=edges, model=model, pad_bytes=pad_bytes, seed=seed, fraud=fraud, **variant
     )
     return Generated(*(Path(paths[name]) for name in Generated._fields))

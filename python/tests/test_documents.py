@@ -20,8 +20,10 @@ def test_the_python_in_a_document_runs(document, tmp_path):
 
 def test_the_example_finds_every_planted_ring(tmp_path):
     example = [sys.executable, ROOT / "python/examples/fraud_ring.py", tmp_path / "ring.png"]
-    # The generator plants one ring for every 5,000 accounts.
-    assert re.search(
-        r"^50,000 accounts.*\n10 rings", subprocess.check_output(example, text=True, timeout=600)
-    )
+    said = subprocess.check_output(example, text=True, timeout=600)
+    scores = re.findall(r"precision ([\d.]+), recall ([\d.]+)", said)
+    (timeless, _), *found = [(float(precision), float(recall)) for precision, recall in scores]
+    assert timeless < 0.7
+    assert len(found) == 2
+    assert all(precision > 0.9 and recall == 1 for precision, recall in found), said
     assert (tmp_path / "ring.png").read_bytes().startswith(b"\x89PNG")

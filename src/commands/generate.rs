@@ -29,6 +29,9 @@ pub struct Args {
     /// Write night N of consecutive nights of payments, from 0. Each has another day of thirty, and some new accounts
     #[arg(long, value_name = "N")]
     night: Option<u64>,
+    /// As --amounts, with planted rings, mules and shared devices, and a night for them in jobs-analysts.jsonl
+    #[arg(long)]
+    fraud: bool,
     #[command(flatten)]
     details: Details,
 }
@@ -58,7 +61,12 @@ impl Args {
         let spec =
             Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent, amounts };
         let [edges, vertices, jobs] = ["edges", "vertices", "jobs.jsonl"].map(|name| self.out.join(name));
-        let variant = Variant { has_amounts: amounts, has_uuids: self.string_ids, night: self.night };
+        let variant = Variant {
+            has_amounts: amounts || self.fraud,
+            has_fraud: self.fraud,
+            has_uuids: self.string_ids,
+            night: self.night,
+        };
         if self.jobs_only {
             spec.write_nights(variant, &self.out)?;
             console.answer(&json!({ "jobs": jobs }), format!("Wrote {}.", jobs.display()));
@@ -66,10 +74,11 @@ impl Args {
         }
         write(&spec, variant, &self.out, console)?;
         let text = format!(
-            "Wrote {}. Next:\n\n  phantom load night --edges {} --vertices {}\n  phantom submit night {} --wait",
+            "Wrote {}. Next:\n\n  phantom load night --edges {} --vertices {}{}\n  phantom submit night {} --wait",
             self.out.display(),
             edges.display(),
             vertices.display(),
+            if variant.has_amounts { " --edge-columns amount,ts" } else { "" },
             jobs.display(),
         );
         console.answer(&json!({ "edges": edges, "vertices": vertices, "jobs": jobs }), text);

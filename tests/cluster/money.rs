@@ -163,3 +163,21 @@ fn the_path_to_a_source_of_cycles_is_the_payments_of_its_ring() -> Result<()> {
     ensure!(fixture.cluster.jobs()?.len() == jobs.len(), "the searches leave no job behind");
     Ok(())
 }
+
+#[test]
+fn every_job_of_the_analysts_night_equals_the_references() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 2")?;
+    let data = fixture.path("data");
+    fixture.command("generate --model payments --edges 5e4 --fraud").path("--out", &data).succeed()?;
+    let [edges, vertices, night] = ["edges", "vertices", "jobs-analysts.jsonl"].map(|name| data.join(name));
+    let on_tables = |words| fixture.command(words).path("--edges", &edges).path("--vertices", &vertices);
+    on_tables("load g --edge-columns amount,ts").succeed()?;
+    fixture.command("submit g").arg(&night).path("--out", fixture.path("out")).succeed()?;
+    on_tables("verify --edge-columns amount,ts")
+        .arg(&night)
+        .path("--results", fixture.path("out"))
+        .succeed()?;
+    let jobs: Vec<Json> = fixture.command("jobs").json()?;
+    ensure!(jobs.len() == 200 && jobs.iter().any(|job| job["algorithm"] == "cycles" && job["rows"] != 0));
+    Ok(())
+}

@@ -18,9 +18,24 @@ pub fn payment_fields() -> Vec<Field> {
     vec![Field::new("amount", Kind::Float), Field::new("ts", Kind::Timestamp)]
 }
 
-/// A column of some rows for each of the [`payment_fields`].
-pub fn payment_columns(spec: &Spec, rows: Range<u64>) -> Vec<Column> {
-    let (amounts, times): (Vec<_>, Vec<_>) = rows.map(|row| payment(spec, row)).unzip();
+/// What a row has beside its ends.
+pub struct Payment {
+    pub cents: u64,
+    pub day: u64,
+    pub second: u64,
+}
+
+/// A column of some rows for each of the [`payment_fields`]. A row is an ordinary one unless something is `planted` there.
+pub fn payment_columns(
+    spec: &Spec,
+    rows: Range<u64>,
+    planted: impl Fn(u64) -> Option<Payment>,
+) -> Vec<Column> {
+    let cells = |row| {
+        let Payment { cents, day, second } = planted(row).unwrap_or_else(|| payment(spec, row));
+        (cents as f64 / 100.0, Value::Int(((FIRST_DAY + day) * SECONDS_A_DAY + second) as i64 * 1_000_000))
+    };
+    let (amounts, times): (Vec<_>, Vec<_>) = rows.map(cells).unzip();
     vec![Column::floats(amounts), Column::from_values(Kind::Timestamp, times)]
 }
 
@@ -30,10 +45,9 @@ pub fn day_of(spec: &Spec, row: u64) -> u64 {
 }
 
 /// The amount and the time of a row. Amounts are about log-normal.
-fn payment(spec: &Spec, row: u64) -> (f64, Value<'static>) {
+fn payment(spec: &Spec, row: u64) -> Payment {
     let mut random = Random::new(spec.seed, Stream::Payment, row);
     let bell = random.unit() + random.unit() + random.unit() + random.unit() - 2.0;
     let cents = libm::ceil(4000.0 * libm::exp(2.6 * bell));
-    let seconds = (FIRST_DAY + day_of(spec, row)) * SECONDS_A_DAY + random.below(SECONDS_A_DAY);
-    (cents / 100.0, Value::Int(seconds as i64 * 1_000_000))
+    Payment { cents: cents as u64, day: day_of(spec, row), second: random.below(SECONDS_A_DAY) }
 }

@@ -97,7 +97,8 @@ impl Graph {
     pub fn edge_chunk(&self, rows: Range<u64>) -> Chunk {
         let (src, dst) =
             rows.clone().map(|row| self.edge(row)).map(|(src, dst)| (self.id(src), self.id(dst))).unzip();
-        let columns = if self.spec.amounts { payment_columns(&self.spec, rows) } else { Vec::new() };
+        let columns =
+            if self.spec.amounts { payment_columns(&self.spec, rows, |_| None) } else { Vec::new() };
         Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), columns }
     }
 }

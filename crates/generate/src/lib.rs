@@ -11,8 +11,10 @@
 //! folder, plain or as a `variant`. All draw from `random`. `quotient` has the small graph that a lifted one's answers follow from.
 
 mod amounts;
+mod analysts;
 mod chains;
 mod files;
+mod fraud;
 mod graph;
 mod lift;
 mod night;

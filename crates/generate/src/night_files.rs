@@ -9,13 +9,13 @@ use std::{fs, io};
 use phantom_runtime::checksum;
 
 use crate::graph::Graph;
-use crate::{Night, Spec, Variant};
+use crate::{Night, Spec, Variant, analysts};
 use phantom_tables::Error;
 
 const RECORD: &str = ".generated";
 const DRAFT: &str = ".generated.partial";
 
-/// Both nights, for a folder in which nothing of the user's is in their way.
+/// The nights, for a folder in which nothing of the user's is in their way.
 pub(super) struct NightFiles {
     folder: PathBuf,
     texts: Vec<(&'static str, String)>,
@@ -31,9 +31,12 @@ impl NightFiles {
         let earlier = fs::read_to_string(folder.join(RECORD)).unwrap_or_default();
         let mut texts = Vec::new();
         let mut record = String::new();
+        let mut nights =
+            Vec::from_iter(variant.has_fraud.then(|| (analysts::FILE_NAME, analysts::night(spec.seed))));
         for night in [Night::Standard, Night::Distinct] {
-            let name = night.file_name();
-            let mut jobs = spec.night(night)?;
+            nights.push((night.file_name(), spec.night(night)?));
+        }
+        for (name, mut jobs) in nights {
             variant.rename_sources(&Graph::new(spec), &mut jobs);
             let text = phantom_format::jobs::format_batch(&jobs);
             let path = folder.join(name);

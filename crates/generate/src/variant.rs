@@ -11,6 +11,7 @@ use phantom_format::jobs::{Id, Job};
 use phantom_tables::Error;
 
 use crate::amounts::{DAYS, day_of, payment_columns, payment_fields};
+use crate::fraud;
 use crate::graph::{Graph, Shape};
 use crate::payments::MERCHANT_ONE_IN;
 use crate::random::{Random, Stream};
@@ -28,6 +29,8 @@ pub struct Variant {
     pub has_uuids: bool,
     /// Which of consecutive nights it is, from 0. Without one, no account is ever closed.
     pub night: Option<u64>,
+    /// Some payments are [fraud](crate::fraud). It needs amounts.
+    pub has_fraud: bool,
 }
 
 impl Variant {
@@ -36,6 +39,7 @@ impl Variant {
             Some(_) if spec.model != Model::Payments => {
                 Err(Error::Options("--night is only for --model payments".into()))
             }
+            Some(_) if self.has_fraud => Err(Error::Options("--fraud cannot be used with --night".into())),
             Some(night) if night > LAST_NIGHT => {
                 Err(Error::Options(format!("--night must be at most {LAST_NIGHT}")))
             }
@@ -44,6 +48,18 @@ impl Variant {
     }
 
     pub(crate) fn fields(self, spec: &Spec, table: Table) -> Vec<Field> {
+        let planted = (self.has_fraud && table == Table::Vertices).then(fraud::fields);
+        [self.usual_fields(spec, table), planted.unwrap_or_default()].concat()
+    }
+
+    /// Some rows of a table, as a column for each of its [`fields`](Self::fields).
+    pub(crate) fn columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
+        let planted =
+            (self.has_fraud && table == Table::Vertices).then(|| fraud::columns(graph, rows.clone()));
+        [self.usual_columns(graph, table, rows), planted.unwrap_or_default()].concat()
+    }
+
+    fn usual_fields(self, spec: &Spec, table: Table) -> Vec<Field> {
         let id = |name| Field::new(name, if self.has_uuids { Kind::Text } else { Kind::Int });
         match table {
             Table::Vertices => [vec![id("id")], properties::fields(spec)].concat(),
@@ -52,8 +68,7 @@ impl Variant {
         }
     }
 
-    /// Some rows of a table, as a column for each of its [`fields`](Self::fields).
-    pub(crate) fn columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
+    fn usual_columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
         if table == Table::Vertices {
             let ids = self.id_column(rows.clone().map(|vertex| self.id(graph, vertex, self.last_day())));
             return [vec![ids], properties::columns(graph, rows)].concat();
@@ -63,17 +78,19 @@ impl Variant {
         let first_row = (u128::from(self.night.unwrap_or(0)) * edges).div_ceil(DAYS.into()) as u64;
         let rows = first_row + rows.start..first_row + rows.end;
         let day_of = |row: u64| day_of(&graph.spec, row);
+        let fraud = |row: u64| self.has_fraud.then(|| fraud::payment(graph, row))?;
         let ends = |row: u64| {
             // The rings are planted anew whenever they leave the window.
             let place = row % graph.spec.edges;
             let is_planted = matches!(&graph.shape, Shape::Payments(payments) if payments.is_ring_row(place));
-            let (src, dst) = graph.edge(if is_planted { place } else { row });
+            let usual = graph.edge(if is_planted { place } else { row });
+            let (src, dst) = fraud(row).map_or(usual, |it| it.ends);
             (self.id(graph, src, day_of(row)), self.id(graph, dst, day_of(row)))
         };
         let (src, dst): (Vec<_>, Vec<_>) = rows.clone().map(ends).unzip();
         let mut columns = vec![self.id_column(src.into_iter()), self.id_column(dst.into_iter())];
         if self.has_amounts {
-            columns.extend(payment_columns(&graph.spec, rows));
+            columns.extend(payment_columns(&graph.spec, rows, |row| Some(fraud(row)?.payment)));
         }
         columns
     }
