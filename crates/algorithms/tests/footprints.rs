@@ -186,11 +186,12 @@ async fn every_algorithm_fits_without_mirrors_on_a_graph_of_a_few_hubs() {
 #[tokio::test]
 async fn a_table_is_reserved_for_the_edges_that_arrive_at_a_hub() {
     let _turn = take_turn().await;
-    let rig = Rig::with_payments(
-        &Vec::from_iter((1..30_000).map(|leaf| (leaf, 0))),
-        Shape { nodes: 12, ..ONE_NODE },
-    );
+    let edges = Vec::from_iter((1..30_000).map(|leaf| (leaf, 0)));
+    let [plain, with_rows] =
+        [Rig::new, Rig::with_payments].map(|rig| rig(&edges, Shape { nodes: 12, ..ONE_NODE }));
     for job in every_kind_of_job() {
+        // The rig aggregates no stored rows, as `degree` would need if there were any.
+        let rig = if Registry::standard().edge_query(&job).is_some() { &with_rows } else { &plain };
         rig.check(&[job], Cadence::Adaptive, None).await;
     }
 }
