@@ -3,7 +3,7 @@
     pip install '.[examples]'
     python python/examples/fraud_ring.py ring.png
 
-Large payments form many cycles by chance. What gives a ring away is that its payments follow each other
+Large payments among people form cycles by chance. What gives a ring away is that they follow each other
 within a day. Its mules then stand out, because they pay a member whose device they share.
 """
 
@@ -18,6 +18,7 @@ from matplotlib.figure import Figure
 
 import phantom
 
+PEOPLE = "kind = 'personal'"
 LARGE = "amount >= 200"
 DAY = 86_400
 Row = dict[str, Any]
@@ -29,8 +30,8 @@ def main(picture: str) -> None:
         graph = cluster.load("payments", files.edges, files.vertices, edge_columns=["amount", "ts"])
         print(f"{graph.vertices:,} accounts, {graph.rows:,} payments")
 
-        timeless = graph.cycles(6, edge_where=LARGE)
-        rings = graph.cycles(6, time="ts", window=DAY, edge_where=LARGE, members=True)
+        timeless = graph.cycles(6, where=PEOPLE, edge_where=LARGE)
+        rings = graph.cycles(6, time="ts", window=DAY, where=PEOPLE, edge_where=LARGE, members=True)
         feeds = "other.device = self.device AND other.r.length IS NOT NULL AND self.r.length IS NULL"
         feeding = graph.aggregate({"feeds": f"sum({feeds})"}, uses={"r": rings})
         accounts = feeding.to_arrow(with_columns="planted").to_pylist()
@@ -45,7 +46,7 @@ def main(picture: str) -> None:
         deposits = graph.edges_among(members | mules).to_pylist()
         deposits = [row for row in deposits if row["src"] in mules and row["dst"] in members]
         fed = {row["dst"] for row in deposits}
-        leaders = graph.cycles(6, time="ts", window=DAY, edge_where=LARGE, sources=fed)
+        leaders = graph.cycles(6, time="ts", window=DAY, where=PEOPLE, edge_where=LARGE, sources=fed)
         leader = max(leaders.to_arrow().to_pylist(), key=lambda row: (row["length"], row["id"]))["id"]
         ring = leaders.to_arrow(path_to=leader).to_pylist()
 
@@ -70,7 +71,7 @@ def plot(deposits: list[Row], ring: list[Row], picture: str) -> None:
 
     figure = Figure(figsize=(8, 5.5), layout="tight")
     axes = figure.subplots()
-    axes.set_title(f"{len(deposits)} mules feed a ring of {len(ring)} accounts on {ring[0]['ts']:%d %B}")
+    axes.set_title(f"Mules feed a ring of {len(ring)} accounts on {ring[0]['ts']:%d %B}")
     for rows, colour in [(deposits, "grey"), (ring, "crimson")]:
         labels = {(row["src"], row["dst"]): f"{row['amount']:,.0f} at {row['ts']:%H:%M}" for row in rows}
         payments = nx.DiGraph(list(labels))

@@ -23,7 +23,7 @@ def test_the_example_finds_every_planted_ring(tmp_path):
     said = subprocess.check_output(example, text=True, timeout=600)
     scores = re.findall(r"precision ([\d.]+), recall ([\d.]+)", said)
     (timeless, _), *found = [(float(precision), float(recall)) for precision, recall in scores]
-    assert timeless < 0.7
+    assert timeless < 0.8
     assert len(found) == 2
     assert all(precision > 0.9 and recall == 1 for precision, recall in found), said
     assert (tmp_path / "ring.png").read_bytes().startswith(b"\x89PNG")
