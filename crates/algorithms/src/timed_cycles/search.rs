@@ -27,19 +27,23 @@ pub struct Searcher<'a> {
 }
 
 impl Searcher<'_> {
-    /// Sends a label along each of some rows.
+    /// Sends a label along each of some rows, for as long as they are in time.
     #[inline]
-    pub fn send(
+    fn send(
         &self,
         rows: &[TimedRow],
-        label: impl Fn(i64) -> Option<Label>,
+        label: Label,
+        is_in_time: impl Fn(i64) -> bool,
         courier: &mut Courier<Label>,
     ) {
-        for row in rows {
-            let Some(label) = label(row.time) else { break };
+        // Only the first row to a neighbour matters, and one pair may have millions.
+        let mut served = [label.tag.pivot(); 16];
+        for row in rows.iter().take_while(|row| is_in_time(row.time)) {
+            let place = (row.to.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 60) as usize;
             // Any other row is sure to lead to a pivot that is no later.
-            if row.to > label.tag.pivot() || row.to >= self.first_other {
-                courier.send(row.to, label);
+            let may_enter = row.to > label.tag.pivot() || row.to >= self.first_other;
+            if may_enter && std::mem::replace(&mut served[place], row.to) != row.to {
+                courier.send(row.to, Label { time: row.time, ..label });
             }
         }
     }
@@ -62,7 +66,7 @@ impl Searcher<'_> {
                 let later;
                 (earlier, later) =
                     earlier.split_at(earlier.partition_point(|it| !self.order.follows(label.time, it.time)));
-                self.send(later, |time| is_in_time(label, time).then_some(Label { time, ..*label }), courier);
+                self.send(later, *label, |time| is_in_time(label, time), courier);
             }
         }
     }
@@ -85,11 +89,7 @@ impl Searcher<'_> {
             let later;
             (earlier, later) =
                 earlier.split_at(earlier.partition_point(|it| self.order.deadline(it.time) < label.time));
-            self.send(
-                later,
-                |time| self.order.follows(time, label.origin).then_some(Label { tag, time, ..*label }),
-                courier,
-            );
+            self.send(later, Label { tag, ..*label }, |time| self.order.follows(time, label.origin), courier);
         }
     }
 
@@ -172,7 +172,14 @@ impl Searcher<'_> {
         let start = |v: Vertex, courier: &mut Courier<Label>| {
             let tag = Tag::new(v.address(), self.length.get(v));
             if self.timelines.iter().all(|timeline| !timeline.of(v).is_empty()) {
-                self.send(timeline.of(v), |time| Some(Label { tag, origin: time, time }), courier);
+                for rows in timeline.of(v).chunk_by(|a, b| a.time == b.time) {
+                    self.send(
+                        rows,
+                        Label { tag, origin: rows[0].time, time: rows[0].time },
+                        |_| true,
+                        courier,
+                    );
+                }
             }
         };
         let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
