@@ -10,7 +10,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **The engine**
 - [One program a pass](one-program-a-pass.md), which took the place of tasks in lockstep
-- [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md)
+- [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md), and [fewer bytes for those](pagerank-bytes.md)
 - [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md), [a cheaper level](gathering-paths.md), and [what it keeps](room-for-paths.md)
 - [Passes in scarce memory](scarce-memory.md): turns, and when a thin pass may start
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
@@ -30,7 +30,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Leiden, with the same answer on any cluster](leiden.md)
 - [Weights and times beside the lists](edge-values.md)
 - [One search on one large node](lone-search.md)
-- [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
+- [Barriers](barriers.md), [flow control](flow-control.md), [threads for links](link-threads.md), [routing](routing.md) and [combining on the way](combining.md)
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
 - [One superstep loop for the engine and the loader](one-superstep-loop.md)
@@ -42,7 +42,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A load never guesses](no-guesses.md)
 - [Reading text many rows at a time](reading-text.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
-- [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), and [string ids](string-ids.md)
+- [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), and [columns that no job names](wide-tables.md)
+- [Carrying rows over from last night, and objects that snapshots share](carried-rows.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
@@ -117,13 +118,13 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
-- [A load's scratch files may pass a quota that is near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
 
 **Mended**
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
+- [A load's scratch files could pass a quota that was near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [An export deleted files that a Delta table had adopted](bugs/export-breaks-delta-table.md)
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)

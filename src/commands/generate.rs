@@ -26,6 +26,9 @@ pub struct Args {
     /// Use UUIDs as ids
     #[arg(long)]
     string_ids: bool,
+    /// Give each vertex 96 properties, of about 1 kB together
+    #[arg(long)]
+    wide: bool,
     /// Write night N of consecutive nights of payments, from 0. Each has another day of thirty, and some new accounts
     #[arg(long, value_name = "N")]
     night: Option<u64>,
@@ -65,6 +68,7 @@ impl Args {
             has_amounts: amounts || self.fraud,
             has_fraud: self.fraud,
             has_uuids: self.string_ids,
+            is_wide: self.wide,
             night: self.night,
         };
         if self.jobs_only {

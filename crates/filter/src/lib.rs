@@ -36,6 +36,7 @@ mod operand;
 mod outcomes;
 mod parse;
 mod quantity;
+mod residual;
 mod row_query;
 mod scalar;
 mod text_dates;

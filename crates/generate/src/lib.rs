@@ -26,6 +26,7 @@ mod random;
 mod rough;
 mod spatial;
 mod variant;
+mod wide;
 
 use std::fmt;
 use std::ops::Range;
@@ -181,8 +182,9 @@ impl Spec {
 
     /// Cuts a table into enough splits to keep a thousand nodes evenly busy, and few enough that a plan stays small.
     fn splits(&self, table: Table, rows: u64) -> Vec<Split> {
-        const MOST_SPLITS: u64 = 1 << 14;
-        let step = (4 * self.chunk_rows(table)).max(rows.div_ceil(MOST_SPLITS));
+        // Each split of the vertex table is stored as an object of its own.
+        let most_splits = if table == Table::Vertices { 1 << 12 } else { 1 << 14 };
+        let step = (4 * self.chunk_rows(table)).max(rows.div_ceil(most_splits));
         let split = |start| Split { spec: self.clone(), table, rows: start..rows.min(start + step) };
         (0..rows).step_by(step as usize).map(split).collect()
     }

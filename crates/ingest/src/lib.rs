@@ -4,7 +4,8 @@
 //! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
 //! 1. The nodes' `copies` of the files are compared.
-//! 2. `edges`: each node reads its edges, and keeps them.
+//! 2. `edges`: each node reads its edges, and keeps them with their `origins`. Those of unchanged files are `carried` over from an
+//!    earlier snapshot instead.
 //! 3. `ghosts`: it tells the hash shards of their distinct ends how many of its edges name them.
 //! 4. `vertex_ids`: the ids of the vertex table go to their hash shards too, which then rank their `vertices`. If there are
 //!    `string_ids`, they are sorted to give each an integer key.
@@ -12,10 +13,10 @@
 //!    moves it there, unless it keeps the placement of an earlier snapshot. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
 //!    Edge columns, if any are kept, are sorted with them and stored with one of the two.
-//! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk. Given room,
-//!    this runs beside the packing, and beside the building of a layout.
+//! 7. `properties`: the vertex table is stored where it is read, and each shard learns which rows are its own. Given room,
+//!    this runs beside all the rest.
 //!
-//! A row therefore crosses the network once. An edge crosses as two small numbers, and packed. Whatever grows with the
+//! No property therefore goes to another node, but for its second copy. An edge crosses as two small numbers, and packed. Whatever grows with the
 //! edges waits in a spill buffer, so only a node's vertices must fit in its memory. What is `saved` of an attempt that
 //! fails spares the next one the reading and the placement.
 //!
@@ -37,6 +38,7 @@
 
 mod blocks;
 mod budget;
+mod carried;
 mod columns;
 mod copies;
 mod edges;
@@ -46,6 +48,7 @@ mod ids;
 mod load;
 mod loader;
 mod numbering;
+mod origins;
 mod output;
 mod partition;
 mod pipeline;
@@ -60,14 +63,16 @@ mod vertex_ids;
 mod vertices;
 mod words;
 
+pub use carried::{Carry, EARLIER_IS_UNREADABLE};
 pub use load::Load;
+pub use origins::{OriginRecord, Origins, Tally};
 pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use phantom_tables::Identity;
 pub use pipeline::load_topology;
 pub use placement::kept::{Earlier, NotKept};
 pub use placement::record::Record as PlacementRecord;
-pub use properties::{NumberedRows, PropertyLoad, StoredProperties, largest_chunk};
+pub use properties::{StoredProperties, VertexTable, largest_chunk};
 pub use saved::{EDGES_READ, Saved};
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

@@ -6,32 +6,33 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::channel::oneshot;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, NumberedRows, PropertyLoad, Saved, Sink, Source, StoredProperties, Summary};
+use phantom_ingest::{Error, Saved, Sink, Source, StoredProperties, Summary, VertexTable};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Allowance, Build, Event, Fault, Like, Load, Peers, Route, Snapshot, Usage};
+use phantom_protocol::{
+    Allowance, Build, Event, Fault, HeldSplit, Like, Load, Peers, Route, Snapshot, Usage,
+};
 use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
-use phantom_transport::Exchange;
 use tokio::sync::mpsc;
 use tracing::debug;
 
-use crate::build;
 use crate::context::Context;
 use crate::hung_mounts::report_hung_mounts;
 use crate::local_graph::LocalGraph;
 use crate::open_loads::OpenLoad;
 use crate::run::{Channel, Run};
-use crate::split_writer::{SplitWriter, complete_copies};
+use crate::split_writer::SplitWriter;
+use crate::{build, inherited};
 
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
@@ -70,7 +71,8 @@ pub async fn load(
     );
     let attempt = Attempt { run, order: &order, open: &open, input: &input, writer: writer.clone() };
     let work = async {
-        let (loaded, ()) = futures::try_join!(attempt.store_and_lay_out(), complete_copies(run, &order))?;
+        let (loaded, ()) =
+            futures::try_join!(attempt.store_and_lay_out(), inherited::check_splits(run, &order))?;
         writer.splits.finish().await?;
         Ok::<_, Fault>(loaded)
     };
@@ -112,13 +114,6 @@ struct Attempt<'a> {
     writer: Arc<ShardWriter>,
 }
 
-/// How far the properties have come when the topology is stored.
-enum Properties {
-    Stored(StoredProperties),
-    /// The columns that waiting jobs name are stored. The rest would have held the topology up.
-    Divided(Box<PropertyLoad>),
-}
-
 /// What has become of the layout when the topology is stored.
 enum LayoutStep {
     Built(Arc<LocalGraph>),
@@ -131,8 +126,7 @@ enum LayoutStep {
 impl Attempt<'_> {
     async fn store_and_lay_out(self) -> Result<(Option<LocalGraph>, Summary), Fault> {
         let Self { run, order, open, .. } = self;
-        let Load { mirroring, peers, routes, .. } = order;
-        let for_properties = LazyLock::new(|| run.exchange(peers, Channel::Properties));
+        let Load { peers, routes, .. } = order;
         let saved = if order.may_read {
             open.saved.clone()
         } else {
@@ -147,7 +141,8 @@ impl Attempt<'_> {
             address: run.node.config.address.clone(),
             ranks: peers.ranks.to_vec(),
             backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
-            earlier: order.like.as_ref().map(|like| like.earlier.clone()),
+            earlier: order.like.as_ref().and_then(|like| like.earlier.clone()),
+            origins: order.origins.clone(),
             saved,
             exchange: run.exchange(peers, Channel::Work),
             workers: run.node.workers.clone(),
@@ -157,22 +152,33 @@ impl Attempt<'_> {
         };
 
         // Neither is given up when the other fails, or the other nodes would blame the network.
-        let (numbered, properties) = oneshot::channel();
+        let (hand_over, table) = oneshot::channel();
         let (room_made, has_room) = oneshot::channel();
-        let (topology, properties) = futures::join!(
-            self.store_topology(load, numbered, room_made),
-            self.begin_properties(properties, has_room, || for_properties.clone())
-        );
-        let (layout, summary) = topology?;
-        let stored = match properties?.expect("they begin unless the topology fails") {
-            Properties::Stored(stored) => stored,
-            Properties::Divided(rest) => {
-                self.finish_properties(*rest).await.map_err(|fault| match fault {
-                    Fault::NoRoom(reason) => Fault::OutOfMemory(reason),
-                    fault => fault,
-                })?
+        let (topology_stored, topology_summary) = oneshot::channel();
+        let rest = async {
+            let Some(stored) = self.store_properties(table, has_room).await? else { return Ok(None) };
+            topology_summary.await.ok().map(|summary| self.report_all_stored(summary, stored)).transpose()
+        };
+        let (layout, summary) =
+            futures::join!(self.store_topology(load, hand_over, room_made, topology_stored), rest);
+        let layout = layout?;
+        let summary = summary?.expect("all is stored unless the topology fails");
+
+        let build = self.build(&summary);
+        let graph = match layout {
+            LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
+            LayoutStep::LeftToJobs => return Ok((None, summary)),
+            LayoutStep::Postponed => {
+                self.spill_saved_work().await;
+                build::fetch_and_lay_out(run, build).await?
             }
         };
+        Ok((Some(graph), summary))
+    }
+
+    /// Lets the leader keep the snapshot if a node is lost while the layout is built, unless it is too large. Returns its summary.
+    fn report_all_stored(&self, summary: Summary, stored: StoredProperties) -> Result<Summary, Fault> {
+        let Self { run, order, .. } = self;
         let stored_bytes = |summary: &Summary| summary.shards.iter().map(|shard| shard.bytes).sum::<u64>();
         let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
@@ -185,21 +191,9 @@ impl Attempt<'_> {
                 scratch_bytes: 0,
             })?;
         }
-        check_room(run, &summary, peers, *mirroring)?;
-
-        let build = self.build(&summary);
-        let mut graph = match layout {
-            LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
-            LayoutStep::LeftToJobs => return Ok((None, summary)),
-            LayoutStep::Postponed => {
-                self.spill_saved_work().await;
-                build::fetch_and_lay_out(run, build).await?
-            }
-        };
-        if *mirroring == Mirroring::FullRecords {
-            graph = build::add_records(run, graph, routes, for_properties.clone()).await?;
-        }
-        Ok((Some(graph), summary))
+        check_room(run, &summary, &order.peers, order.mirroring)?;
+        run.report(Event::AllStored((order.peers.rank == 0).then(|| summary.clone())));
+        Ok(summary)
     }
 
     async fn spill_saved_work(&self) {
@@ -212,20 +206,23 @@ impl Attempt<'_> {
     async fn store_topology(
         &self,
         load: phantom_ingest::Load,
-        numbered: oneshot::Sender<NumberedRows>,
+        hand_over: oneshot::Sender<VertexTable>,
         room_made: oneshot::Sender<()>,
-    ) -> Result<(LayoutStep, Summary), Fault> {
+        stored: oneshot::Sender<Summary>,
+    ) -> Result<LayoutStep, Fault> {
         let Self { run, order, open, writer, .. } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
-        let summary = phantom_ingest::load_topology(load, sink, numbered).await.map_err(fault_of)?;
+        let summary = phantom_ingest::load_topology(load, sink, hand_over).await.map_err(fault_of)?;
         let spare = check_room(run, &summary, &order.peers, order.mirroring)?;
 
         // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in
         // memory until the layout is built.
         let kept = std::mem::take(&mut *writer.kept.lock());
         let has_room = order.memory.is_none() || size(&kept) + property_bytes + open.saved.memory() <= spare;
-        let gives_way = !order.has_ample_memory && open.awaited.lock().is_some();
+        // Under `full-records` a layout holds the properties, which cannot be read before the load has ended.
+        let gives_way = order.mirroring == Mirroring::FullRecords
+            || (!order.has_ample_memory && open.awaited.lock().is_some());
         let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
         let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
         let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
@@ -236,6 +233,7 @@ impl Attempt<'_> {
             }
             writer.topology.finish().await?;
             debug!("the topology is stored");
+            let _ = stored.send(summary.clone());
             Ok::<_, Fault>(())
         };
         let report = |needed| {
@@ -248,7 +246,7 @@ impl Attempt<'_> {
             store.await?;
             let _ = room_made.send(());
             report(gives_way.then(|| property_bytes + open.saved.memory()));
-            return Ok((if gives_way { LayoutStep::LeftToJobs } else { LayoutStep::Postponed }, summary));
+            return Ok(if gives_way { LayoutStep::LeftToJobs } else { LayoutStep::Postponed });
         };
         let _ = room_made.send(());
         let builder = Run::clone(run);
@@ -257,40 +255,28 @@ impl Attempt<'_> {
         let (graph, ()) = futures::try_join!(lay_out, store)?;
         let graph = Arc::new(graph);
         *open.layout.lock() = Arc::downgrade(&graph);
-        // Under `full-records` the layout has yet to grow.
-        let is_whole = order.mirroring != Mirroring::FullRecords;
-        report(is_whole.then(|| property_bytes + open.saved.memory() + graph.census.bytes));
-        Ok((LayoutStep::Built(graph), summary))
+        report(Some(property_bytes + open.saved.memory() + graph.census.bytes));
+        Ok(LayoutStep::Built(graph))
     }
 
-    /// Stores the columns that waiting jobs name, or else all. Returns nothing if the topology fails before they begin.
-    async fn begin_properties(
+    /// Returns nothing if the topology fails first.
+    async fn store_properties(
         &self,
-        properties: oneshot::Receiver<NumberedRows>,
+        table: oneshot::Receiver<VertexTable>,
         has_room: oneshot::Receiver<()>,
-        exchange: impl FnOnce() -> Exchange,
-    ) -> Result<Option<Properties>, Fault> {
-        let Ok(properties) = properties.await else { return Ok(None) };
-        if !self.order.has_ample_memory && has_room.await.is_err() {
+    ) -> Result<Option<StoredProperties>, Fault> {
+        let Self { run, order, writer, .. } = self;
+        let Ok(table) = table.await else { return Ok(None) };
+        if !order.has_ample_memory && has_room.await.is_err() {
             return Ok(None);
         }
-        let named = self.open.awaited.lock().as_ref().and_then(|awaited| awaited.columns.clone());
-        let named = named.filter(|_| !self.open.has_divided_columns.load(Relaxed));
-        let (rest, first) = properties.over(exchange()).store_first(named).await.map_err(fault_of)?;
-        let Some(first) = first else {
-            return Ok(Some(Properties::Stored(self.finish_properties(rest).await?)));
-        };
-        self.open.has_divided_columns.store(true, Relaxed);
-        self.writer.properties.finish().await?;
-        debug!(?first, "the first columns are stored");
-        self.run.report(Event::ColumnsStored(first));
-        Ok(Some(Properties::Divided(rest.into())))
-    }
-
-    async fn finish_properties(&self, properties: PropertyLoad) -> Result<StoredProperties, Fault> {
-        let stored = properties.finish().await.map_err(fault_of)?;
-        self.writer.properties.finish().await?;
-        debug!("the properties are stored");
+        let stored =
+            table.store(|| run.exchange(&order.peers, Channel::Properties)).await.map_err(fault_of)?;
+        if stored.is_some() {
+            futures::try_join!(writer.splits.finish(), writer.properties.finish().err_into())?;
+            debug!("the properties are stored");
+            run.report(Event::ColumnsStored);
+        }
         Ok(stored)
     }
 
@@ -355,13 +341,12 @@ struct ShardWriter {
     open: Arc<OpenLoad>,
     has_ample_memory: bool,
     routes: Vec<Route>,
-    /// The earlier snapshot, and the piece that has its ids.
-    like: Option<(Like, Piece)>,
+    like: Option<Like>,
     /// The pieces that a layout is built from, the ids, and the edge columns.
     topology: Upload,
     properties: Upload,
     splits: SplitWriter,
-    stored_splits: Vec<usize>,
+    stored_splits: BTreeMap<usize, HeldSplit>,
     kept: Mutex<Kept>,
     /// The most that may be kept. With more, there would be no room to lay it out while it is stored.
     room: u64,
@@ -394,14 +379,14 @@ impl ShardWriter {
             open,
             has_ample_memory: order.has_ample_memory,
             routes: order.routes.clone(),
-            like: order.like.clone().zip(Some(if order.source.has_text_ids() {
-                Piece::IDS
-            } else {
-                Piece::KEYS
-            })),
+            like: order.like.clone(),
             topology: upload(),
             splits: SplitWriter::new(run, order, properties.another()),
-            stored_splits: order.stored_splits.clone(),
+            stored_splits: order
+                .stored_splits
+                .iter()
+                .map(|held| (held.0.split as usize, held.clone()))
+                .collect(),
             properties,
             kept: Mutex::default(),
             room: shares.work / 4,
@@ -427,7 +412,7 @@ impl ShardWriter {
         let route = self.routes.iter().find(|route| route.shard == shard);
         let replicas = &route.expect("a node builds only its own shards").replicas;
         self.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        if piece > Piece::TOPOLOGY {
+        if (Piece::ORDER..Piece::origins(0)).contains(&piece) {
             self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
         }
         self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
@@ -445,8 +430,11 @@ impl ShardWriter {
 
     /// Ends the attempt if `work` fails. An error would end the load on every node as hopeless. The coordinator can do better
     /// with the fault itself, which says whose disk or link to avoid.
-    async fn or_end_attempt(&self, work: impl Future<Output = Result<(), Fault>>) -> Result<(), String> {
-        let Err(fault) = work.await else { return Ok(()) };
+    async fn or_end_attempt<T>(&self, work: impl Future<Output = Result<T, Fault>>) -> Result<T, String> {
+        let fault = match work.await {
+            Ok(value) => return Ok(value),
+            Err(fault) => fault,
+        };
         let _ = self.faults.try_send(fault);
         std::future::pending().await
     }
@@ -474,20 +462,19 @@ impl Sink for SharedWriter {
     }
 
     fn has_split(&self, split: usize) -> bool {
-        self.0.stored_splits.binary_search(&split).is_ok()
+        self.0.stored_splits.contains_key(&split)
     }
 
-    async fn earlier_ids(&self, ShardId(shard): ShardId) -> Option<Bytes> {
-        let (like, piece) = self.0.like.as_ref()?;
+    async fn stored_piece(&self, split: usize, number: u64) -> Result<Bytes, String> {
+        let (stored, holders) = &self.0.stored_splits[&split];
+        self.0.or_end_attempt(self.0.run.node.replicas.fetch(stored.blob(number), holders).err_into()).await
+    }
+
+    async fn earlier_piece(&self, ShardId(shard): ShardId, piece: Piece) -> Option<Bytes> {
+        let like = self.0.like.as_ref()?;
         let route = like.routes.iter().find(|route| route.shard == shard)?;
-        // It may have been removed since, and the load needs nothing of it.
-        self.0
-            .run
-            .node
-            .replicas
-            .fetch(Snapshot::blob(like.snapshot, shard, *piece), &route.sources)
-            .await
-            .ok()
+        // It may have been removed since, which only costs time.
+        self.0.run.node.replicas.fetch(Snapshot::blob(like.snapshot, shard, piece), &route.sources).await.ok()
     }
 
     fn note_edges(&self, rows: u64) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
-use phantom_ingest::{Earlier, Source};
+use phantom_ingest::{Earlier, Origins, Source};
 use phantom_layout::{Census, Mirroring};
 use phantom_storage::{Note, Object, Want};
 use phantom_transport::{Address, Epoch};
@@ -28,6 +28,8 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
+    /// Ends a load of which an earlier attempt has stored everything, by making these copies whole.
+    CompleteLoad(RunId, Vec<Want>),
     /// Jobs wait for this [load](Load::load).
     Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
@@ -75,6 +77,8 @@ pub enum Order {
     Retire,
     /// Delete these [rotten packs](phantom_storage::Stock::rotten_packs), since nothing lacks a copy without them.
     Discard(Vec<u64>),
+    /// Answers the node's earliest [question](crate::Report::Seek) that is open.
+    Found(crate::Found),
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.
@@ -95,8 +99,6 @@ pub struct RouteVersion(pub u32);
 /// What the jobs that wait for a load want of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Awaited {
-    /// The numbers of the columns that their filters name, ascending, if any of them has a filter.
-    pub columns: Option<Vec<usize>>,
     /// Whether they would not win back the time that placing the vertices takes.
     pub is_little_work: bool,
 }
@@ -124,10 +126,12 @@ pub struct Load {
     pub memory: Option<u64>,
     /// What its user's quotas leave it, unless it is the operator's.
     pub allowance: Option<Allowance>,
-    /// The snapshot whose placement it may keep.
+    /// Where its edges come from.
+    pub origins: Arc<Origins>,
+    /// The snapshot whose placement it may keep, or whose rows it carries over.
     pub like: Option<Like>,
     /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
-    pub stored_splits: Vec<usize>,
+    pub stored_splits: Vec<crate::HeldSplit>,
     /// The stored splits of which it must have a sound copy before it reports the load done.
     pub copies: Vec<Want>,
 }
@@ -137,9 +141,9 @@ pub struct Load {
 pub struct Like {
     /// The run that loaded it.
     pub snapshot: RunId,
-    /// Its placement.
-    pub earlier: Earlier,
-    /// Where its ids are, for each shard that the node builds.
+    /// Its placement, if that may be kept.
+    pub earlier: Option<Earlier>,
+    /// Where those of its shards are that the node reads.
     pub routes: Vec<Route>,
 }
 

@@ -65,7 +65,7 @@ impl Workers {
         }
     }
 
-    /// The runtime of a node with so many compute threads. One thread serves its sockets. Tokio looks up hosts' names
+    /// The runtime of a node with so many compute threads. One thread serves its calls. Tokio looks up hosts' names
     /// on its blocking threads, so there is one more of those than a disk that hangs can hold.
     pub fn node_runtime(threads: usize) -> tokio::runtime::Builder {
         let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -272,6 +272,13 @@ impl Workers {
     pub fn release_memory_if_much(&self) {
         if !self.is_simulated() {
             memory::trim_if_worthwhile();
+        }
+    }
+
+    /// Gives back the pages of the large arrays that were freed at least so long ago, and that no new array has wanted.
+    pub async fn release_freed(&self, age: std::time::Duration) {
+        if !self.is_simulated() && memory::freed::bytes() > 0 {
+            self.blocking(move || memory::freed::release_older(age)).await;
         }
     }
 

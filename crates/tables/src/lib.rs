@@ -14,6 +14,7 @@
 mod ambiguities;
 mod csv;
 mod edge_columns;
+mod extents;
 mod globs;
 mod identity;
 mod lake;
@@ -21,6 +22,7 @@ mod listing;
 mod memory;
 mod notes;
 mod original;
+mod origins;
 mod packed;
 mod parquet;
 mod partitions;
@@ -36,12 +38,16 @@ use std::collections::BTreeMap;
 use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
-pub use self::parquet::{ColumnwiseWriter, LABEL_KEY, ParquetWriter, RowGroup, result_label};
+pub use self::parquet::{
+    ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, result_label,
+};
+pub use extents::Extents;
 pub use globs::fixed_part;
 pub use identity::Identity;
 pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
+pub use origins::{MOST_ORIGINS, Origin};
 pub use phantom_store::{Digest, Error};
 pub use split::Split;
 pub use text_options::TextOptions;
@@ -180,14 +186,6 @@ impl Checks {
     }
 }
 
-impl Plan {
-    /// The size of its files, each of which counts once.
-    pub fn file_bytes(&self) -> u64 {
-        let files = self.edges.iter().chain(&self.vertices).map(|split| (&split.file.path, split.file.len));
-        BTreeMap::from_iter(files).into_values().fold(0, u64::saturating_add)
-    }
-}
-
 /// A column of ids.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Ids {
@@ -247,5 +245,8 @@ pub const CHUNK_ROWS: usize = 1 << 15;
 /// The size at which a [`Chunk`] of wide rows ends.
 pub const CHUNK_BYTES: usize = 1 << 20;
 
-/// A split's rows, in order. It ends after an error.
-pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, Error>> + Send>;
+/// What is read from a split, in order. It ends after an error.
+pub type Stream<T> = Box<dyn Iterator<Item = Result<T, Error>> + Send>;
+
+/// A split's rows.
+pub type Chunks = Stream<Chunk>;

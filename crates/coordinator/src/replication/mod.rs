@@ -179,7 +179,7 @@ impl Replication {
         let id = record.id();
         self.remove_preview(id);
         let shards = &record.shape.shards;
-        for (object, pieces) in record.shape.objects() {
+        for (object, pieces) in record.series() {
             if object == id.ids() || !record.removed {
                 self.inventory.insert(object, id, pieces.into(), holders);
             }

@@ -19,8 +19,10 @@ mod degrees;
 mod differences;
 mod edges;
 mod kernel;
+mod precision;
 mod route;
 mod slots;
+mod tiers;
 mod traffic;
 
 use std::sync::Arc;

@@ -5,7 +5,7 @@
 //! shard's list of keys records that choice.
 //!
 //! A shard is stored as a few [`Piece`]s: its `keys`, its [`Topology`] (one `block` of edges for each other shard,
-//! which is read in [`Segment`]s), chunks of its property columns, and chunks of its `rows` if edge columns are kept.
+//! which is read in [`Segment`]s), what ties it to the vertex `table`, and chunks of its `rows` if edge columns are kept.
 //! A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings that these share,
 //! and `build` makes shards in memory for tests.
 //!
@@ -17,6 +17,7 @@ mod codec;
 mod cursor;
 mod excerpt;
 mod keys;
+mod origins;
 mod packed;
 mod part;
 mod piece;
@@ -25,6 +26,7 @@ mod segment;
 mod shard;
 mod standing;
 mod sum;
+mod table;
 mod topology;
 
 pub use block::{Link, Way, pack_block};
@@ -33,6 +35,7 @@ pub use codec::Malformed;
 pub use cursor::{LinkBatch, visit_block};
 pub use excerpt::{block_ranges, omit_blocks};
 pub use keys::{decode_keys, encode_keys};
+pub use origins::{Origins, RowOrigins};
 pub use part::{Part, PartColumn, ResultColumn, Values};
 pub use piece::{Order, Piece, Series, decode_column, read_column};
 pub use rows::{
@@ -43,4 +46,8 @@ pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use standing::Standing;
 pub use sum::{NotSummable, PartSum};
+pub use table::{
+    Bundle, DESTINATIONS_A_PIECE, Form, Slab, SplitIndex, decode_destinations, decode_splits,
+    encode_destinations, encode_splits,
+};
 pub use topology::Topology;

@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_format::columns::Column;
-use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Earlier, Error, Load, NumberedRows, Saved, Sink, Source, Summary, load_topology};
+use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards};
+use phantom_ingest::{
+    Carry, Earlier, Error, Load, OriginRecord, Origins, Saved, Sink, Source, Summary, VertexTable,
+    load_topology,
+};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
 use phantom_tables::Input;
@@ -22,8 +24,6 @@ pub struct Cluster {
     pub memory: Option<u64>,
     /// A node whose sink refuses this piece.
     pub full_disk: Option<(usize, Piece)>,
-    /// The columns that waiting jobs name.
-    pub named: Option<&'static [usize]>,
     /// How many of the nodes have heard that little work waits.
     pub hurried: usize,
     /// What the scratch disk says that it has free.
@@ -36,19 +36,19 @@ pub const SMALL: Cluster = Cluster {
     threads: 2,
     memory: None,
     full_disk: None,
-    named: None,
     hurried: 0,
     free_disk: u64::MAX,
 };
 
 type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
 
-/// The columns that were stored ahead of the rest, and all the pieces that there were by then.
-type FirstColumns = (Vec<usize>, BTreeSet<(ShardId, Piece)>);
+/// By split and number.
+type SplitPieces = BTreeMap<(usize, u64), Bytes>;
 
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
-    earlier_ids: BTreeMap<ShardId, Bytes>,
+    splits: Arc<Mutex<SplitPieces>>,
+    earlier_pieces: Pieces,
     refuses: Option<Piece>,
     has_little_work: bool,
 }
@@ -59,8 +59,13 @@ impl Sink for Collect {
         if self.refuses == Some(piece) { Err("the disk is full".into()) } else { Ok(()) }
     }
 
-    async fn earlier_ids(&self, shard: ShardId) -> Option<Bytes> {
-        self.earlier_ids.get(&shard).cloned()
+    async fn store_split(&self, split: usize, number: u64, bytes: Bytes) -> Result<(), String> {
+        assert!(self.splits.lock().insert((split, number), bytes).is_none());
+        Ok(())
+    }
+
+    async fn earlier_piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
+        self.earlier_pieces.get(&(shard, piece)).cloned()
     }
 
     fn progress(&self, fraction: f64) {
@@ -75,6 +80,8 @@ impl Sink for Collect {
 struct ScratchDisk {
     folder: Folder,
     free: u64,
+    /// Saved work may first need it in a later attempt.
+    _path: tempfile::TempDir,
 }
 
 impl Disk for ScratchDisk {
@@ -111,8 +118,12 @@ impl Disk for ScratchDisk {
 pub struct Snapshot {
     pub summary: Summary,
     pub pieces: Pieces,
-    pub first: Option<FirstColumns>,
-    columns: usize,
+    /// These are apart from the rest, because they depend on which node read what.
+    pub origin_pieces: Pieces,
+    pub splits: SplitPieces,
+    origins: Vec<OriginRecord>,
+    /// How many of those were carried over.
+    pub carried: usize,
 }
 
 impl Cluster {
@@ -123,7 +134,12 @@ impl Cluster {
 
     /// A load that may keep the placement of an `earlier` snapshot.
     pub async fn load_like(self, source: &Source, earlier: Option<&Snapshot>) -> Result<Snapshot, Error> {
-        let dealt = |rank| ((rank..source.split_count()).step_by(self.nodes).collect(), Saved::default());
+        // Only a node that builds a shard can read properties.
+        let mut readers = Vec::from_iter(0..self.nodes);
+        readers.retain(|&rank| source.fields().is_empty() || self.ranks().contains(&(rank as u32)));
+        let splits_of =
+            |rank| (0..source.split_count()).filter(|split| readers[split % readers.len()] == rank).collect();
+        let dealt = |rank| (splits_of(rank), Saved::default());
         self.run(source, &Vec::from_iter((0..self.nodes).map(dealt)), earlier).await
     }
 
@@ -132,7 +148,11 @@ impl Cluster {
         self.run(source, parts, None).await
     }
 
-    async fn run(
+    fn ranks(self) -> Vec<u32> {
+        (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect()
+    }
+
+    pub async fn run(
         self,
         source: &Source,
         parts: &[(Vec<usize>, Saved)],
@@ -141,16 +161,26 @@ impl Cluster {
         let id_piece = if source.has_text_ids() { Piece::IDS } else { Piece::KEYS };
         let stored =
             earlier.iter().flat_map(|earlier| &earlier.pieces).filter(|((_, piece), _)| *piece == id_piece);
-        let earlier_ids = BTreeMap::from_iter(stored.map(|(&(shard, _), bytes)| (shard, bytes.clone())));
-        let id_bytes = earlier_ids.values().map(|bytes| bytes.len() as u64).max().unwrap_or(0);
+        let earlier_pieces = Pieces::from_iter(
+            earlier.iter().flat_map(|it| [it.pieces.clone(), it.origin_pieces.clone()]).flatten(),
+        );
+        let own_origins = source.origins();
+        let carry = earlier.and_then(|earlier| earlier.lend(source));
+        let carried = carry.iter().flat_map(|carry| &carry.origins).flatten();
+        let carried = Vec::from_iter(carried.map(|&(origin, _)| own_origins[origin as usize].splits.clone()));
+        // Only here may a node lack a shard in which to store self-loops.
+        let tracked = own_origins.iter().filter(|_| self.nodes <= self.shards as usize);
+        let origins = Arc::new(Origins { first_splits: tracked.map(|it| it.splits.start).collect(), carry });
+        let id_bytes = stored.map(|(_, bytes)| bytes.len() as u64).max().unwrap_or(0);
         let record = earlier.and_then(|earlier| earlier.summary.placement.clone());
         let earlier = record.map(|record| Earlier { record, id_bytes });
         let folder = tempfile::tempdir().unwrap();
         let pieces = Arc::<Mutex<Pieces>>::default();
-        let all_have_looked = tokio::sync::Barrier::new(self.nodes);
+        let split_pieces = Arc::<Mutex<SplitPieces>>::default();
         let scratch = Scratch::new(Arc::new(ScratchDisk {
             folder: Folder::open(folder.path()).unwrap(),
             free: self.free_disk,
+            _path: folder,
         }));
         let others = phantom_transport::loopback(self.nodes).await;
         let nodes =
@@ -158,16 +188,18 @@ impl Cluster {
                 let refuses =
                     self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
                 let has_little_work = exchange.rank() < self.hurried;
-                let (splits, saved) = parts[exchange.rank()].clone();
+                let (mut splits, saved) = parts[exchange.rank()].clone();
+                splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
                 let part = Load {
                     source: Arc::new(source.clone()).share(&splits),
                     splits,
                     earlier: earlier.clone(),
+                    origins: origins.clone(),
                     saved,
                     may_read: true,
                     address: format!("node{}:1", exchange.rank()).into(),
                     backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
-                    ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
+                    ranks: self.ranks(),
                     exchange,
                     workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
                     input: Default::default(),
@@ -176,51 +208,52 @@ impl Cluster {
                 };
                 let sink = Collect {
                     pieces: Arc::clone(&pieces),
-                    earlier_ids: earlier_ids.clone(),
+                    splits: split_pieces.clone(),
+                    earlier_pieces: earlier_pieces.clone(),
                     refuses,
                     has_little_work,
                 };
-                let (numbered, properties) = futures::channel::oneshot::channel::<NumberedRows>();
-                let store_properties = async {
-                    let properties = properties.await.map_err(|_| Error::malformed())?.over(other);
-                    let (properties, first) = properties.store_first(self.named.map(Vec::from)).await?;
-                    // No node goes on until all have looked.
-                    let early =
-                        BTreeSet::from_iter(pieces.lock().keys().copied().filter(|it| it.1 >= Piece::ORDER));
-                    all_have_looked.wait().await;
-                    Ok((properties.finish().await?, first.map(|first| (first, early))))
-                };
-                let both = futures::future::join(load_topology(part, sink, numbered), store_properties);
+                let (hand_over, table) = futures::channel::oneshot::channel::<VertexTable>();
+                let store_properties =
+                    async { table.await.map_err(|_| Error::malformed())?.store(|| other).await };
+                let both = futures::future::join(load_topology(part, sink, hand_over), store_properties);
                 async {
                     let (summary, stored) = both.await;
-                    summary.and_then(|summary| stored.map(|(stored, first)| (stored.add_to(summary), first)))
+                    summary.and_then(|summary| Ok(stored?.unwrap().add_to(summary)))
                 }
             });
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
-        let pieces = std::mem::take(&mut *pieces.lock());
-        outcomes.remove(0).map(|(summary, first)| Snapshot {
+        let (pieces, origin_pieces) = std::mem::take(&mut *pieces.lock())
+            .into_iter()
+            .partition(|((_, piece), _)| *piece < Piece::origins(0));
+        let splits = std::mem::take(&mut *split_pieces.lock());
+        outcomes.remove(0).map(|summary| Snapshot {
+            origins: source.record_origins(&own_origins, &summary.tallies),
+            carried: carried.len(),
+            origin_pieces,
             summary,
             pieces,
-            first,
-            columns: source.fields().len(),
+            splits,
         })
     }
 }
 
 impl Snapshot {
+    /// What a load of `source` can carry over from it.
+    fn lend(&self, source: &Source) -> Option<Carry> {
+        let origins = source.match_origins(&source.origins(), &self.origins);
+        let shards = self.summary.shards.iter().map(|it| (it.vertices, it.origin_pieces as u32)).collect();
+        origins.iter().any(Option::is_some).then_some(Carry { origins, shards })
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         (0..self.summary.shards.len() as u32).map(ShardId)
     }
 
     pub fn keys(&self, shard: ShardId) -> Vec<i64> {
         decode_keys(&self.pieces[&(shard, Piece::KEYS)]).unwrap()
-    }
-
-    pub fn column(&self, shard: ShardId, column: usize) -> Column {
-        let pieces = Piece::of_column(column, self.columns, self.summary.shards[shard.index()].pieces);
-        read_column(pieces.map(|piece| &self.pieces[&(shard, piece)])).unwrap()
     }
 
     /// By shard.
