@@ -28,7 +28,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
-- [Weights and times beside the lists](edge-values.md)
+- [Weights and times beside the lists](edge-values.md), and [cycles in time order](timed-cycles.md)
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [threads for links](link-threads.md), [routing](routing.md) and [combining on the way](combining.md)
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)

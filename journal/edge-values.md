@@ -31,3 +31,23 @@ at its own end of only the bad rows, and passes those on to the other end's node
 
 The first plan had each offer carry its sender's key, as in `bfs`. That is wrong with `max_depth`: a vertex that was reached in the last round may have an
 earlier row to the child than the child's own time, and it would win the merge. A child now asks along just those rows that have its time.
+
+## Figures
+
+`benchmarks/money.py`, on the payments graph of 1e7 rows, on one node of four threads. The host was three to four times oversubscribed, so these are
+core-seconds, from the best to the worst of eight runs. Phantom's include decoding the rows and storing the result. The peers' graphs were in memory.
+
+| | Phantom | peer |
+|---|---|---|
+| `temporal_reach` from one account, which reaches 99% | 0.84 to 1.24, and 1.7 to 1.9 for a layout's first job | DuckDB 5.2 to 7.1, with the same answer |
+| the same with `paths` | 1.15 to 1.68 | |
+| `sssp` | 0.60 to 0.93 | GBBS's Δ-stepping 0.39 to 0.52, on one thread, with weights in whole cents and the best of three Δ |
+
+Twice DuckDB's speed is met. **GBBS's is missed, by about 1.6 times.** Raphtory's `temporally_reachable_nodes` gave no answer in a minute at 1e6 rows. Nothing was timed at 1e8 rows.
+
+Finding the edges' numbers costs about 19 ns an edge. A node's cache is at most 1 GiB, so beyond about 1.3e8 edges on a node only passes that overlap share them.
+
+`benchmarks/graphalytics.py` agrees with all 24 of LDBC Graphalytics' validation vectors.
+
+**A wrong guess.** A job was taken to be able to fail on its input only if it had a filter or a measure. `leiden` with nothing but a bad weight has neither, so
+it ran on without values and stopped its nodes. The test of bad input found that.
