@@ -118,6 +118,29 @@ def test_communities_are_connected_and_as_good_as_igraphs(
         assert graph.modularity(labels, resolution=resolution) >= worst - 0.01, name
 
 
+@pytest.mark.parametrize("family", ["karate", "small-power-law", "lfr"])
+def test_weighted_communities_are_as_good_as_igraphs(
+    binary: Path, cluster: str, tmp_path: Path, family: str
+) -> None:
+    graph = write(tmp_path, family, [{"name": "job", "algorithm": "leiden", "weight": "amount"}])
+    ways = [[random.lognormvariate(0, 2) * random.randrange(4) for _ in graph.es] for _ in range(2)]
+    src, dst = zip(*graph.get_edgelist(), strict=True)
+    rows = pa.table({"src": src + dst, "dst": dst + src, "amount": ways[0] + ways[1]})
+    pq.write_table(rows, tmp_path / "edges.parquet")
+    for words in [
+        f"load weighted-{family} {SOURCE} --edge-columns amount {cluster}",
+        f"submit weighted-{family} jobs.jsonl --groups 1 --wait --out results {cluster}",
+        f"verify jobs.jsonl {SOURCE} --edge-columns amount --results results",
+    ]:
+        done = run(binary, tmp_path, words)
+        assert done.returncode == 0, done.stdout + done.stderr
+
+    labels = pq.read_table(tmp_path / "results" / "job").sort_by("id")["community"].to_pylist()
+    weights = [there + back for there, back in zip(*ways, strict=True)]
+    runs = [graph.community_leiden("modularity", weights, n_iterations=-1) for _ in range(3)]
+    assert graph.modularity(labels, weights) >= min(graph.modularity(it, weights) for it in runs) - 0.01
+
+
 @pytest.mark.parametrize("family", ["karate", "small-power-law", "lfr", "grid"])
 def test_verify_accepts_igraphs_communities_and_names_what_is_wrong_with_others(
     binary: Path, tmp_path: Path, family: str
