@@ -4,9 +4,8 @@ use anyhow::Result;
 use phantom_api::EdgesRequest;
 use phantom_client::Client;
 use phantom_client::results::pick_edges;
-use phantom_format::columns::time::format_timestamp;
 
-use super::result::print;
+use super::result::{iso_8601, print};
 use crate::console::Console;
 use crate::units::parse_count;
 
@@ -51,7 +50,6 @@ impl Args {
             limit,
             after: None,
         };
-        let iso_8601 = |micros| format!("{}Z", format_timestamp(micros).replace(' ', "T"));
         print(&pick_edges(client, &graph, &request).await?, iso_8601, console);
         Ok(())
     }

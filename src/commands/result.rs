@@ -53,7 +53,10 @@ impl Args {
             with,
         };
         let Some(out) = &out else {
-            print(&chosen_rows(client, id, &request).await?, format_timestamp, console);
+            let rows = chosen_rows(client, id, &request).await?;
+            // A cycle's rows are shown as `edges` shows them.
+            let are_edges = rows.fields[0].name == "src";
+            print(&rows, if are_edges { iso_8601 } else { format_timestamp }, console);
             return Ok(());
         };
         let job = client.job(id).await?;
@@ -93,6 +96,11 @@ async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Resul
     }
     let manifest = client.manifest(id, &request.with).await?;
     Ok(top(&manifest, &request.with, &blobs_of(client, id, &request.with), count).await?)
+}
+
+/// A timestamp as rows of edges show it.
+pub fn iso_8601(micros: i64) -> String {
+    format!("{}Z", format_timestamp(micros).replace(' ', "T"))
 }
 
 /// Prints rows as a table, or as a list of objects.
