@@ -47,6 +47,13 @@ Twice DuckDB's speed is met. **GBBS's is missed, by about 1.6 times.** Raphtory'
 
 Finding the edges' numbers costs about 19 ns an edge. A node's cache is at most 1 GiB, so beyond about 1.3e8 edges on a node only passes that overlap share them.
 
+The analysts' night of `generate --fraud`, at 1e6 rows in one group of four nodes, twice each in turn. The time is mostly the host's.
+
+| mirroring | seconds | core-seconds | sent | the nodes' peaks together |
+|---|---|---|---|---|
+| `partial` | 65, 44 | 53, 56 | 458 MiB | 310 MiB |
+| `full` | 53, 58 | 62, 55 | 496 MiB | 310 MiB |
+
 `benchmarks/graphalytics.py` agrees with all 24 of LDBC Graphalytics' validation vectors.
 
 **A wrong guess.** A job was taken to be able to fail on its input only if it had a filter or a measure. `leiden` with nothing but a bad weight has neither, so

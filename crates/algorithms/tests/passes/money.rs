@@ -89,6 +89,15 @@ async fn cycles_in_time_order_and_their_members_are_the_same_on_every_layout() {
     all_are_right(&even, &SHAPES[4..], rings()).await;
 }
 
+/// Hubs that only receive cost nothing, so batches have grown large when they come to the dense part.
+#[tokio::test]
+async fn a_batch_that_outgrows_its_room_is_done_again_and_loses_no_cycle() {
+    let sinks = (0..700 * 40).map(|leaf| (10_000 + leaf, leaf / 40));
+    let dense = (0..12_000).map(|edge: i64| (1000 + edge % 1500, 1000 + (edge * edge / 7 + edge) % 1499));
+    let job = json!({"algorithm": "cycles", "time": "ts", "max_length": 8, "members": true});
+    all_are_right(&Vec::from_iter(sinks.chain(dense)), &SHAPES[..2], vec![job]).await;
+}
+
 #[tokio::test]
 async fn weighted_communities_are_connected_and_as_good_as_the_references() {
     all_are_right(&skewed(3000, 9000), &SHAPES[..3], communities()).await;
