@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use phantom_engine::{Narrowing, Needs, Program};
-use phantom_format::jobs::{Job, Measure, SourceList};
+use phantom_format::jobs::{EdgeQuery, Job, Measure, SourceList, Wanted};
 use phantom_runtime::contain;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -19,6 +19,8 @@ pub struct Entry {
     /// The output's, beside `id`.
     pub columns: fn(&Job) -> Vec<String>,
     pub measures: fn(&Job) -> Vec<Measure>,
+    pub edge_query: fn(&Job) -> Option<EdgeQuery>,
+    pub derives_layout: fn(&Job) -> bool,
     /// Is also told whether the snapshot has edge columns.
     pub needs_stored_rows: fn(&Job, bool) -> bool,
     pub sweeps: fn(&Job) -> f64,
@@ -45,11 +47,19 @@ impl Entry {
                 job.columns().iter().map(|&name| name.to_owned()).chain(job.chosen_columns()).collect()
             },
             measures: |job| match job.reads_stored_rows {
-                true => parameters::<A>(job).row_measures(),
+                true => row_measures::<A>(job),
                 false => parameters::<A>(job).measures(),
             },
+            edge_query: edge_query::<A>,
+            derives_layout: |job| {
+                job.edge_where.is_some()
+                    && !job.reads_stored_rows
+                    && parameters::<A>(job).edge_values(true).is_none()
+            },
             needs_stored_rows: |job, has_edge_columns| {
-                parameters::<A>(job).needs_stored_rows(has_edge_columns)
+                let algorithm = parameters::<A>(job);
+                algorithm.needs_stored_rows(has_edge_columns)
+                    || (job.edge_where.is_some() && !algorithm.row_measures().is_empty())
             },
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
@@ -61,9 +71,26 @@ impl Entry {
     }
 }
 
-/// Whether two jobs have the same filter and sources.
+/// A job whose algorithm wants nothing of the edges still needs to know which of them pass its `edge_where`.
+fn edge_query<A: SharedAlgorithm>(job: &Job) -> Option<EdgeQuery> {
+    let has_filter = job.edge_where.is_some() && !job.reads_stored_rows;
+    let wanted = parameters::<A>(job).edge_values(has_filter).or(has_filter.then_some(Wanted::Presence))?;
+    Some(EdgeQuery { filter: job.edge_where.clone(), wanted })
+}
+
+/// A job's measures over the stored rows that pass its `edge_where`.
+fn row_measures<A: SharedAlgorithm>(job: &Job) -> Vec<Measure> {
+    let mut measures = parameters::<A>(job).row_measures();
+    for rows in measures.iter_mut().flat_map(|measure| &mut measure.rows) {
+        rows.filter.clone_from(&job.edge_where);
+    }
+    measures
+}
+
+/// Whether two jobs have the same filters and sources.
 fn has_same_graph(a: &Job, b: &Job) -> bool {
     a.filter == b.filter
+        && a.edge_where == b.edge_where
         && a.sources == b.sources
         && a.sources_where == b.sources_where
         && a.share == b.share
@@ -80,6 +107,7 @@ fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
         job: parameters(job),
         // A job that has skipped all its sources runs on the empty graph.
         is_filtered: job.filter.is_some() || job.skips_missing_sources(),
+        has_edge_filter: job.edge_where.is_some(),
         has_stops: job.stop_where.is_some(),
         // However small a share of the picked sources is, it may still fill the lanes.
         sources: planned_sources(job)
@@ -132,10 +160,6 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
 
 /// Serde names Rust's types, which mean nothing to a job's user.
 fn plainly(error: impl ToString) -> String {
-    if error.to_string().contains("unknown field `edge_where`") {
-        return "only `aggregate` and `degree` take `edge_where` yet; for the others, load with --edge-where"
-            .into();
-    }
     let text = error.to_string().replace("expected u64", "expected a whole number, 0 or more");
     text.replace("expected i128", "expected a whole number").replace("expected f64", "expected a number")
 }

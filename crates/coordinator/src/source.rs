@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, Origin, READERS_VERSION, TextOptions};
+use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
@@ -74,7 +74,7 @@ pub fn plan_by(
     source: api::Source,
     survey: impl FnOnce(&Input) -> Result<phantom_tables::Plan, phantom_tables::Error>,
 ) -> Result<Planned, String> {
-    let asked = Asked::new(&source);
+    let mut asked = Asked::new(&source);
     let mut missing_header = None;
     let mut text = TextOptions::default();
     let source = match source {
@@ -82,7 +82,9 @@ pub fn plan_by(
             missing_header = files.missing_header.clone();
             let input = input(files)?;
             text = input.text.clone();
-            survey(&input).map(Source::Files).map_err(|error| error.to_string())?
+            let plan = survey(&input).map_err(|error| error.to_string())?;
+            asked.note_versions(&plan.versions);
+            Source::Files(plan)
         }
         api::Source::Generated(generated) => {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
@@ -100,9 +102,9 @@ pub fn plan_by(
 
 /// The generator that a client asked for.
 pub fn spec(
-    Generated { model, edges, pad_bytes, seed, vertices, exponent }: Generated,
+    Generated { model, edges, pad_bytes, seed, vertices, exponent, amounts }: Generated,
 ) -> Result<Spec, String> {
-    Ok(Spec { model: model.parse()?, edges, pad_bytes, seed, vertices, exponent })
+    Ok(Spec { model: model.parse()?, edges, pad_bytes, seed, vertices, exponent, amounts })
 }
 
 /// The tables that a client asked for.
@@ -110,6 +112,8 @@ pub fn input(files: Files) -> Result<Input, String> {
     let Files {
         edges,
         vertices,
+        edge_tables,
+        vertex_tables,
         src_column: src,
         dst_column: dst,
         id_column: id,
@@ -133,7 +137,19 @@ pub fn input(files: Files) -> Result<Input, String> {
         Ok(kind) => Ok((column, kind)),
         Err(error) => Err(format!("column {column}: {error}")),
     });
+    let edge_tables = edge_tables.into_iter().map(|table| SpecTable {
+        paths: table.path,
+        ids: vec![(table.src, table.src_prefix), (table.dst, table.dst_prefix)],
+        edge_type: table.edge_type,
+        filter: table.filter,
+    });
+    let vertex_tables = vertex_tables.into_iter().map(|table| SpecTable {
+        paths: table.path,
+        ids: vec![(table.id, table.prefix)],
+        ..SpecTable::default()
+    });
     Ok(Input {
+        spec: edge_tables.chain(vertex_tables).collect(),
         edges,
         vertices,
         src,

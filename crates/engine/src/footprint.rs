@@ -47,11 +47,14 @@ pub struct Cost {
 }
 
 /// Whether message slots keep the last value that they carried, where a superstep can use that. They do if mirrors hold
-/// values too, and if those and all masters twice over can be numbered in 31 bits.
+/// values too.
 pub(crate) fn slots_remember(census: &Census, copies: Copies) -> bool {
-    copies == Copies::Stored
-        && census.mirrors > 0
-        && 2 * census.vertices + census.mirrors + census.slots < 1 << 31
+    copies == Copies::Stored && census.mirrors > 0 && slots_can_remember(census)
+}
+
+/// Whether all message slots, and all masters twice over, can be numbered in 31 bits.
+pub(crate) fn slots_can_remember(census: &Census) -> bool {
+    2 * census.vertices + census.mirrors + census.slots < 1 << 31
 }
 
 impl Cost {
@@ -151,6 +154,8 @@ pub struct Needs {
     pub scratch_bytes: usize,
     /// The most bytes that a row of output takes.
     pub row_bytes: usize,
+    /// The bytes for each end of each stored row. A census counts no rows, so no [`Footprint`] has these yet.
+    pub row_end_bytes: usize,
 }
 
 impl Needs {
@@ -161,6 +166,7 @@ impl Needs {
             optional: self.optional.max(other.optional),
             scratch_bytes: self.scratch_bytes.max(other.scratch_bytes),
             row_bytes: self.row_bytes.max(other.row_bytes),
+            row_end_bytes: self.row_end_bytes.max(other.row_end_bytes),
         }
     }
 }

@@ -211,13 +211,13 @@ impl Numbering {
     }
 
     /// The rank of a shard's node, and which local shard it is there.
-    pub(crate) fn locate_shard(&self, shard: ShardId) -> (usize, usize) {
+    pub fn locate_shard(&self, shard: ShardId) -> (usize, usize) {
         let ShardLocation { rank, local_shard } = self.locations[shard.index()];
         (rank as usize, local_shard as usize)
     }
 
     /// The number of shards in the snapshot.
-    pub(crate) fn shard_count(&self) -> usize {
+    pub fn shard_count(&self) -> usize {
         self.sizes.len()
     }
 

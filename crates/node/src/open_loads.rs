@@ -1,7 +1,7 @@
 //! What a node keeps of each load from one attempt to the next.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -23,8 +23,6 @@ pub struct OpenLoad {
     pub awaited: Mutex<Option<Awaited>>,
     /// The layout that the running attempt has built. Jobs may need it before the load ends.
     pub layout: Mutex<Weak<LocalGraph>>,
-    /// Only one attempt stores some columns ahead of the rest, because that may be what it has failed of.
-    pub has_divided_columns: AtomicBool,
 }
 
 impl OpenLoads {

@@ -3,13 +3,11 @@
 //! A [`Run`] stamps all that it sends and stores with its id and its epoch, so that an attempt that has been given up
 //! cannot disturb a later one.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
-use phantom_storage::{BlobId, Object, Upload, Want};
+use phantom_storage::{Object, Upload, Want};
 use phantom_transport::{Epoch, Exchange};
 use tokio::sync::watch;
 use tracing::warn;
@@ -72,20 +70,6 @@ impl Run {
         warn!(run = %self.id, %fault, "cannot go on");
         self.report(event);
         probe::investigate(&self.node, &self.reports, fault);
-    }
-
-    /// Reads blobs, each from this node's disk if it is there and otherwise by its route, and returns them in order.
-    pub async fn fetch(&self, blobs: Vec<(BlobId, &Route)>) -> Result<Vec<Bytes>, Fault> {
-        let fetch_one = |position: usize| {
-            let (blob, route) = blobs[position];
-            async move { Ok::<_, Fault>((position, self.node.replicas.fetch(blob, &route.sources).await?)) }
-        };
-        let fetched: BTreeMap<_, _> = stream::iter(self.fetch_order(blobs.len()))
-            .map(fetch_one)
-            .buffer_unordered(FETCHED_AT_ONCE)
-            .try_collect()
-            .await?;
-        Ok(fetched.into_values().collect())
     }
 
     /// The order in which to fetch so many things, which are listed by shard.

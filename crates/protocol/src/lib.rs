@@ -23,6 +23,7 @@ mod route;
 mod rows;
 mod snapshot;
 mod splits;
+mod whereabouts;
 
 pub use allowance::{Allowance, Usage};
 pub use cut_blob::CutBlob;
@@ -41,3 +42,4 @@ pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};
 pub use splits::StoredSplit;
+pub use whereabouts::{Found, HeldSplit, Sought, Sources};

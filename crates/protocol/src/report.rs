@@ -96,6 +96,8 @@ pub enum Report {
     Measured(Resource, u64, Option<Speed>),
     /// Its disk has not taken its base, or has dropped writes since. It comes before the [answer](Self::Kept) for that stretch.
     LacksBase,
+    /// Asks where some of a vertex table is.
+    Seek(crate::Sought),
 }
 
 /// A step in one node's part of a run.
@@ -106,8 +108,10 @@ pub enum Event {
     /// The node's keys, ids and topologies are fsynced at all their replicas. It says how much memory the rest of the
     /// load needs, unless that is all that it was given. Rank 0 adds the summary so far.
     TopologyStored(Option<u64>, Option<Summary>),
-    /// So are the orders of its shards, and the columns with these numbers.
-    ColumnsStored(Vec<usize>),
+    /// So is its share of the vertex table.
+    ColumnsStored,
+    /// All that the node stores is fsynced at all its replicas, and only the layout is left. Rank 0 adds the summary.
+    AllStored(Option<Summary>),
     /// The node's shards are fsynced at all their replicas, and its layout is built, unless that was left to the jobs.
     /// Rank 0 adds the summary.
     Loaded(Option<Census>, Option<Summary>),
@@ -119,6 +123,8 @@ pub enum Event {
     Busy(f64),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
+    /// The program of a pass has done this share of its work. Few programs can tell.
+    Advanced(f64),
     /// The node's parts of this superstep's checkpoint are fsynced at all their replicas. These lanes had been
     /// answered by then, so a pass that resumes from it will not answer them again.
     Checkpointed(u64, LaneSet, RouteVersion),

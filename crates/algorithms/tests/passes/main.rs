@@ -6,6 +6,7 @@ mod cores;
 mod deep;
 mod leiden;
 mod miri;
+mod money;
 mod narrowing;
 mod progress;
 mod resuming;
@@ -13,6 +14,7 @@ mod rig;
 mod searches;
 mod sharing;
 mod structure;
+mod windows;
 
 use std::sync::Arc;
 

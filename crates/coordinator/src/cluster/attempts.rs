@@ -1,5 +1,6 @@
 //! Carries out the scheduler's decisions, most of which start an attempt.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use phantom_protocol::{self as protocol, Build, Order, RunId};
@@ -105,6 +106,9 @@ impl Cluster {
     fn start_load(&mut self, key: LoadKey, replicas: ByShard, memory: Option<u64>) {
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
+        if self.start_completion(&key, &group) {
+            return;
+        }
         let nodes_by_rank = group.nodes().to_vec();
         let nodes = nodes_by_rank.len();
         let (offer, offered) = like::Offer::new(self.view(), &self.loads[&key], replicas.len());
@@ -118,6 +122,8 @@ impl Cluster {
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
+        let held =
+            BTreeMap::from_iter(load.splits.iter().map(|it| (it.split as usize, self.with_holders(it))));
         let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, load));
         let order = |run, peers: protocol::Peers, routes: Vec<protocol::Route>| {
             let like = offer.to_node(&peers);
@@ -126,8 +132,7 @@ impl Cluster {
             let splits = splits.cloned().unwrap_or_default();
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
-            let is_stored = |&split: &usize| load.splits.stored.contains_key(&(split as u32));
-            let stored_splits = splits.iter().copied().filter(is_stored).collect();
+            let stored_splits = splits.iter().filter_map(|split| held.get(split).cloned()).collect();
             let copies = copies.get(&nodes_by_rank[peers.rank]).cloned().unwrap_or_default();
             Order::Load(
                 run,

@@ -13,6 +13,12 @@ use crate::tables::records::End;
 
 impl Cluster {
     pub(super) fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
+        // A snapshot that cannot be laid out must not be committed without its layout.
+        if let (Work::Load(key), Fault::Unreadable(_) | Fault::NoRoom(_) | Fault::OutOfMemory(_)) =
+            (&work, fault)
+        {
+            self.forget_stored_snapshot(key);
+        }
         let attempt = self.runs.get(run).expect("it has just reported");
         let group = attempt.group.clone();
         let limit = memory::limit(group.nodes(), self.members.roster());
@@ -37,11 +43,6 @@ impl Cluster {
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
                 self.loads.get_mut(key).splits.distrusts_earlier = true;
                 self.release_splits_of_load(key);
-            }
-            // The nodes do this in only one attempt at a load.
-            (Work::Load(_), Fault::OutOfMemory(reason)) if attempt.has_divided_columns() => {
-                warn!(%run, reason, "a load is tried again, with all its columns together");
-                self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
             (Work::Load(key), Fault::NoRoom(_))
                 if self.loads.get_mut(key).outgrow_estimate(group.nodes().len(), limit) =>

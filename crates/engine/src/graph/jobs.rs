@@ -9,6 +9,7 @@ use super::handle::Graph;
 use super::output::Output;
 use crate::bits::{ones, transpose};
 use crate::checkpoint::Owner;
+use crate::edge::EdgeInput;
 use crate::footprint::WAITING_OUTPUTS;
 use crate::lanes::LaneMask;
 use crate::pass::{Answer, Narrowing};
@@ -70,6 +71,11 @@ impl Graph {
         self.jobs[job].first_alike == self.jobs[other].first_alike
     }
 
+    /// The values on the edges of a job's graph, if it has any.
+    pub(crate) fn edges_of_graph(&self, job: usize) -> Option<EdgeInput> {
+        self.jobs[job].edges.clone()
+    }
+
     /// A new field that says which of some sets each vertex is in. The first set is the lowest bit.
     pub fn lane_masks<M: LaneMask>(&mut self, sets: &[Vertices]) -> Field<M> {
         assert!(sets.len() <= M::LANES, "the mask has a bit for each set");
@@ -91,6 +97,11 @@ impl Graph {
             }
         });
         masks
+    }
+
+    /// Shows the pass's users what share of its work is done, from 0 to 1.
+    pub fn report_progress(&self, share: f64) {
+        self.answers.keeper.iter().for_each(|keeper| keeper.share_done(share));
     }
 
     /// Ends a job with its output, unless it is closed already. It waits only if the disks are far behind.

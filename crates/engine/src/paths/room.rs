@@ -36,6 +36,7 @@ impl ShortestPaths {
             // room again beside that for the most levels, and for a checkpoint of those.
             scratch_bytes: TAIL_BYTES.saturating_sub(lanes * MEMBER * 2 / 3),
             row_bytes: f64::VALUE_BYTES,
+            ..Needs::default()
         }
     }
 }

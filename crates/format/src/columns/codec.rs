@@ -49,6 +49,10 @@ impl Column {
                 put_nullable_ints(out, array.values().iter().map(|&days| days.into()), nulls)
             }
             Self::Timestamp(array) => put_nullable_ints(out, array.values().iter().copied(), nulls),
+            Self::Float(array) if nulls.is_some() => {
+                // Two nodes that make the same chunk must give a client the same bytes, whatever their decoders left in a NULL.
+                out.extend(array.iter().flat_map(|value| value.unwrap_or_default().to_le_bytes()))
+            }
             Self::Float(array) => out.extend(array.values().iter().flat_map(|value| value.to_le_bytes())),
             Self::Text(array) => put_strings(out, array.value_offsets(), array.value_data()),
             Self::Bytes(array) => put_strings(out, array.value_offsets(), array.value_data()),

@@ -115,6 +115,17 @@ impl Topology {
         Ok(Self { shard, vertices, bytes, segments, offsets })
     }
 
+    /// The same shard with other edges: for each shard in order, the segments of its block. It has no stored [bytes](Self::bytes).
+    pub fn with_blocks(&self, blocks: impl Iterator<Item = Vec<Segment>>) -> Self {
+        let mut segments = Vec::new();
+        let mut offsets = vec![0];
+        for block in blocks {
+            segments.extend(block.into_iter().filter(|segment| segment.links() > 0));
+            offsets.push(segments.len());
+        }
+        Self { bytes: Bytes::new(), segments, offsets, ..*self }
+    }
+
     /// Which shard this is.
     pub fn shard(&self) -> ShardId {
         self.shard

@@ -3,6 +3,7 @@
 //! This module knows no algorithm: each one reads its own parameters from [`Job::params`].
 
 mod batch;
+mod edge_query;
 mod measure;
 mod share;
 mod sources;
@@ -15,6 +16,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
+pub use edge_query::{EdgeQuery, Wanted};
 pub use measure::{End, Measure, Measured, OverRows, Purpose};
 pub use share::Share;
 pub use sources::SourceList;
@@ -63,6 +65,9 @@ pub struct Job {
     /// A SQL boolean over vertex columns; the job runs on the subgraph that it induces.
     #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
+    /// A SQL boolean over edge columns, `src` and `dst`; the job's graph has the edges of which any row passes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edge_where: Option<String>,
     /// The vertices that the algorithm starts from, if it takes any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<SourceList>,
@@ -87,6 +92,9 @@ pub struct Job {
     /// Whether it is answered from the stored rows of the edges, and not from the layout. Only the coordinator sets it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reads_stored_rows: bool,
+    /// How many rows its snapshot stores for that many edges, if its memory may go by rows. Only the coordinator sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows_per_hundred_edges: Option<u64>,
     /// Every other field of the line.
     #[serde(flatten)]
     pub params: serde_json::Map<String, serde_json::Value>,
