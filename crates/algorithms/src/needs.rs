@@ -7,6 +7,7 @@ use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::{Job, Measure, Totals};
 use phantom_layout::Census;
 
+use crate::edge_needs::{can_share_edges, deriving_bytes, edge_bytes};
 use crate::entry::Entry;
 use crate::registry::Registry;
 
@@ -17,7 +18,7 @@ const MOST_WORDING: u64 = 64 << 20;
 fn wording(job: &Job) -> u64 {
     let sources = job.sources.as_ref().map_or(0, |list| 160 * list.len() + 3 * list.text_bytes());
     // A filter is kept in the pass's order and in its input, and is copied once more while it is evaluated.
-    (sources + 3 * job.filters().map(str::len).sum::<usize>()) as u64
+    (sources + 3 * job.filters().chain(job.edge_where.as_deref()).map(str::len).sum::<usize>()) as u64
 }
 
 /// What the inputs of some jobs take on a node, apart from the engine's sets of their subgraphs.
@@ -60,9 +61,11 @@ fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
 
 /// Adds the inputs of some jobs to their program's footprint. They have been made before the program takes any memory.
 fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
-    let making =
-        (joining_bytes(jobs, census) + folding_bytes(entry, jobs, census)).saturating_sub(footprint.total());
-    let fixed = footprint.fixed + input_bytes(entry, jobs, census);
+    let making = (deriving_bytes(entry, jobs, census)
+        + joining_bytes(jobs, census)
+        + folding_bytes(entry, jobs, census))
+    .saturating_sub(footprint.total());
+    let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
     Footprint { fixed, scratch: footprint.scratch + making, ..footprint }
 }
 
@@ -75,7 +78,9 @@ impl Registry {
         }
         let jobs = [pass, &[job]].concat();
         jobs.iter().map(|job| wording(job)).sum::<u64>() <= MOST_WORDING
-            && self.checked_all(&jobs).is_ok_and(|entry| (entry.can_share)(&jobs))
+            && self
+                .checked_all(&jobs)
+                .is_ok_and(|entry| can_share_edges(entry, first, job) && (entry.can_share)(&jobs))
     }
 
     /// How many lanes a pass of jobs like this one runs at once, unless memory is short.

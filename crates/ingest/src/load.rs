@@ -27,7 +27,7 @@ pub struct Load {
     pub may_read: bool,
     /// Names this node if it cannot get at the input. Its rank may be another in the next attempt.
     pub address: Address,
-    /// For each shard, the rank that builds it. A rank that has none still reads its share of the input.
+    /// For each shard, the rank that builds it. A rank that has none may still read edges.
     pub ranks: Vec<u32>,
     /// For each shard that this node builds, a rank on another machine, if there is one.
     pub backups: Vec<Option<usize>>,

@@ -74,7 +74,6 @@ impl Loader {
     }
 
     /// Whether an earlier attempt or snapshot has stored one of this node's splits of the vertex table.
-    #[allow(dead_code, reason = "no vertex table is stored in splits yet")]
     pub fn is_stored(&self, split: usize) -> bool {
         self.output.has_split(split)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_tables::{Checks, Chunks, IdKind, Identity, Notes, Origin, Original, Plan};
+use phantom_tables::{Checks, Chunks, Excerpt, IdKind, Identity, Notes, Origin, Original, Plan, Stream};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -75,6 +75,8 @@ impl Source {
             fields: whole.fields.clone(),
             edge_fields: whole.edge_fields.clone(),
             warnings: Vec::new(),
+            versions: Default::default(),
+            join: whole.join.clone(),
             ..*whole
         };
         let mut vertex_files: Vec<_> = whole.vertices.iter().enumerate().collect();
@@ -153,6 +155,17 @@ impl Source {
         with_plan!(self, plan => plan.checks)
     }
 
+    /// How several vertex tables make one.
+    pub(crate) fn join(&self) -> &phantom_tables::Join {
+        with_plan!(self, plan => &plan.join)
+    }
+
+    /// Which of those one of this node's splits is of.
+    pub(crate) fn table_of(&self, split: usize) -> usize {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return 0 };
+        plan.vertices[self.index_in_plan(split)].table_number()
+    }
+
     /// Whether ids are strings.
     pub fn has_text_ids(&self) -> bool {
         with_plan!(self, plan => plan.ids == IdKind::Text)
@@ -185,6 +198,14 @@ impl Source {
             }
             Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read_with_properties(properties),
         }
+    }
+
+    /// Opens the columns of one of this node's splits that need not be decoded.
+    pub(crate) fn excerpts(&self, split: usize, allowance: usize, notes: &Notes) -> Stream<Excerpt> {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else {
+            return Box::new(std::iter::empty());
+        };
+        plan.vertices[self.index_in_plan(split)].excerpts(allowance, notes)
     }
 
     /// The files on disks that some of this node's `splits` are in, unless the graph is generated.

@@ -29,7 +29,7 @@ use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
 use crate::run::Run;
 use crate::running::{RunHandle, with_its_drivers};
-use crate::{export, load, memory, pass, sum, upkeep};
+use crate::{export, inherited, load, memory, pass, sum, upkeep};
 
 /// How a session ended.
 pub enum Ending {
@@ -78,6 +78,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         never = report_leaving(node, &queue) => never,
     };
     node.open_loads.clear();
+    node.reshaping.whereabouts.set_leader(None);
     if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");
     }
@@ -134,6 +135,7 @@ struct Session {
 impl Session {
     fn new(node: Arc<Context>, reports: ReportQueue, epoch: Epoch) -> Self {
         node.replicas.avoid(Arc::default());
+        node.reshaping.whereabouts.set_leader(Some(reports.clone()));
         let (deletions, to_delete) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
         tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
@@ -171,6 +173,9 @@ impl Session {
                 });
                 self.runs.get_mut(&id).expect("it has just started").input = Some(input);
             }
+            Order::CompleteLoad(id, copies) => self.start(id, |run| async move {
+                inherited::complete(&run, &copies).await.map(|()| Event::Loaded(None, None))
+            }),
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {
                 if let Some(open) = self.node.open_loads.remove(load) {
@@ -234,6 +239,7 @@ impl Session {
             Order::Delete(objects) => {
                 for snapshot in objects.iter().filter(|object| object.kind == Kind::Snapshot) {
                     self.node.cache.forget(RunId(snapshot.run));
+                    self.node.reshaping.shelves.forget(RunId(snapshot.run));
                 }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
             }
@@ -270,6 +276,7 @@ impl Session {
                 self.tasks.spawn(health::measure(self.node.clone(), self.reports.clone(), order));
             }
             Order::Avoid(nodes) => self.node.replicas.avoid(nodes),
+            Order::Found(found) => self.node.reshaping.whereabouts.hear(found),
             Order::Retire => return Break(()),
         }
         Continue(())

@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{Checks, IdKind, Plan, Split};
+use crate::{Checks, IdKind, Join, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,8 @@ struct PackedPlan {
     property_bytes: u64,
     checks: Checks,
     warnings: Vec<String>,
+    versions: BTreeMap<String, i64>,
+    join: Join,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -91,6 +93,7 @@ impl PackedSplits {
 fn names_of(format: &mut Format) -> Option<&mut Arc<Vec<String>>> {
     match format {
         Format::Csv(dialect) => Some(&mut Arc::make_mut(dialect).names),
+        Format::Logged(entry) => Some(&mut Arc::make_mut(entry).names),
         Format::Parquet => None,
     }
 }
@@ -108,6 +111,8 @@ impl Serialize for Plan {
             property_bytes: self.property_bytes,
             checks: self.checks,
             warnings: self.warnings.clone(),
+            versions: self.versions.clone(),
+            join: self.join.clone(),
         };
         packed.serialize(serializer)
     }
@@ -126,6 +131,8 @@ impl<'de> Deserialize<'de> for Plan {
             property_bytes,
             checks,
             warnings,
+            versions,
+            join,
         } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
@@ -140,6 +147,8 @@ impl<'de> Deserialize<'de> for Plan {
             property_bytes,
             checks,
             warnings,
+            versions,
+            join,
         })
     }
 }

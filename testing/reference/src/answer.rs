@@ -2,13 +2,13 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use phantom_format::columns::Value as StoredValue;
+use phantom_format::columns::{Kind, Value as StoredValue};
 use phantom_format::jobs::Id;
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Graph, Vertex};
 use crate::partition;
-use crate::value::compare_floats;
+use crate::value::{MICROSECONDS_PER_DAY, compare_floats};
 
 /// The promised accuracy of ranks and scores.
 pub(crate) const RELATIVE_ERROR: f64 = 1e-6;
@@ -24,15 +24,25 @@ pub enum Cell {
     Label(Id),
     /// A rank or a score.
     Real(f64),
+    /// A date or a timestamp, in microseconds since 1970.
+    Time(i64),
 }
 
 impl Cell {
+    pub(crate) fn of_time(kind: Kind, time: i64) -> Self {
+        match kind {
+            Kind::Date => Self::Time(time.saturating_mul(MICROSECONDS_PER_DAY)),
+            Kind::Timestamp => Self::Time(time),
+            _ => Self::Count(time as u64),
+        }
+    }
+
     /// A value of a stored result on a graph with integer ids, from a column that may name vertices.
-    pub fn of_stored(value: StoredValue, is_label: bool) -> Self {
+    pub fn of_stored(value: StoredValue, kind: Kind, is_label: bool) -> Self {
         match value {
             StoredValue::Null => Self::Null,
             StoredValue::Int(id) if is_label => Self::Label(Id::Int(id)),
-            StoredValue::Int(count) => Self::Count(count as u64),
+            StoredValue::Int(number) => Self::of_time(kind, number),
             StoredValue::Float(real) => Self::Real(real),
             StoredValue::String(_) => unreachable!("results store no strings"),
         }
@@ -57,7 +67,11 @@ pub(crate) enum Values {
     Communities {
         labels: Vec<Vertex>,
         resolution: f64,
+        /// The job's graph.
+        links: partition::Links,
     },
+    /// Integers, days or microseconds, as the kind says.
+    Times(Kind, Vec<Option<i64>>),
 }
 
 /// The right answer to one job.
@@ -98,7 +112,7 @@ impl Answer<'_> {
     pub fn check(&self, rows: impl IntoIterator<Item = (Id, Vec<Cell>)>) -> Result<()> {
         let mut unseen = self.table.present.clone();
         let communities = match &self.table.columns[..] {
-            [(_, Values::Communities { labels, resolution })] => Some((labels, *resolution)),
+            [(_, Values::Communities { labels, resolution, links })] => Some((labels, *resolution, links)),
             _ => None,
         };
         let mut found_labels = vec![0; communities.map_or(0, |_| unseen.len())];
@@ -122,8 +136,8 @@ impl Answer<'_> {
             let missing = unseen.iter().filter(|&&unseen| unseen).count();
             bail!("{missing} rows are missing, the first for vertex {}", self.graph.ids()[vertex]);
         }
-        communities.map_or(Ok(()), |(labels, resolution)| {
-            partition::check(self.graph, &self.table.present, &found_labels, labels, resolution)
+        communities.map_or(Ok(()), |(labels, resolution, links)| {
+            partition::check(self.graph, links, &self.table.present, &found_labels, labels, resolution)
         })
     }
 
@@ -143,6 +157,7 @@ impl Answer<'_> {
             Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
             Values::Labels(labels) | Values::Communities { labels, .. } => label(labels[vertex]),
             Values::LabelsOrNulls(labels) => labels[vertex].map_or(Cell::Null, label),
+            Values::Times(kind, times) => times[vertex].map_or(Cell::Null, |time| Cell::of_time(*kind, time)),
             Values::Reals { values, .. } => Cell::Real(values[vertex]),
             Values::Bounded(values) => values[vertex].map_or(Cell::Null, |(value, _)| Cell::Real(value)),
         }

@@ -45,13 +45,8 @@ impl Graph {
         Self::new(numbering, edges)
     }
 
-    pub(crate) fn new(numbering: Numbering, mut edges: Vec<Edge>) -> Self {
-        edges.retain(|edge| edge.src() != edge.dst());
-        edges.par_sort_unstable();
-        edges.dedup();
-        let successors = Adjacency::from_sorted(numbering.len(), &edges);
-        drop(edges);
-        let predecessors = successors.reversed();
+    pub(crate) fn new(numbering: Numbering, edges: Vec<Edge>) -> Self {
+        let [successors, predecessors] = Adjacency::both_ways(numbering.len(), edges);
         Self {
             numbering,
             successors,
@@ -72,6 +67,16 @@ impl Graph {
     /// Adds a property that filters can name.
     pub fn with_column(mut self, name: &str, value: impl Fn(&Id) -> Value) -> Self {
         self.columns.insert(name.to_owned(), Property::of_each(self.ids().iter().map(value).collect()));
+        self
+    }
+
+    /// Gives a graph with integer ids its rows: each one's ends, and its values in the edge columns with these `names`.
+    pub fn with_rows<const N: usize>(mut self, names: [&str; N], rows: &[([i64; 2], [i64; N])]) -> Self {
+        let number = |id: i64| self.numbering.vertex(&Id::Int(id)) as u32;
+        self.rows = Vec::from_iter(rows.iter().map(|(ends, _)| ends.map(number))).into();
+        let column =
+            |at: usize| Property::of_each(rows.iter().map(|(_, values)| Value::Int(values[at])).collect());
+        self.edge_columns = (0..N).map(|at| (names[at].to_owned(), column(at))).collect();
         self
     }
 
@@ -112,6 +117,17 @@ pub(crate) struct Adjacency {
 }
 
 impl Adjacency {
+    /// The successors and the predecessors, without repeated edges or self-loops.
+    pub fn both_ways(vertices: usize, mut edges: Vec<Edge>) -> [Self; 2] {
+        edges.retain(|edge| edge.src() != edge.dst());
+        edges.par_sort_unstable();
+        edges.dedup();
+        let successors = Self::from_sorted(vertices, &edges);
+        drop(edges);
+        let predecessors = successors.reversed();
+        [successors, predecessors]
+    }
+
     fn from_sorted(vertices: usize, edges: &[Edge]) -> Self {
         let start = |vertex| edges.partition_point(|edge| (edge.src() as Vertex) < vertex);
         Self {

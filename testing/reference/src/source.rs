@@ -47,7 +47,7 @@ impl Graph {
             Source::Files(input) => {
                 let mut plan = input.plan()?;
                 plan.keep_columns(is_named);
-                if !jobs.iter().any(|job| ["aggregate", "degree"].contains(&job.algorithm.as_str())) {
+                if !jobs.iter().any(needs_rows) {
                     plan.edge_fields.clear();
                 }
                 or_uncut(&plan, |plan| from_plan(plan, |split| split.read(), within))
@@ -60,6 +60,13 @@ impl Graph {
     }
 }
 
+/// Whether a job's answer depends on more than which vertices are joined.
+fn needs_rows(job: &Job) -> bool {
+    job.edge_where.is_some()
+        || ["weight", "time"].iter().any(|&field| job.params.contains_key(field))
+        || ["aggregate", "degree"].contains(&job.algorithm.as_str())
+}
+
 /// Reads a plan, and if that fails reads it again with its text files whole, in case one was cut inside quotes.
 pub(crate) fn or_uncut<T>(plan: &Plan, read: impl Fn(&Plan) -> Result<T>) -> Result<T> {
     read(plan).or_else(|error| read(&plan.uncut().ok_or(error)?))
@@ -70,8 +77,17 @@ fn from_plan<S: Sync>(
     read: impl Fn(&S) -> Chunks + Sync,
     within: Option<&str>,
 ) -> Result<Graph> {
-    match within {
+    // No one row of joined tables says whether its vertex passes a filter.
+    let is_joined = plan.join.tables > 0;
+    match within.filter(|_| !is_joined) {
         Some(filter) => build_within(plan, read, filter),
-        None => build([&plan.fields, &plan.edge_fields], &plan.vertices, &plan.edges, plan.edge_rows, read),
+        None => build(
+            [&plan.fields, &plan.edge_fields],
+            &plan.vertices,
+            &plan.edges,
+            plan.edge_rows,
+            is_joined,
+            read,
+        ),
     }
 }

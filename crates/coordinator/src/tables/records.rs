@@ -251,6 +251,13 @@ impl SnapshotRecord {
         self.shape.id
     }
 
+    /// The series that its shards are stored as, each with the number of pieces in every shard.
+    pub fn series(&self) -> impl Iterator<Item = (Object, Vec<u32>)> {
+        let origins =
+            (!self.origin_pieces.is_empty()).then(|| (self.id().origins(), self.origin_pieces.clone()));
+        self.shape.objects().chain(origins)
+    }
+
     /// Whether it is this user's own. With no user it is the operator who asks.
     pub fn may_be_removed_by(&self, user: Option<&str>) -> bool {
         user.is_none() || self.graph.user.as_deref() == user
@@ -335,6 +342,9 @@ pub struct JobRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub turn_at: Option<u64>,
     pub superstep: u64,
+    /// The share of its work that it last said it had done.
+    #[serde(skip)]
+    pub progress: Option<f64>,
     pub checkpointed_superstep: Option<u64>,
     pub resumed_from: Vec<u64>,
     /// When and how it ended.
@@ -371,6 +381,7 @@ impl JobRecord {
             started_at: None,
             turn_at: None,
             superstep: 0,
+            progress: None,
             checkpointed_superstep: None,
             resumed_from: Vec::new(),
             end: None,

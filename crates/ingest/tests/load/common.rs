@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_format::columns::Column;
-use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
+use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards};
 use phantom_ingest::{
-    Carry, Earlier, Error, Load, NumberedRows, OriginRecord, Origins, Saved, Sink, Source, Summary,
+    Carry, Earlier, Error, Load, OriginRecord, Origins, Saved, Sink, Source, Summary, VertexTable,
     load_topology,
 };
 use phantom_runtime::Workers;
@@ -25,8 +24,6 @@ pub struct Cluster {
     pub memory: Option<u64>,
     /// A node whose sink refuses this piece.
     pub full_disk: Option<(usize, Piece)>,
-    /// The columns that waiting jobs name.
-    pub named: Option<&'static [usize]>,
     /// How many of the nodes have heard that little work waits.
     pub hurried: usize,
     /// What the scratch disk says that it has free.
@@ -39,18 +36,18 @@ pub const SMALL: Cluster = Cluster {
     threads: 2,
     memory: None,
     full_disk: None,
-    named: None,
     hurried: 0,
     free_disk: u64::MAX,
 };
 
 type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
 
-/// The columns that were stored ahead of the rest, and all the pieces that there were by then.
-type FirstColumns = (Vec<usize>, BTreeSet<(ShardId, Piece)>);
+/// By split and number.
+type SplitPieces = BTreeMap<(usize, u64), Bytes>;
 
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
+    splits: Arc<Mutex<SplitPieces>>,
     earlier_pieces: Pieces,
     refuses: Option<Piece>,
     has_little_work: bool,
@@ -60,6 +57,11 @@ impl Sink for Collect {
     async fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
         assert!(self.pieces.lock().insert((shard, piece), bytes).is_none());
         if self.refuses == Some(piece) { Err("the disk is full".into()) } else { Ok(()) }
+    }
+
+    async fn store_split(&self, split: usize, number: u64, bytes: Bytes) -> Result<(), String> {
+        assert!(self.splits.lock().insert((split, number), bytes).is_none());
+        Ok(())
     }
 
     async fn earlier_piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
@@ -118,11 +120,10 @@ pub struct Snapshot {
     pub pieces: Pieces,
     /// These are apart from the rest, because they depend on which node read what.
     pub origin_pieces: Pieces,
+    pub splits: SplitPieces,
     origins: Vec<OriginRecord>,
     /// How many of those were carried over.
     pub carried: usize,
-    pub first: Option<FirstColumns>,
-    columns: usize,
 }
 
 impl Cluster {
@@ -133,13 +134,22 @@ impl Cluster {
 
     /// A load that may keep the placement of an `earlier` snapshot.
     pub async fn load_like(self, source: &Source, earlier: Option<&Snapshot>) -> Result<Snapshot, Error> {
-        let dealt = |rank| ((rank..source.split_count()).step_by(self.nodes).collect(), Saved::default());
+        // Only a node that builds a shard can read properties.
+        let mut readers = Vec::from_iter(0..self.nodes);
+        readers.retain(|&rank| source.fields().is_empty() || self.ranks().contains(&(rank as u32)));
+        let splits_of =
+            |rank| (0..source.split_count()).filter(|split| readers[split % readers.len()] == rank).collect();
+        let dealt = |rank| (splits_of(rank), Saved::default());
         self.run(source, &Vec::from_iter((0..self.nodes).map(dealt)), earlier).await
     }
 
     /// One attempt at a load, in which each node has some splits and its saved work.
     pub async fn attempt(self, source: &Source, parts: &[(Vec<usize>, Saved)]) -> Result<Snapshot, Error> {
         self.run(source, parts, None).await
+    }
+
+    fn ranks(self) -> Vec<u32> {
+        (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect()
     }
 
     pub async fn run(
@@ -166,7 +176,7 @@ impl Cluster {
         let earlier = record.map(|record| Earlier { record, id_bytes });
         let folder = tempfile::tempdir().unwrap();
         let pieces = Arc::<Mutex<Pieces>>::default();
-        let all_have_looked = tokio::sync::Barrier::new(self.nodes);
+        let split_pieces = Arc::<Mutex<SplitPieces>>::default();
         let scratch = Scratch::new(Arc::new(ScratchDisk {
             folder: Folder::open(folder.path()).unwrap(),
             free: self.free_disk,
@@ -189,7 +199,7 @@ impl Cluster {
                     may_read: true,
                     address: format!("node{}:1", exchange.rank()).into(),
                     backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
-                    ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
+                    ranks: self.ranks(),
                     exchange,
                     workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
                     input: Default::default(),
@@ -198,24 +208,18 @@ impl Cluster {
                 };
                 let sink = Collect {
                     pieces: Arc::clone(&pieces),
+                    splits: split_pieces.clone(),
                     earlier_pieces: earlier_pieces.clone(),
                     refuses,
                     has_little_work,
                 };
-                let (numbered, properties) = futures::channel::oneshot::channel::<NumberedRows>();
-                let store_properties = async {
-                    let properties = properties.await.map_err(|_| Error::malformed())?.over(other);
-                    let (properties, first) = properties.store_first(self.named.map(Vec::from)).await?;
-                    // No node goes on until all have looked.
-                    let early =
-                        BTreeSet::from_iter(pieces.lock().keys().copied().filter(|it| it.1 >= Piece::ORDER));
-                    all_have_looked.wait().await;
-                    Ok((properties.finish().await?, first.map(|first| (first, early))))
-                };
-                let both = futures::future::join(load_topology(part, sink, numbered), store_properties);
+                let (hand_over, table) = futures::channel::oneshot::channel::<VertexTable>();
+                let store_properties =
+                    async { table.await.map_err(|_| Error::malformed())?.store(|| other).await };
+                let both = futures::future::join(load_topology(part, sink, hand_over), store_properties);
                 async {
                     let (summary, stored) = both.await;
-                    summary.and_then(|summary| stored.map(|(stored, first)| (stored.add_to(summary), first)))
+                    summary.and_then(|summary| Ok(stored?.unwrap().add_to(summary)))
                 }
             });
         let mut outcomes = futures::future::join_all(nodes).await;
@@ -224,14 +228,14 @@ impl Cluster {
         let (pieces, origin_pieces) = std::mem::take(&mut *pieces.lock())
             .into_iter()
             .partition(|((_, piece), _)| *piece < Piece::origins(0));
-        outcomes.remove(0).map(|(summary, first)| Snapshot {
+        let splits = std::mem::take(&mut *split_pieces.lock());
+        outcomes.remove(0).map(|summary| Snapshot {
             origins: source.record_origins(&own_origins, &summary.tallies),
             carried: carried.len(),
             origin_pieces,
             summary,
             pieces,
-            first,
-            columns: source.fields().len(),
+            splits,
         })
     }
 }
@@ -250,11 +254,6 @@ impl Snapshot {
 
     pub fn keys(&self, shard: ShardId) -> Vec<i64> {
         decode_keys(&self.pieces[&(shard, Piece::KEYS)]).unwrap()
-    }
-
-    pub fn column(&self, shard: ShardId, column: usize) -> Column {
-        let pieces = Piece::of_column(column, self.columns, self.summary.shards[shard.index()].pieces);
-        read_column(pieces.map(|piece| &self.pieces[&(shard, piece)])).unwrap()
     }
 
     /// By shard.

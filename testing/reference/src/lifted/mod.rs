@@ -53,10 +53,14 @@ impl Quotient {
             cut(lift.fibres()).map(|rows| (Lift::quotient_vertices as _, rows)).collect();
         let edges: Vec<Split> =
             cut(lift.quotient_rows()).map(|rows| (Lift::quotient_edges as _, rows)).collect();
-        let graph =
-            input::build([&lift.fields(), &[]], &vertices, &edges, lift.quotient_rows(), |(table, rows)| {
-                Box::new(once(Ok(table(&lift, rows.clone()))))
-            })?;
+        let graph = input::build(
+            [&lift.fields(), &[]],
+            &vertices,
+            &edges,
+            lift.quotient_rows(),
+            false,
+            |(table, rows)| Box::new(once(Ok(table(&lift, rows.clone())))),
+        )?;
         let bits = (0..lift.fibres()).map(|fibre| lift.bits_of(fibre) as u8).collect();
         Ok(Self { lift, graph, bits })
     }
@@ -80,8 +84,9 @@ impl Quotient {
             job.uses.is_empty()
                 && job.sources_where.is_none()
                 && job.stop_where.is_none()
+                && job.edge_where.is_none()
                 && !job.skips_missing_sources(),
-            "`uses`, `sources_where`, `stop_where` and skipped sources cannot be checked"
+            "`uses`, `sources_where`, `stop_where`, `edge_where` and skipped sources cannot be checked"
         );
         ensure!(!job.filter.as_deref().is_some_and(filter::may_name_id), "a filter on ids cannot be checked");
         let sources = job.sources.as_ref().map(|ids| ids.iter().map(|id| self.fibre_of_source(id)).collect());
