@@ -18,6 +18,8 @@ as cores. The healthy night took 38 to 47 s, and its load 10 to 16 s, so **a rat
 | spot nodes double the cluster | 0.75 | 0.85 | 0.83, 0.91 |
 | they fall silent halfway | 1.1 | 1.28 | 1.41, and 1.25 once their stalled passes were dropped |
 
+A later build, whose load [carries its rows](carried-rows.md), took 1.11 times as long without one machine, and 1.70 times with a restart every 8 s. Its healthy night took 0.95 of one with no checkpoints.
+
 No healthy night wrote as much as 5 MB of checkpoints. A rack of 20 was lost from 300 nodes with `lose_rack --edges 2e6 --jobs 12`, and two copies were back after 5.3 s.
 
 ## What the logs showed
