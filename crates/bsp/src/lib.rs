@@ -23,6 +23,7 @@ mod radix;
 mod reduce;
 mod round;
 mod shuffle;
+mod skewed;
 mod sorter;
 mod spill;
 mod superstep;

@@ -34,7 +34,7 @@ pub struct Ghosts {
     registered: Arc<SpillBuffer>,
     /// Several exchanges may share `registered`. This tells their lists apart.
     number: usize,
-    /// Whether ghosts ascend, and each is listed as its step from the one before it in its frame.
+    /// Whether ghosts ascend, and each is listed as how many it skips after the one before it in its frame.
     has_steps: bool,
 }
 
@@ -60,8 +60,11 @@ pub async fn register_sections(
         let local = shards.recipient(message)?;
         let (section, first): (usize, usize) = message.value()?;
         let ids = IdList::read(loader, message)?;
-        let mut numbers = vec![0; ids.len()];
-        message.numbers_into(&mut numbers)?;
+        let mut numbers = Vec::new();
+        message.skewed(&mut numbers)?;
+        if numbers.len() != ids.len() {
+            return Err(Error::malformed());
+        }
         // Each ghost's count of edges gives way to its ordinal.
         vertices.add(local, &ids, |ghost, vertex| {
             vertex.add(std::mem::replace(&mut numbers[ghost], vertex.ordinal()))
@@ -103,9 +106,9 @@ impl Ghosts {
             let shard = shards.spread_over_nodes(turn);
             let (ghosts, base) = ghosts(shard);
             ghosts.chunks(GHOSTS_A_FRAME).enumerate().try_for_each(|(number, some)| {
-                let steps = some.windows(2).map(|pair| pair[1] - pair[0]);
+                let steps = Vec::from_iter(some.iter().zip(&some[1..]).map(|(ghost, next)| next - ghost - 1));
                 let write =
-                    |frame: Frame| frame.value(number * GHOSTS_A_FRAME).value(some[0] - base).numbers(steps);
+                    |frame: Frame| frame.value(number * GHOSTS_A_FRAME).value(some[0] - base).skewed(&steps);
                 shards.send(outbox, shard, write)
             })
         };
@@ -205,14 +208,15 @@ impl Ghosts {
                 if self.has_steps {
                     let mut number = registration.value::<u32>()? as usize;
                     wanted.push(values[number]);
-                    wanted.extend(registration.numbers_in(&mut numbers)?.iter().map(|&step| {
-                        number += step as usize;
+                    registration.skewed(&mut numbers)?;
+                    wanted.extend(numbers.iter().map(|&step| {
+                        number += 1 + step as usize;
                         values[number]
                     }));
                 } else {
-                    wanted.extend(
-                        registration.numbers_in(&mut numbers)?.iter().map(|&number| values[number as usize]),
-                    );
+                    numbers.clear();
+                    registration.numbers_onto(&mut numbers)?;
+                    wanted.extend(numbers.iter().map(|&number| values[number as usize]));
                 }
                 message = write(std::mem::take(&mut message).value(shard).value(first), &mut wanted);
                 if message.len() >= BYTES_A_MESSAGE {
@@ -228,29 +232,9 @@ impl Ghosts {
 
 /// Adds a bit for each value that says whether it has changed, and then those that have.
 fn write_changes(message: Frame, values: &mut Vec<u32>) -> Frame {
-    let mask =
-        |word: &[u32]| word.iter().rfold(0u64, |mask, &value| mask << 1 | u64::from(value != UNCHANGED));
-    let masks = Vec::from_iter(values.chunks(64).flat_map(|word| mask(word).to_le_bytes()));
-    // Every value is copied, so that the compiler needs no branch, which it could not predict.
-    let mut changed = 0;
-    for i in 0..values.len() {
-        values[changed] = values[i];
-        changed += usize::from(values[i] != UNCHANGED);
-    }
-    values.truncate(changed);
-    message.bytes(&masks).numbers(values.iter().copied())
+    message.mask_of_others(values, UNCHANGED).skewed(values)
 }
 
 fn read_changes(message: &mut FrameReader, fetched: &mut [u32]) -> Result<()> {
-    let (masks, _) = message.bytes()?.as_chunks();
-    let mut changes = message.numbers()?.into_iter();
-    for (&mask, fetched) in masks.iter().zip(fetched.chunks_mut(64)) {
-        let mut mask = u64::from_le_bytes(mask);
-        while mask != 0 {
-            let value = fetched.get_mut(mask.trailing_zeros() as usize).ok_or_else(Error::malformed)?;
-            *value = changes.next().ok_or_else(Error::malformed)? as u32;
-            mask &= mask - 1;
-        }
-    }
-    Ok(())
+    message.patch(fetched, FrameReader::skewed, |value, change| *value = change)
 }

@@ -59,6 +59,7 @@ mod saved;
 mod source;
 mod string_ids;
 mod summary;
+mod values;
 mod vertex_ids;
 mod vertices;
 mod words;

@@ -14,9 +14,9 @@ use phantom_format::graph::{
 
 use super::rows::{BlockRows, List, Rows};
 use crate::budget::Portion;
-use crate::columns::Batch;
 use crate::loader::Loader;
 use crate::origins::{OpenOrigins, OriginPieces};
+use crate::values::Batch;
 
 /// A chunk of wide rows ends at about this size, memory permitting.
 const CHUNK_BYTES: usize = 4 << 20;

@@ -8,14 +8,14 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Frame, FrameReader, Result, SpillBuffer};
+use phantom_bsp::{Buckets, Frame, FrameReader, Result, SpillBuffer, sort_words};
 use phantom_format::columns::Column;
 use phantom_format::graph::{Link, Way};
 
 use super::shuffle::{Unsorted, link};
 use crate::budget::Portion;
-use crate::columns::{Batch, WriteColumns};
 use crate::loader::Loader;
+use crate::values::{Batch, write_values};
 
 /// What sorting takes for a row: its link, in a list that grows, and that link again with the row's number.
 const BYTES_A_ROW: usize = 32;
@@ -64,10 +64,11 @@ pub struct Rows {
 }
 
 impl Size {
-    fn add(&mut self, rows: usize, columns: &[Column]) {
+    /// Counts a `frame`. In memory each of its values takes no more than a word beside its bytes there.
+    fn add(&mut self, rows: usize, columns: usize, frame: &Frame) {
         self.rows += rows;
         self.bytes +=
-            BYTES_A_ROW * rows + COPIES_OF_VALUES * columns.iter().map(Column::memory).sum::<usize>();
+            BYTES_A_ROW * rows + COPIES_OF_VALUES * (size_of::<u64>() * rows * columns + frame.len());
     }
 }
 
@@ -90,15 +91,16 @@ impl BlockRows {
         let shard = loader.shards.local()[local];
         let values = rows.values.finish();
         let blocks = Buckets::new(loader.shards.count(), &rows.far_shards, 0u32..);
+        let mut frame = Frame::default();
         for other in (0..loader.shards.count()).filter(|&other| !blocks.get(other).is_empty()) {
             let chosen = blocks.get(other);
             let link = |&row: &u32| link(shard.cmp(&other), rows.near[row as usize], rows.far[row as usize]);
             let links = Vec::from_iter(chosen.iter().map(link));
-            let origins = chosen.iter().map(|&row| rows.origins[row as usize] as u8).collect();
-            let chosen = chosen.to_vec().into();
-            let columns = Vec::from_iter(values.iter().map(|column| column.take_rows(&chosen)));
-            self.sizes[local].lock()[other].add(links.len(), &columns);
-            self.blocks.put(self.name(local, other), &Rows { links, origins, columns }.frame())?;
+            let origins = chosen.iter().map(|&row| rows.origins[row as usize] as u8);
+            frame.clear();
+            frame = write_values(write_links(frame, &links, origins), &values, chosen.iter().copied());
+            self.sizes[local].lock()[other].add(links.len(), values.len(), &frame);
+            self.blocks.put(self.name(local, other), &frame)?;
         }
         Ok(())
     }
@@ -172,8 +174,9 @@ impl BlockRows {
             lists.push(List { name, size: Size::default(), is_part: true, has_one_link });
         }
         let last = lists.last_mut().expect("there is one now");
-        last.size.add(rows.links.len(), &rows.columns);
-        self.parts.put(last.name, &rows.frame())
+        let frame = rows.frame();
+        last.size.add(rows.links.len(), rows.columns.len(), &frame);
+        self.parts.put(last.name, &frame)
     }
 
     /// Some of a list's own links, ascending. There is at least one, so dividing always makes progress.
@@ -212,12 +215,44 @@ impl Rows {
     }
 
     fn frame(&self) -> Frame {
-        Frame::default()
-            .numbers(self.links.iter().map(|link| link.row()))
-            .numbers(self.links.iter().map(|link| 2 * link.column() + u32::from(link.way().has_in())))
-            .numbers(self.origins.iter().copied())
-            .columns(&self.columns)
+        let frame = write_links(Frame::default(), &self.links, self.origins.iter().copied());
+        write_values(frame, &self.columns, 0..self.links.len() as u32)
     }
+}
+
+fn write_links(frame: Frame, links: &[Link], origins: impl ExactSizeIterator<Item = u8> + Clone) -> Frame {
+    frame
+        .numbers(links.iter().map(|link| link.row()))
+        .numbers(links.iter().map(column_and_way))
+        .numbers(origins)
+}
+
+#[inline]
+fn column_and_way(link: &Link) -> u32 {
+    2 * link.column() + u32::from(link.way().has_in())
+}
+
+/// The places of `links`, in the order of the links.
+fn order_of(links: &[Link]) -> Vec<u32> {
+    // A word has as many of a link's bits as leave room for its place.
+    let place_mask = (links.len() as u64).next_power_of_two() - 1;
+    let unused =
+        |field: fn(&Link) -> u32| links.iter().fold(1, |bits, link| bits | field(link)).leading_zeros();
+    let row_shift = unused(|link| link.row());
+    let column_shift = unused(column_and_way);
+    let word = |(link, place): (&Link, u64)| {
+        (u64::from(link.row()) << 32 | u64::from(column_and_way(link) << column_shift)) << row_shift
+            & !place_mask
+            | place
+    };
+    let mut words = Vec::from_iter(links.iter().zip(0..).map(word));
+    sort_words(&mut words, &mut Vec::new());
+    if place_mask >> (row_shift + column_shift) != 0 {
+        for tied in words.chunk_by_mut(|a, b| a ^ b <= place_mask) {
+            tied.sort_unstable_by_key(|word| links[(word & place_mask) as usize]);
+        }
+    }
+    words.iter().map(|word| (word & place_mask) as u32).collect()
 }
 
 /// The rows of some frames.
@@ -245,13 +280,30 @@ impl Gathered {
 
     /// Takes all the rows out, in order.
     fn sorted(&mut self) -> Rows {
-        let mut numbered: Vec<(Link, u32)> = std::mem::take(&mut self.links).into_iter().zip(0..).collect();
-        numbered.sort_unstable_by_key(|&(link, _)| link);
-        let (links, order): (Vec<_>, Vec<_>) = numbered.into_iter().unzip();
+        let unsorted = std::mem::take(&mut self.links);
+        let order = order_of(&unsorted);
+        let links = order.iter().map(move |&row| unsorted[row as usize]).collect();
         let origins = order.iter().map(|&row| self.origins[row as usize]).collect();
         self.origins.clear();
         let order = order.into();
         let columns = self.values.finish().into_iter().map(|column| column.take_rows(&order)).collect();
         Rows { links, origins, columns }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_that_are_too_wide_for_a_word_beside_their_places_are_ordered_all_the_same() {
+        let index = |draw: u32| ((draw % 2) << 26) + draw % 23;
+        let link =
+            |i: u32| Link::new(index(i), index(i * 7919 % 1009), [Way::In, Way::Out][i as usize / 3 % 2]);
+        let links = Vec::from_iter((0..5000).map(link));
+        let mut order = order_of(&links);
+        assert!(order.is_sorted_by_key(|&place| links[place as usize]));
+        order.sort_unstable();
+        assert!(order.into_iter().eq(0..5000));
     }
 }

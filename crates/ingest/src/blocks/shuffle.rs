@@ -16,11 +16,11 @@ use phantom_format::graph::{Link, ShardId, Way, holder};
 use super::edges::BlockEdges;
 use super::rows::BlockRows;
 use crate::budget::Portion;
-use crate::columns::{Batch, WriteColumns};
 use crate::edges::{Ends, batch_bytes, batch_size};
 use crate::ends::{EndValues, SectionValues};
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
+use crate::values::{Batch, write_values};
 
 const PROGRESS: Range<f64> = 0.6..0.7;
 
@@ -110,7 +110,7 @@ async fn shuffle_rows(
             loader,
             &locate_all(ends, values),
             &edges.origins(batch)?,
-            &edges.columns(batch)?,
+            &edges.columns(loader, batch)?,
             outbox,
         )
     };
@@ -171,7 +171,6 @@ fn send_to_holders(
     loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), &holders, 0u32..), |frame, rows| {
         let frame = write_ends(frame, edges.get(holders[rows[0] as usize] as usize));
         let frame = frame.numbers(rows.iter().map(|&row| origins.get(row as usize).copied().unwrap_or(0)));
-        let rows = rows.to_vec().into();
-        columns.iter().fold(frame, |frame, column| frame.column(&column.take_rows(&rows)))
+        write_values(frame, columns, rows.iter().copied())
     })
 }

@@ -110,7 +110,8 @@ impl Edges {
                 let first = self.carried().ghosts[shard].fetch_add(rows.len(), Relaxed);
                 let rows = rows.iter().map(|&row| row as usize);
                 rows.clone().zip(first as u32..).for_each(|(row, number)| ghosts.numbers[row] = number);
-                let lists = ids.write(Frame::default(), rows.clone()).numbers(rows.map(&count));
+                let lists =
+                    ids.write(Frame::default(), rows.clone()).skewed(&Vec::from_iter(rows.map(&count)));
                 let list = self.ghost_list(self.sections.len(), shard);
                 self.step(|| self.ghosts().put(list, &Frame::new(first).bytes(&lists)))?;
             }

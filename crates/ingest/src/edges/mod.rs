@@ -21,12 +21,12 @@ use self::carrying::Carried;
 pub use self::carrying::Relay;
 use self::dictionary::Dictionary;
 use crate::budget::Portion;
-use crate::columns::{ReadColumns, WriteColumns};
 use crate::ids::IdList;
 use crate::loader::Loader;
 use crate::origins::Findings;
 use crate::reader::SplitReader;
 use crate::source::Table;
+use crate::values::{Batch, write_values};
 
 /// A batch has about this many edges for each shard, or more if there are few shards.
 const EDGES_A_SHARD: usize = 32;
@@ -168,13 +168,13 @@ impl Edges {
     }
 
     /// The edge columns of one batch, in the order of its [`ends`](Self::ends).
-    pub fn columns(&self, batch: usize) -> Result<Vec<Column>> {
-        let mut columns = Vec::new();
+    pub fn columns(&self, loader: &Loader, batch: usize) -> Result<Vec<Column>> {
+        let mut values = Batch::new(loader.source.edge_fields());
         if let Some(lists) = &self.columns {
-            let read = |frame: &mut FrameReader| frame.column().map(|column| columns.push(column));
+            let read = |frame: &mut FrameReader| frame.value().and_then(|rows| values.read(frame, rows));
             self.step(|| lists.read(batch as u64, read))?;
         }
-        Ok(columns)
+        Ok(values.finish())
     }
 
     /// Visits a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
@@ -223,7 +223,9 @@ impl Edges {
         if !origins.is_empty() {
             self.lists.put(ORIGINS + batch, &Frame::default().numbers(origins.iter().copied()))?;
         }
-        self.columns.iter().try_for_each(|lists| lists.put(batch, &Frame::default().columns(columns)))
+        self.columns.iter().try_for_each(|lists| {
+            lists.put(batch, &write_values(Frame::new(shards.len() / 2), columns, 0..shards.len() as u32 / 2))
+        })
     }
 
     fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {

@@ -11,12 +11,13 @@ use phantom_tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
 use super::{Edges, Section, batch_bytes, batch_size};
-use crate::columns::{Batch, WriteColumns};
+use crate::columns::WriteColumns;
 use crate::ids::{IdList, IdTable};
 use crate::loader::{Loader, Rounds};
 use crate::reader;
 use crate::saved::EDGES_READ;
 use crate::source::{Columns, Table};
+use crate::values::Batch;
 
 const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
@@ -71,7 +72,7 @@ impl Edges {
                 Ids::Int(keys) => Frame::default().numbers(keys[ordinals].iter().copied()),
                 Ids::Text(strings) => Frame::default().strings(ordinals.map(|ordinal| strings.get(ordinal))),
             };
-            self.ghosts().put(list, &Frame::new(first).bytes(&lists.numbers(counts.iter().copied())))?;
+            self.ghosts().put(list, &Frame::new(first).bytes(&lists.skewed(counts)))?;
         }
         Ok(ids.len())
     }

@@ -14,10 +14,10 @@ use tracing::debug;
 use super::split_writer::SplitWriter;
 use super::{Widths, largest_chunk};
 use crate::budget::Portion;
-use crate::columns::Batch;
 use crate::loader::Loader;
 use crate::reader::{self, Chunks, SplitReader, Stream};
 use crate::source::{Columns, Table};
+use crate::values::Batch;
 
 /// Gives the sink all splits that it does not have yet.
 pub async fn store(loader: &Loader) -> Result<Widths> {
