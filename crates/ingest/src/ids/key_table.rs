@@ -71,7 +71,12 @@ impl KeyTable {
     pub fn several(tables: usize, keys: usize, workers: &Workers) -> Vec<Self> {
         let cells = (keys * 4).div_ceil(3).max(FEWEST_CELLS).next_multiple_of(CELLS_A_LINE);
         let tables = Vec::from_iter((0..tables).map(|_| Self { cells: Pages::unreached(cells), len: 0 }));
-        workers.map(&tables, |table| table.cells.make_resident(cells, &Workers::inline()));
+        tables.iter().for_each(|table| table.cells.share_huge_pages());
+        // Threads that first touched one huge page together would each clear one.
+        let together = tables.len().div_ceil(workers.threads()).max(1);
+        workers.map(tables.chunks(together), |some| {
+            some.iter().for_each(|table| table.cells.make_resident(cells, &Workers::inline()))
+        });
         tables
     }
 

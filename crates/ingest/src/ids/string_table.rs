@@ -51,21 +51,28 @@ impl StringTable {
         string: impl Fn(usize) -> &'a [u8],
         mut visit: impl FnMut(usize, &mut KeyEntry),
     ) {
+        let mut likely = [0; LOOKAHEAD];
         for (i, &hash) in hashes.iter().enumerate() {
-            self.look_ahead(hashes, &string, i);
-            let string = string(i);
-            let mut cell = self.probe(hash, string);
-            if self.table.cells[cell].is_vacant() {
-                if self.table.is_crowded() {
-                    let Self { table, bytes, .. } = self;
-                    table.grow(|key| hash_key(string_at(bytes, key)));
-                    cell = self.probe(hash, string);
-                }
-                let offset = self.push(string);
-                self.table.occupy(cell, hash >> OFFSET_BITS << OFFSET_BITS | offset as i64);
+            let mut cell = self.look_ahead(hashes, &string, i, &mut likely);
+            if !self.holds(cell, string(i)) {
+                cell = self.find_or_insert(hash, string(i));
             }
             visit(i, &mut self.table.cells[cell]);
         }
+    }
+
+    fn find_or_insert(&mut self, hash: i64, string: &[u8]) -> usize {
+        let mut cell = self.probe(hash, string);
+        if self.table.cells[cell].is_vacant() {
+            if self.table.is_crowded() {
+                let Self { table, bytes, .. } = self;
+                table.grow(|key| hash_key(string_at(bytes, key)));
+                cell = self.probe(hash, string);
+            }
+            let offset = self.push(string);
+            self.table.occupy(cell, hash >> OFFSET_BITS << OFFSET_BITS | offset as i64);
+        }
+        cell
     }
 
     /// As [`KeyTable::find`].
@@ -75,8 +82,9 @@ impl StringTable {
         string: impl Fn(usize) -> &'a [u8],
         mut visit: impl FnMut(usize, u32),
     ) {
+        let mut likely = [0; LOOKAHEAD];
         for (i, &hash) in hashes.iter().enumerate() {
-            self.look_ahead(hashes, &string, i);
+            self.look_ahead(hashes, &string, i, &mut likely);
             let entry = &self.table.cells[self.probe(hash, string(i))];
             if !entry.is_vacant() {
                 visit(i, entry.ordinal());
@@ -99,29 +107,53 @@ impl StringTable {
         (strings, counts)
     }
 
-    /// Fetches the cell of a string that is far ahead of number `i`, and the likely match of one that is half as far.
+    /// Fetches the cell of a string that is far ahead of number `i`, and the likely match of one that is half as far. It
+    /// keeps the cells of such matches in `likely`, and returns that of number `i`. The table may have changed since.
     #[inline]
-    fn look_ahead<'a>(&self, hashes: &[i64], string: impl Fn(usize) -> &'a [u8], i: usize) {
-        let far = if i == 0 { 0 } else { i + 2 * LOOKAHEAD };
-        for &hash in hashes.iter().take(i + 2 * LOOKAHEAD + 1).skip(far) {
-            prefetch_to_write(&self.table.cells, self.table.first_cell(hash));
+    fn look_ahead<'a>(
+        &self,
+        hashes: &[i64],
+        string: impl Fn(usize) -> &'a [u8],
+        i: usize,
+        likely: &mut [usize; LOOKAHEAD],
+    ) -> usize {
+        let fetch_cell = |&hash: &i64| prefetch_to_write(&self.table.cells, self.table.first_cell(hash));
+        if i == 0 {
+            hashes.iter().take(2 * LOOKAHEAD).for_each(fetch_cell);
+            for (i, (&hash, cell)) in hashes.iter().zip(&mut *likely).enumerate() {
+                *cell = self.fetch_match(hash, string(i));
+            }
         }
+        let cell = likely[i % LOOKAHEAD];
+        hashes.get(i + 2 * LOOKAHEAD).into_iter().for_each(fetch_cell);
         if let Some(&hash) = hashes.get(i + LOOKAHEAD) {
-            let string = string(i + LOOKAHEAD);
-            let cell = self.table.probe(hash, |key| (key ^ hash) >> OFFSET_BITS == 0);
-            let offset = offset_of(self.table.cells[cell].key);
-            prefetch(&self.bytes, offset);
-            prefetch(&self.bytes, offset + LENGTH_BYTES - 1 + string.len());
-            prefetch(string, 0);
+            likely[i % LOOKAHEAD] = self.fetch_match(hash, string(i + LOOKAHEAD));
         }
+        cell
+    }
+
+    #[inline]
+    fn fetch_match(&self, hash: i64, string: &[u8]) -> usize {
+        let cell = self.table.probe(hash, |key| (key ^ hash) >> OFFSET_BITS == 0);
+        let offset = offset_of(self.table.cells[cell].key);
+        prefetch(&self.bytes, offset);
+        prefetch(&self.bytes, offset + LENGTH_BYTES - 1 + string.len());
+        prefetch(string, 0);
+        prefetch(string, string.len().wrapping_sub(1));
+        cell
+    }
+
+    #[inline]
+    fn holds(&self, cell: usize, string: &[u8]) -> bool {
+        let entry = &self.table.cells[cell];
+        !entry.is_vacant() && string_at(&self.bytes, entry.key) == string
     }
 
     #[inline]
     fn probe(&self, hash: i64, string: &[u8]) -> usize {
         let has_hash = |key: i64| (key ^ hash) >> OFFSET_BITS == 0;
-        let is_other = |entry: &KeyEntry| !entry.is_vacant() && string_at(&self.bytes, entry.key) != string;
         let mut cell = self.table.probe(hash, has_hash);
-        while is_other(&self.table.cells[cell]) {
+        while !self.table.cells[cell].is_vacant() && !self.holds(cell, string) {
             cell = self.table.probe_from(cell + 1, has_hash);
         }
         cell

@@ -91,6 +91,16 @@ impl<T: Pod> Pages<T> {
         self.populate(0, used * size_of::<T>(), workers);
     }
 
+    /// Lets an array that is smaller than a huge page share one with those that were mapped just before and after it. Call it
+    /// on them all before any is made resident, and only if all of each will be.
+    pub fn share_huge_pages(&self) {
+        #[cfg(target_os = "linux")]
+        if TAKES_ADVICE && self.map.len() < HUGE_PAGE {
+            // The kernel joins neighbouring mappings that have had the same advice.
+            let _ = self.map.advise(memmap2::Advice::HugePage);
+        }
+    }
+
     /// Makes at least the first `used` items resident, for an array that fills up by and by. It costs nothing if they
     /// are already.
     pub fn reach(&mut self, used: usize, workers: &Workers) {
