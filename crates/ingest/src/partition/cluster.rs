@@ -33,6 +33,10 @@ const SETTLED: f64 = 0.15;
 /// On coarser levels this share waits in each round. Otherwise two that prefer each other would swap labels for ever.
 const WAITING: f32 = 0.3;
 
+/// A vertex of the second level follows no fewer votes than this for each unit of its weight, so that strong ties are
+/// contracted before weak ones. Each level after that asks for a third as many.
+const INERTIA: f32 = 120.0;
+
 const WITNESSES_A_FULL_CLUSTER: u64 = 8;
 
 /// How far a graph is coarsened.
@@ -213,6 +217,7 @@ impl Round<'_> {
         let mut is_stray = vec![false; ranks.len()];
         let mut enclosed = 0;
         let mut tally = Tally::default();
+        let inertia = if self.depth == 0 { 0.0 } else { INERTIA / 3f32.powi(self.depth as i32 - 1) };
         changes.fill(UNCHANGED);
         run.for_each_group(fetched, |group| {
             let own = group.pick(labels);
@@ -223,7 +228,9 @@ impl Round<'_> {
             }
             enclosed += sum(own_votes);
             // A vertex votes for its own cluster, with the weight of a mean arc.
-            let staying = own_votes + group.total_and_mean().1;
+            let inertia = f32x8::from_array(group.pick(weights).to_array().map(|weight| weight as f32))
+                * f32x8::splat(inertia);
+            let staying = (own_votes + group.total_and_mean().1).fast_max(inertia);
             let may_be_strays = if self.is_last { own_votes.simd_eq(f32x8::ZERO) } else { f32x8::ZERO };
             for (lane, place) in group.lanes_of(votes.simd_ge(staying) | may_be_strays) {
                 let weight = u64::from(weights[place]);

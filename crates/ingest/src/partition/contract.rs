@@ -5,6 +5,7 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Greatest, Outbox, Result, sort_words};
+use wide::f32x8;
 
 use super::arcs::{Arc, Arcs, Repeats};
 use super::cluster::Label;
@@ -12,7 +13,7 @@ use super::halo::{Halo, IdSpace};
 use super::level::Level;
 use super::line::Line;
 use super::runs::Run;
-use super::votes::{ArcWeight, scramble};
+use super::votes::{ArcWeight, LANES, LONGEST_ROW, if_same, scramble};
 use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
 
@@ -22,6 +23,9 @@ const MOST_ARCS: usize = 16;
 /// A cluster of the finest level keeps few of the arcs that leave it. So each time that it doubles beyond this weight, only
 /// half as many of them are sent. An average vertex weighs 16.
 const UNTHINNED_WEIGHT: u32 = 16384;
+
+/// And a vertex of that level gives only half of its arcs that leave its cluster, if they are more than this many.
+const MANY_ARCS: f32 = 8.0;
 
 /// What is needed to go back from a coarser level to a finer one. Its lists are by the finer level's local shard and rank.
 pub struct Contraction {
@@ -145,7 +149,7 @@ pub async fn contract(
     drop((reports, coarse_labels, members));
 
     let memberships = Vec::from_iter(memberships.into_iter().map(Mutex::into_inner));
-    let arcs = send_arcs(loader, rounds, finer, &memberships, space).await?;
+    let arcs = send_arcs(loader, rounds, finer, &memberships, space, depth).await?;
     let (mut parents, offsets): (Vec<_>, _) =
         memberships.into_iter().map(|shard| (shard.parents, shard.offsets)).unzip();
     let weights = weights.into_iter().map(Mutex::into_inner).collect();
@@ -219,6 +223,7 @@ async fn send_arcs<'a>(
     finer: &Level,
     memberships: &[Memberships],
     space: IdSpace,
+    depth: usize,
 ) -> Result<Arcs<'a>> {
     let mut fetched = finer.halo.ghosts.blank(loader);
     let parents = Vec::from_iter(memberships.iter().map(|shard| &shard.parents));
@@ -226,7 +231,7 @@ async fn send_arcs<'a>(
     let arcs = Arcs::new(loader, rounds, space, finer.arcs() / 4, ArcWeight::HEAVIEST).await?;
     let send = |task: usize, outbox: &Outbox| {
         let run = &finer.runs[task];
-        arcs.send(outbox, &leaving(run, &fetched, &memberships[run.local], space))
+        arcs.send(outbox, &leaving(run, &fetched, &memberships[run.local], space, depth))
     };
     rounds.exchange(finer.runs.len(), (), send, |_, message| arcs.receive(message)).await?;
     arcs.finish(rounds).await?;
@@ -234,23 +239,34 @@ async fn send_arcs<'a>(
 }
 
 /// Those of a run's arcs that leave their clusters and are not thinned out. `fetched` has the halo's clusters.
-fn leaving(run: &Run, fetched: &[u32], memberships: &Memberships, space: IdSpace) -> Vec<Arc> {
+fn leaving(run: &Run, fetched: &[u32], memberships: &Memberships, space: IdSpace, depth: usize) -> Vec<Arc> {
     let mut arcs = Vec::new();
+    let mut of_group = [Arc::default(); LANES * LONGEST_ROW];
     run.for_each_group(fetched, |group| {
+        let parents = group.pick(&memberships.parents[run.ranks()]);
+        let mut counts = f32x8::ZERO;
+        for (&heads, weights) in group.values.iter().zip(group.weights) {
+            let exists = weights.fast_min(f32x8::ONE);
+            counts += exists - if_same(heads, parents, exists);
+        }
+        let mut kept = 0;
         for (lane, place) in group.lanes() {
             let rank = run.ranks().start + place;
-            let parent = memberships.parents[rank];
-            let halvings = memberships.halvings[rank];
-            let first = scramble(rank as u32, parent) as usize % (1 << halvings);
-            for arc in (first..group.values.len()).step_by(1 << halvings) {
-                let head = group.values[arc].as_array()[lane];
+            let parent = parents.as_array()[lane];
+            let (shard, tail) = space.locate(parent);
+            let halvings =
+                memberships.halvings[rank] + u8::from(depth == 0 && counts.as_array()[lane] > MANY_ARCS);
+            let mut arc = scramble(rank as u32, parent) as usize % (1 << halvings);
+            while let Some(heads) = group.values.get(arc) {
+                let head = heads.as_array()[lane];
                 let weight = group.bytes[arc][lane];
-                if head != parent && weight != ArcWeight::NONE {
-                    let (shard, tail) = space.locate(parent);
-                    arcs.push(Arc { shard: shard as u32, tail, head, weight: weight.doubled(halvings) });
-                }
+                // Every arc is written, so that the compiler needs no branch, which it could not predict.
+                of_group[kept] = Arc { shard: shard as u32, tail, head, weight: weight.doubled(halvings) };
+                kept += usize::from((head != parent) & (weight != ArcWeight::NONE));
+                arc += 1 << halvings;
             }
         }
+        arcs.extend_from_slice(&of_group[..kept]);
     });
     arcs
 }
