@@ -44,6 +44,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), and [columns that no job names](wide-tables.md)
 - [Carrying rows over from last night, and objects that snapshots share](carried-rows.md)
+- [A load in fewer bytes, with smaller tasks](leaner-load.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)

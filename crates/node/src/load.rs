@@ -219,15 +219,22 @@ impl Attempt<'_> {
         // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in
         // memory until the layout is built.
         let kept = std::mem::take(&mut *writer.kept.lock());
-        let has_room = order.memory.is_none() || size(&kept) + property_bytes + open.saved.memory() <= spare;
+        let left = spare.checked_sub(size(&kept) + property_bytes + open.saved.memory());
+        let has_room = order.memory.is_none() || left.is_some();
+        // The jobs' layout is promised memory of its own, though it may turn out to be this one.
+        let has_room_for_two = left >= Some((Shares::of(run.node.config.memory).work - spare) / 2);
         // Under `full-records` a layout holds the properties, which cannot be read before the load has ended.
         let gives_way = order.mirroring == Mirroring::FullRecords
-            || (!order.has_ample_memory && open.awaited.lock().is_some());
+            || (!order.has_ample_memory && !has_room_for_two && open.awaited.lock().is_some());
         let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
         let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
         let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
         let shards = shards.filter(|_| has_room && !gives_way);
         let store = async {
+            // A topology would otherwise travel alone, so that the link and the two disks took turns.
+            let arriving =
+                (left.unwrap_or(0) / 4).min(order.memory.unwrap_or(u64::MAX) / 16).min(size(&kept));
+            writer.topology.widen_by(arriving);
             for ((shard, piece), bytes) in kept {
                 writer.send(shard, piece, bytes).await?;
             }
@@ -236,13 +243,17 @@ impl Attempt<'_> {
             let _ = stored.send(summary.clone());
             Ok::<_, Fault>(())
         };
+        let spill = async {
+            if gives_way || (!order.has_ample_memory && open.awaited.lock().is_some()) {
+                self.spill_saved_work().await;
+            }
+            Ok(())
+        };
+        let store = futures::future::try_join(store, spill);
         let report = |needed| {
             run.report(Event::TopologyStored(needed, (order.peers.rank == 0).then(|| summary.clone())))
         };
         let Some(shards) = shards else {
-            if gives_way {
-                self.spill_saved_work().await;
-            }
             store.await?;
             let _ = room_made.send(());
             report(gives_way.then(|| property_bytes + open.saved.memory()));
@@ -252,7 +263,7 @@ impl Attempt<'_> {
         let builder = Run::clone(run);
         let build = self.build(&summary);
         let lay_out = run.node.workers.drive(async move { build::lay_out(&builder, &build, shards) });
-        let (graph, ()) = futures::try_join!(lay_out, store)?;
+        let (graph, _) = futures::try_join!(lay_out, store)?;
         let graph = Arc::new(graph);
         *open.layout.lock() = Arc::downgrade(&graph);
         report(Some(property_bytes + open.saved.memory() + graph.census.bytes));
@@ -267,7 +278,7 @@ impl Attempt<'_> {
     ) -> Result<Option<StoredProperties>, Fault> {
         let Self { run, order, writer, .. } = self;
         let Ok(table) = table.await else { return Ok(None) };
-        if !order.has_ample_memory && has_room.await.is_err() {
+        if !has_room_for_both_tables(order) && has_room.await.is_err() {
             return Ok(None);
         }
         let stored =
@@ -285,6 +296,13 @@ impl Attempt<'_> {
         let snapshot = Arc::new(Snapshot::loaded(self.run.id, source, *mirroring, summary));
         Build { snapshot, peers: peers.clone(), routes: routes.clone() }
     }
+}
+
+/// Whether the vertex table can be copied while the edges are read, when the links have nothing else to carry. That takes
+/// half of the memory for each row that is ample, and a gibibyte for the copy's buffers.
+fn has_room_for_both_tables(order: &Load) -> bool {
+    let rows = order.source.rows() / order.peers.members.len() as u64;
+    order.has_ample_memory || order.memory >= Some(rows.saturating_mul(32).saturating_add(1 << 30))
 }
 
 /// The member that has a shard's other replica, and so is on another machine.

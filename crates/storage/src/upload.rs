@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -25,6 +26,7 @@ const BLOB_BYTES: usize = 256;
 const MOST_SYNCED: usize = 1 << 14;
 /// How much may be on its way at once, unless the window is widened. A larger blob travels alone.
 const WINDOW_BYTES: usize = 8 << 20;
+const WIDEST_WINDOW: usize = 1 << 30;
 /// However wide the window, no more batches than this are on their way. Each takes a connection and a thread.
 const MOST_BATCHES: usize = 16;
 
@@ -34,7 +36,7 @@ pub struct Upload {
     epoch: u64,
     /// One permit for each byte that may be in flight.
     window: Arc<Semaphore>,
-    window_bytes: usize,
+    window_bytes: Arc<AtomicUsize>,
     state: Mutex<State>,
 }
 
@@ -63,21 +65,32 @@ struct Batch {
 impl Upload {
     pub(crate) fn new(replicas: Replicas, epoch: u64) -> Self {
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));
-        Self { replicas, epoch, window, window_bytes: WINDOW_BYTES, state: Mutex::default() }
+        Self { replicas, epoch, window, window_bytes: Arc::new(WINDOW_BYTES.into()), state: Mutex::default() }
     }
 
     /// Lets up to `bytes` be on their way at once. One connection does not fill a link, so large blobs must overlap.
-    pub fn widened_to(mut self, bytes: u32) -> Self {
-        let more = (bytes as usize).saturating_sub(self.window_bytes);
-        self.window.add_permits(more);
-        self.window_bytes += more;
+    pub fn widened_to(self, bytes: u32) -> Self {
+        self.widen_by(u64::from(bytes).saturating_sub(self.window_bytes.load(Relaxed) as u64));
         self
+    }
+
+    /// Lets so many more `bytes` be on their way from now on, here and in the uploads that share the window.
+    pub fn widen_by(&self, bytes: u64) {
+        let more = (bytes as usize).min(WIDEST_WINDOW.saturating_sub(self.window_bytes.load(Relaxed)));
+        self.window.add_permits(more);
+        self.window_bytes.fetch_add(more, Relaxed);
     }
 
     /// An upload that shares this one's window, and is finished by itself.
     pub fn another(&self) -> Self {
-        let Self { replicas, window, .. } = self;
-        Self { replicas: replicas.clone(), window: window.clone(), state: Mutex::default(), ..*self }
+        let Self { replicas, window, window_bytes, .. } = self;
+        Self {
+            replicas: replicas.clone(),
+            window: window.clone(),
+            window_bytes: window_bytes.clone(),
+            state: Mutex::default(),
+            ..*self
+        }
     }
 
     /// Sends a blob to each of `holders`, waiting only while too much is on its way. Fails once any
@@ -85,7 +98,8 @@ impl Upload {
     pub async fn add(&self, id: BlobId, blob: Bytes, holders: &[Address]) -> Result<(), Failure> {
         for node in holders {
             let Some(batch) = self.state.lock().queue(node, id, blob.clone())? else { continue };
-            let charged = batch.bytes.clamp(self.window_bytes / MOST_BATCHES, self.window_bytes);
+            let window_bytes = self.window_bytes.load(Relaxed);
+            let charged = batch.bytes.clamp(window_bytes / MOST_BATCHES, window_bytes);
             let permits = self.window.clone().acquire_many_owned(charged as u32).await;
             let put = self.put(node.clone(), batch, Vec::new());
             self.state.lock().in_flight.spawn(async move {
