@@ -103,7 +103,7 @@ mod tests {
         for count in [0, 1, 63, 64, 65, 5000] {
             for large in [3, 1 << 20, u32::MAX] {
                 let numbers =
-                    Vec::from_iter((0..count).map(|i| if i % 101 == 0 { large - i % 3 } else { i % 8 }));
+                    Vec::from_iter((0..count).map(|i| if i % 101 == 0 { large - i % 3 } else { i % 7 }));
                 let frame = Frame::default().skewed(&numbers).value(7u8);
                 assert!(frame.len() <= 40 + count as usize * 9 / 16);
                 let mut reader = FrameReader::new(&frame);
