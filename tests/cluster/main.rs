@@ -41,3 +41,4 @@ mod termination;
 mod threads;
 mod upgrades;
 mod uses;
+mod windows;

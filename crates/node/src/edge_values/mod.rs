@@ -51,7 +51,7 @@ impl RowReader<'_> {
         })?;
         let order = Arc::new(order);
         if self.sharing {
-            self.node.cache.put(self.graph.snapshot.id, key, order.clone(), order.size());
+            self.node.cache.share(self.graph.snapshot.id, key, order.clone(), order.size());
         }
         Ok(order)
     }
@@ -67,7 +67,7 @@ impl RowReader<'_> {
             node.cache.get(snapshot, key.clone()).filter(|_| sharing).unwrap_or_else(|| {
                 let numbers = Arc::new(layout.edge_numbers(&order, &node.workers));
                 if sharing {
-                    node.cache.put(snapshot, key, numbers.clone(), numbers.size());
+                    node.cache.share(snapshot, key, numbers.clone(), numbers.size());
                 }
                 numbers
             })
@@ -123,7 +123,7 @@ impl RowReader<'_> {
     }
 
     /// Tells this layout from any other of its snapshot.
-    fn layout_digest(&self) -> [u8; 32] {
+    pub fn layout_digest(&self) -> [u8; 32] {
         let peers = &self.graph.peers;
         let mut hasher = blake3::Hasher::new();
         hasher.update(bytemuck::cast_slice(&[peers.rank, peers.members.len()]));
