@@ -18,8 +18,8 @@ Each acts on phases of its own, which is how they are told apart. One run each.
 | so do arcs | sampling | 17.5 → 12.7 | 874 → 645 |
 | eight vertices vote at once | clustering the finest level | 14.5 → 7.1 to 8.7 | the same |
 | | refining it | 9.4 → 3.7 to 4.8 | the same |
-| contraction's arcs go through the sort | contracting it | @@C |
-| small numbers are not as wide as the largest (`Frame::skewed`) | registering the ghosts | the same | 887 → 804 |
+| contraction's arcs go through the sort | contracting it | 8.5 → 7.9 | 512 → 431 |
+| small numbers are not as wide as the largest (`Frame::skewed`) | reading and registering | the same | 937 → 921 |
 | | clustering | about 1 more | 869 → 776 |
 | tables under 2 MiB share huge pages | the dictionary | 17 to 23 → 11.4, but the kernel took 7 more to clear them | |
 
@@ -48,12 +48,14 @@ On 16 nodes. The coarse levels' luck moves a count by about 3% either way.
 | | 8f6c7d99 | now | without `INERTIA` | the search's core-seconds | its MB |
 |---|---|---|---|---|---|
 | payments, 2e8 edges | 17,304k | 17,401k | 17,398k | 46 → 28 to 33 | 2,480 → 1,442 |
+| lifted, 2e8 | 15,213k | 15,247k | 15,363k | | |
 | rough, 5e7 | 4,332k | 4,237k | 4,415k | 13.3 → 7.8 | 578 → 355 |
 | geometric, 2e7 | 114.5k | 113.7k | 113.7k | 4.4 → 2.7 | 209 → 115 |
 | hyperbolic, 2e7 | 229.8k | 230.4k | 232.7k | 4.9 → 2.9 | 197 → 111 |
 | chains, 2e7 | 1,428 | 1,206 | 1,183 | 8.4 → 5.1 | 433 → 276 |
 
-`INERTIA` was 123 in these runs. It gains about 1% on average, which is within the luck.
+`INERTIA` gains about 1% on average, which is within the luck. These runs sent every arc that left a small cluster, which on lifted made contraction
+dearer than it had been: 14.8 core-seconds and 650 MB. So vertices with many such arcs give half again. With that, and with parts that are made even, lifted has 15,520k slots.
 
 ## What did not pay
 
