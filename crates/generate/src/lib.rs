@@ -150,6 +150,8 @@ impl Spec {
             property_bytes: vertices * self.row_bytes(Table::Vertices),
             checks: Default::default(),
             warnings: Vec::new(),
+            versions: Default::default(),
+            join: Default::default(),
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Reading has two steps, and every call blocks.
 //!
-//! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read, as
+//! 1. [`Input::plan`] runs once. `listing` finds the files, and `logged` those that a Delta or Iceberg log lists. `lake` refuses any other folder that needs a log, as
 //!    `unfinished` does those that are still being written.
 //!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
 //!    into [`Split`]s, and `ambiguities` refuses columns that could be read in two ways.
@@ -19,6 +19,7 @@ mod globs;
 mod identity;
 mod lake;
 mod listing;
+mod logged;
 mod memory;
 mod notes;
 mod original;
@@ -27,6 +28,7 @@ mod packed;
 mod parquet;
 mod partitions;
 mod plan;
+mod spec;
 mod split;
 mod survey;
 mod surveys;
@@ -48,7 +50,9 @@ pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
+pub use phantom_lake::split_version;
 pub use phantom_store::{Digest, Error};
+pub use spec::{Join, SpecTable};
 pub use split::Split;
 pub use text_options::TextOptions;
 
@@ -60,6 +64,8 @@ pub struct Input {
     pub edges: Vec<String>,
     /// Those that make the vertex table. There may be none.
     pub vertices: Vec<String>,
+    /// Several kinds of table, in place of those two and of the next four.
+    pub spec: Vec<SpecTable>,
     /// The edges' source column, if it is not `src`.
     pub src: Option<String>,
     /// The edges' destination column, if it is not `dst`.
@@ -154,6 +160,10 @@ pub struct Plan<S = Split> {
     pub checks: Checks,
     /// For the user: what is left out, which changes no answer.
     pub warnings: Vec<String>,
+    /// How several vertex tables make one.
+    pub join: Join,
+    /// By path, the version that is read of each table that has a log.
+    pub versions: BTreeMap<String, i64>,
 }
 
 /// Mistakes that only all of a graph's ids together can show.
