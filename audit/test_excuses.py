@@ -100,6 +100,35 @@ def test_a_job_may_fail_if_neither_copy_can_come_back(second: dict, tmp_path: Pa
     assert not breaches(promise, events + harm, tmp_path)
 
 
+def wiped(*machines: str, objects: list[str] = OBJECTS) -> list[dict]:
+    return [stock(machine, went=objects, is_destroyed=True) for machine in machines]
+
+
+OTHERS = ["snapshot-6-0"]
+LESSER_LOSSES = {
+    "one holder is wiped": [*on("m0", "m1"), *wiped("m0")],
+    "one is wiped, and another machine rots": [*on("m0", "m1"), *wiped("m0"), fault("rot", "m2")],
+    "one is wiped, and the other's disk is full": [*on("m0", "m1"), *wiped("m0"), fault("fill_disk", "m1")],
+    "both holders of other objects are wiped": [
+        *on("m2", "m3"),
+        *on("m0", "m1", objects=OTHERS)[2:],
+        *wiped("m0", "m1", objects=OTHERS),
+    ],
+    "both were in one rack": [
+        CLUSTER | {"racks": {"m0": 0, "m1": 0}},
+        *on("m0", "m1")[1:],
+        *wiped("m0", "m1"),
+    ],
+    "it deleted the other": [*on("m0", "m1"), stock("m1", went=OBJECTS), *wiped("m0")],
+}
+
+
+@pytest.mark.parametrize("case", LESSER_LOSSES)
+def test_no_lesser_loss_of_disks_lets_a_job_fail(case: str, tmp_path: Path) -> None:
+    promise, harm = HARMS[0]
+    assert breaches(promise, LESSER_LOSSES[case] + harm, tmp_path)
+
+
 @pytest.mark.parametrize("promise, harm", HARMS[1:])
 @pytest.mark.parametrize("case", EXCUSES)
 def test_the_loss_of_both_copies_is_an_excuse(promise, harm, case, tmp_path):
@@ -113,7 +142,7 @@ def test_nothing_less_is_an_excuse(promise, harm, case, tmp_path):
 
 
 def test_the_loss_of_both_copies_excuses_no_other_failure(tmp_path):
-    events = [*on("m0", "m1"), *away("m0", "m1"), seen(state="failed", error="the quota is 0")]
+    events = [*on("m0", "m1"), *wiped("m0", "m1"), seen(state="failed", error="the quota is 0")]
     assert breaches(service.nothing_fails_without_cause, events, tmp_path)
 
 

@@ -10,9 +10,6 @@ use serde_json::{Value as Json, json};
 use crate::fixture::Fixture;
 use crate::samples::Sample;
 
-const THREADS: usize = 1;
-const MOST_THREADS: usize = 3 * THREADS + 8;
-
 /// Each thread's name.
 fn threads_of(pid: u32) -> Result<Vec<String>> {
     let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
@@ -21,7 +18,16 @@ fn threads_of(pid: u32) -> Result<Vec<String>> {
 
 #[test]
 fn many_peers_passes_loads_and_downloads_at_once_take_few_threads() -> Result<()> {
-    let fixture = &Fixture::start(&format!("--nodes 24 --threads {THREADS}"))?;
+    nights_stay_within(3 + 8, "--nodes 24 --threads 1")
+}
+
+#[test]
+fn so_they_do_on_nodes_that_have_a_thread_for_links() -> Result<()> {
+    nights_stay_within(3 * 2 + 1 + 8, "--nodes 12 --threads 2")
+}
+
+fn nights_stay_within(most_threads: usize, cluster: &str) -> Result<()> {
+    let fixture = &Fixture::start(cluster)?;
     let nodes = fixture.cluster.status()?.nodes;
     let sample = &Sample::skewed(3000, 30_000);
     let night = |groups: usize| {
@@ -46,7 +52,7 @@ fn many_peers_passes_loads_and_downloads_at_once_take_few_threads() -> Result<()
         }
         nights.into_iter().try_for_each(|night| night.join().expect("a night does not panic").map(drop))
     })?;
-    ensure!(most.len() <= MOST_THREADS, "a node had {} threads: {most:?}", most.len());
+    ensure!(most.len() <= most_threads, "a node had {} threads: {most:?}", most.len());
 
     let report: Json = fixture.command("report").json()?;
     ensure!(report["busy"].as_f64() > Some(0.0), "the nodes have reported no processor time: {report}");

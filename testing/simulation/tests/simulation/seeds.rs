@@ -474,6 +474,6 @@ fn a_host_may_fail_at_any_moment_of_a_load_that_a_batch_has_been_submitted_to() 
     let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
     for event in ["crashes between the start of a job and the end of its load", "graphs placed by community"]
     {
-        assert!(tally.get(event) >= 10, "{tally}");
+        assert!(tally.get(event) >= 20, "{tally}");
     }
 }
