@@ -44,3 +44,9 @@ The two runs had different machines, so a difference of a tenth means nothing.
   | 193 to 246 | the layout, and properties | 3.5 | 130 |
 
 - The check runs beside the night at a low priority. It took 6,700 core-seconds, over half of them in the first minute, when it fills every idle core. What that costs the night was not isolated.
+
+## The second question
+
+**Do the mends for those five findings shorten the night, and what waits now?** Four of them cannot show on one host: peers that take turns on a
+link with a real round trip, smaller parts for slower machines, PageRank beside betweenness in 25 GiB, and a vertex table that is copied while
+the edges are read. One run as before. A second, on the same machines and with `--check-last`, says what the check beside the night costs it.
