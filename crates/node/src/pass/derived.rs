@@ -15,13 +15,15 @@ use crate::cache::Key;
 use crate::memory::affordable_workers;
 use crate::row_reader::RowReader;
 
-/// The layout that some jobs run on, once they have their edges' values. Blocks while it is built.
-pub fn layout_for(reader: &RowReader, inputs: &[Input]) -> Result<Arc<Layout>, Fault> {
+/// The layout that some jobs run on, once they have their edges' values. If it is derived, it replaces those, whose
+/// numbers are not of its lists. Blocks while it is built.
+pub fn layout_for(reader: &RowReader, inputs: &mut [Input]) -> Result<Arc<Layout>, Fault> {
     let RowReader { node, graph, sharing, .. } = *reader;
-    let deriving = inputs.iter().filter(|input| node.config.algorithms.derives_layout(&input.job));
+    let deriving = inputs.iter_mut().filter(|input| node.config.algorithms.derives_layout(&input.job));
     // The jobs of such a pass have one filter. Those that it has failed have no values, on any node.
-    let mut filtered = deriving.filter_map(|input| input.job.edge_where.as_ref().zip(input.edges.as_ref()));
-    let Some((filter, edges)) = filtered.next() else { return Ok(graph.layout.clone()) };
+    let mut filtered =
+        Vec::from_iter(deriving.filter_map(|it| it.job.edge_where.clone().zip(it.edges.take())));
+    let Some((filter, edges)) = filtered.pop() else { return Ok(graph.layout.clone()) };
 
     // Leaving out other vertices' edges makes degrees depend on the cluster. A program for one job may size its state by them.
     let vertices = (node.config.algorithms.width(&inputs[0].job) > 1).then(|| vertices_of(inputs)).flatten();
@@ -33,7 +35,7 @@ pub fn layout_for(reader: &RowReader, inputs: &[Input]) -> Result<Arc<Layout>, F
     if sharing && let Some(layout) = node.cache.get(graph.snapshot.id, key.clone()) {
         return Ok(layout);
     }
-    let layout = Arc::new(derive(reader, edges, vertices.as_deref())?);
+    let layout = Arc::new(derive(reader, &edges, vertices.as_deref())?);
     if sharing {
         node.cache.put(graph.snapshot.id, key, layout.clone(), layout.census().bytes as usize);
     }

@@ -75,7 +75,7 @@ pub async fn run(
             sharing: order.sharing,
         };
         edges::add_values(&reader, &mut rounds, &mut inputs).await?;
-        layout = derived::layout_for(&reader, &inputs)?;
+        layout = derived::layout_for(&reader, &mut inputs)?;
     }
     gauges::report_selections(run, &graph, &inputs);
 
