@@ -99,8 +99,11 @@ def test_results_of_several_columns_keep_their_nulls_and_report_their_iterations
     assert graph.pagerank(tolerance=1e-9, where="id <> 'd'").wait().report()["iterations"] == 1
     with pytest.warns(RuntimeWarning, match="did not converge"):
         assert graph.pagerank(tolerance=0, iterations=2).wait().report()["converged"] is False
-    for algorithm in ["degree", "pagerank"]:
-        with pytest.raises(phantom.PhantomError, match="unknown column `amount`"):
+    for algorithm, cause in {
+        "degree": "unknown column `amount`",
+        "pagerank": "no column `amount` for `weight`",
+    }.items():
+        with pytest.raises(phantom.PhantomError, match=cause):
             graph.submit([{"name": "sums", "algorithm": algorithm, "weight": "amount"}])["sums"].wait()
 
 
