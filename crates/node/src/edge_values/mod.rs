@@ -41,7 +41,7 @@ impl RowReader<'_> {
             return Ok(order);
         }
         let read = async |route| self.columns(route).piece(Piece::TOPOLOGY).await;
-        let stored = try_join_all(self.routes.iter().map(|route| read(route))).await?;
+        let stored = try_join_all(self.routes.iter().map(read)).await?;
         let workers = &self.node.workers;
         let topologies = workers.map(stored, Topology::decode).into_iter().collect::<Result<_, _>>()?;
         let order = EdgeOrder::new(&self.graph.layout.numbering, topologies, workers).ok_or_else(|| {
@@ -51,7 +51,7 @@ impl RowReader<'_> {
         })?;
         let order = Arc::new(order);
         if self.sharing {
-            self.node.cache.put(self.graph.snapshot.id, key, order.clone(), order.size());
+            self.node.cache.share(self.graph.snapshot.id, key, order.clone(), order.size());
         }
         Ok(order)
     }
@@ -67,7 +67,7 @@ impl RowReader<'_> {
             node.cache.get(snapshot, key.clone()).filter(|_| sharing).unwrap_or_else(|| {
                 let numbers = Arc::new(layout.edge_numbers(&order, &node.workers));
                 if sharing {
-                    node.cache.put(snapshot, key, numbers.clone(), numbers.size());
+                    node.cache.share(snapshot, key, numbers.clone(), numbers.size());
                 }
                 numbers
             })
