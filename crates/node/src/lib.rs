@@ -23,6 +23,7 @@
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
 mod allowance;
+mod backlog;
 mod build;
 mod cache;
 mod columns;
@@ -126,6 +127,7 @@ pub async fn start(
             () = work => {}
             () = upkeep::run(&node.store) => {}
             () = upkeep::measure_free_space(&node) => {}
+            () = memory::release_unwanted_pages(&node) => {}
             () = watchdog::run(&node) => {}
         }
     };
