@@ -236,6 +236,10 @@ impl Walk {
         };
         let room = graph.spare_bytes() + (PLAIN + hubs).on(&here, graph.engine.copies);
         let edges = Arc::new(Edges::of(graph, &self.jobs).await?);
+        // What it took to number the edges is free again. Without plain rows, weights would be gathered in every step.
+        let numbering = Cost::OF_EDGE_NUMBERS.on(&graph.budget.census, graph.engine.copies);
+        let numbers = (!matches!(*edges, Edges::All)).then(|| graph.edge_numbers()).flatten();
+        let room = room + numbers.map_or(0, |numbers| numbering.saturating_sub(numbers.size() as u64));
         self.kernel =
             Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, edges, room as usize).await?);
         self.masks = Some(masks);
