@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
 - [Weights and times beside the lists](edge-values.md)
+- [Edge filters: derived layouts against masks](edge-filters.md)
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)

@@ -1,0 +1,68 @@
+# An `edge_where` on every algorithm: derived layouts against masks
+
+## The problem
+
+Analysts ask about a window of time, and each picks their own. A night is fast because about 25 jobs share each pass, and a filter on the edges
+gives each job another graph. [Reading the rows](edge-values.md) leaves a bit for each edge and job. The question was what to do with those bits.
+
+- **A derived layout** filters the blocks and gives them to the usual builder. No kernel changes, but only jobs with one filter share a pass.
+- **Masks** put a bit for each lane beside each entry of the lists. Jobs share as before, but each primitive must apply them.
+
+## Figures
+
+`benchmarks/edge_filters.py` on `generate --model payments --edges 3e7 --amounts`, on one node of four threads and 16 GiB. Every window keeps half
+of the rows. The host was two to four times oversubscribed, so these are core-seconds. Every run that was not profiled is listed.
+
+| | derived layouts alone | masks, at first | masks, as they are |
+|---|---|---|---|
+| PageRank | 1.5 | 1.3, 1.7 | 1.4, 1.5 |
+| in one window | 1.8 | 1.8, 1.8 | 1.7, 1.7 |
+| 16, in 16 windows | 32.1 | 9.5, 8.5 | 5.3, 4.9 |
+| weighted, in one window | | 4.5, 4.7 | 4.3, 4.4 |
+| the standard night | 20.9 | 15.8, 21.1 | 18.2, 18.6 |
+| with 3 windows | 30.5, in 15 passes | 33.6, 40.0 | 25.5, 26.9, in 8 passes |
+| with 200 windows | 179, in 200 passes | 53.1, 58.7 | 38.6, 43.7, in 21 passes |
+
+Masks win both nights, so BFS, components, k-core and PageRank have only those. Commit 24ebd196 derives a layout for every algorithm. The first
+column is that design with the second gain below, timed by switching the masks off. Derived layouts stay for all other algorithms, users' own among
+them. Those run one job a pass anyway, apart from betweenness.
+
+So 16 windows cost 3.0 times one, and the night with 200 costs 2.1 to 2.3 times the plain one, where the aim was 2. By the clock it was 2.5 to 3.1 times.
+On four nodes of one thread and 1 GiB, where no edge numbers stay cached, one run each gave 26 for the night, 51 with 3 windows and 76 with 200.
+They sent 925, 743 and 832 MB. Sixteen windows cost 11.4 there, and one 4.2.
+
+A night that names no edge column took 17.9, 14.9 and 17.0, in turn with 16.9, 14.9 and 15.9 at 8f6c7d99. One PageRank took 1.46, 1.59 and 1.24, against 1.37, 1.38 and 1.60.
+
+## What each change gained
+
+1. **A table of masks in the walk.** Testing each lane's bit looked like sixteen equal operations. The compiler made a branch of the highest,
+   because that is a test of the sign, and scalar code of the next. Looking up eight words for each byte of the mask, and copying a list's masks as
+   a slice, took 16 windows from 9.0 to 5.1.
+2. **Smaller derived layouts.** The night's 16 jobs of betweenness spent a fifth of it deriving layouts. Those now also leave out a node's own edges
+   whose ends fail every job's `where`, and a block between two of its shards is packed once. The gap between 3 and 200 windows, which is mostly these passes,
+   went from 19 to 15. It was not timed apart from the other two.
+3. **Peeling loads a row's masks ahead,** and sifts a whole chunk later. It fell from 5.4% of a profile to 4.6% of one that was a third shorter.
+
+## Twins
+
+Undirected work counts a pair once, by skipping the in-edge whose entry says that it has a twin. A window may keep just that one. Giving each lane its own flag would
+double the masks. Instead a peeling's mask says whether *either* twin passes, and the flags stay as they are. Searches and forests do not count, and use plain masks.
+
+## Weights
+
+A walk's 32-bit shares cannot take raw weights. A rank divided by a sum of amounts has any size, and a third rounding in each step breaks the bound of 1e-6 after
+20 steps. Dividing each weight by its source's total would mend the range, but totals differ between lanes with different `where`s. So a weighted walk has 64-bit shares, and
+its degrees are sums, found by the backward step that already counts them. Weights near either end of a float's range are first scaled by a power of two.
+
+**The aim of 1.5 times plain PageRank is missed, at 3.0,** or 2.5 once the edges' numbers are cached. Summing the rows in all steps is only 19% of that profile. Clearing fresh pages is 17%,
+gathering weights from block order 12%, decoding two columns 8% and making plain rows 6%. Meeting the aim needs weights that stay in list order from job to job.
+With little memory it took 6.4 times, because there was no room for plain rows and each step gathered the weights again. Those rows now get the room in which
+the edges were numbered, which has not been timed.
+
+## Wrong guesses, and what is left
+
+- A job kept its bits after its layout had been derived. A peeling then made masks by the other layout's positions, and never ended. Only the timing of the first column showed
+  it, since no algorithm that comes with Phantom both derives a layout and uses a primitive with masks. A user's could have.
+- The night's profile is now flat. Each pass decodes its column again, and most number the edges again, at 19 ns each, because the node's cache is too small to keep the numbers.
+- Betweenness has no masks. Its lanes are sources, and change jobs from round to round. Sharing its passes is what would bring 200 windows under twice the plain night.
+- Masks take up to 8 bytes for each end of an edge and the numbers 4, beside a layout of 2.5.
