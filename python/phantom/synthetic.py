@@ -26,11 +26,12 @@ def generate(
     seed: int = 0,
     amounts: bool = False,
     string_ids: bool = False,
+    wide: bool = False,
     night: int | None = None,
     fraud: bool = False,
 ) -> Generated:
     """Writes a graph into the folder `out`, as `phantom generate` does. It needs no cluster."""
-    variant = {"amounts": amounts, "string_ids": string_ids, "night": night}
+    variant = {"amounts": amounts, "string_ids": string_ids, "wide": wide, "night": night}
     paths = Command()(
         "generate", out=out, edges=edges, model=model, pad_bytes=pad_bytes, seed=seed, fraud=fraud, **variant
     )

@@ -28,6 +28,8 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
+    /// Ends a load of which an earlier attempt has stored everything, by making these copies whole.
+    CompleteLoad(RunId, Vec<Want>),
     /// Jobs wait for this [load](Load::load).
     Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
@@ -75,6 +77,8 @@ pub enum Order {
     Retire,
     /// Delete these [rotten packs](phantom_storage::Stock::rotten_packs), since nothing lacks a copy without them.
     Discard(Vec<u64>),
+    /// Answers the node's earliest [question](crate::Report::Seek) that is open.
+    Found(crate::Found),
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.
@@ -95,8 +99,6 @@ pub struct RouteVersion(pub u32);
 /// What the jobs that wait for a load want of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Awaited {
-    /// The numbers of the columns that their filters name, ascending, if any of them has a filter.
-    pub columns: Option<Vec<usize>>,
     /// Whether they would not win back the time that placing the vertices takes.
     pub is_little_work: bool,
 }
@@ -129,7 +131,7 @@ pub struct Load {
     /// The snapshot whose placement it may keep, or whose rows it carries over.
     pub like: Option<Like>,
     /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
-    pub stored_splits: Vec<usize>,
+    pub stored_splits: Vec<crate::HeldSplit>,
     /// The stored splits of which it must have a sound copy before it reports the load done.
     pub copies: Vec<Want>,
 }

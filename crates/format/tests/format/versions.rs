@@ -2,8 +2,8 @@
 
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::{
-    Order, Part, PartColumn, RowIndex, ShardId, Values, build_shards, encode_edge_column, encode_keys,
-    encode_starts,
+    Bundle, Form, Order, Part, PartColumn, RowIndex, ShardId, SplitIndex, Values, build_shards,
+    encode_destinations, encode_edge_column, encode_keys, encode_splits, encode_starts,
 };
 use phantom_runtime::checksum;
 use phantom_runtime::version::{NODE_FOLDER, OUTPUT, SHARD};
@@ -28,7 +28,14 @@ fn shards_are_encoded_as_their_version_says() {
     bytes.extend(encode_starts(&Bitmap::from_iter([true, false, true, true])));
     bytes.extend(encode_edge_column(&Column::floats(vec![0.25, 19.99, 3.0, 7.5])));
     bytes.extend(encode_edge_column(&Column::texts(["card", "wire", "card", "card"])));
-    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (4, 2, 3_549_401_224), "{ADVICE}");
+    bytes.extend(encode_splits(&[(3, 70_000), (9, 0)]));
+    bytes.extend(encode_destinations(&[2, 0, 1, 2]));
+    bytes.extend(SplitIndex { bundles: vec![0..2, 1..2], widths: vec![(300, 48)] }.encode());
+    let mut bundle = Bundle::default();
+    bundle.add(1, Form::Parquet, b"PAR1");
+    bundle.add(0, Form::Encoded, &[7]);
+    bytes.extend(bundle.finish().1);
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (4, 3, 2_755_250_888), "{ADVICE}");
 }
 
 #[test]
