@@ -29,19 +29,20 @@ pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
         // An edge's word holds its only time. The times of a very long edge are held twice while they are joined.
         Wanted::Times(_) => word * (edges + 2 * rows_of(edges).saturating_sub(edges)),
     });
-    let beside_the_layout = match entry.lanes {
-        _ if (entry.derives_layout)(job) => census.bytes,
-        // A rehearsal finds out whether its program needs the edges' numbers.
-        1 => 0,
-        lanes => {
-            Cost::OF_EDGE_NUMBERS.on(census, Copies::Stored) + edge_mask_bytes(lanes.min(jobs.len()), census)
-        }
-    };
     values.sum::<u64>()
-        + beside_the_layout
+        + if (entry.derives_layout)(job) { census.bytes } else { 0 }
         + BLOCK_BYTES * census.edge_ends
         + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
         + (entry.needs)(jobs, 1).row_end_bytes as u64 * rows_of(census.edge_ends)
+}
+
+/// The state that a shared algorithm holds beside the lists: the edges' numbers and the lanes' masks. For any other, a rehearsal
+/// finds out whether it needs the numbers.
+pub fn bytes_beside_lists(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
+    let has_values = |job: &&Job| (entry.edge_query)(job).is_some() && !(entry.derives_layout)(job);
+    let numbers = Cost::OF_EDGE_NUMBERS.on(census, Copies::Stored);
+    let masks = edge_mask_bytes(entry.lanes.min(jobs.len()), census);
+    if entry.lanes > 1 && jobs.iter().any(has_values) { numbers + masks } else { 0 }
 }
 
 /// What it takes to derive the layout of some jobs, beyond that layout: the blocks that are left, and the sorts.

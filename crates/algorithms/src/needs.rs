@@ -7,7 +7,7 @@ use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::{Job, Measure, Totals};
 use phantom_layout::Census;
 
-use crate::edge_needs::{can_share_edges, deriving_bytes, edge_bytes};
+use crate::edge_needs::{bytes_beside_lists, can_share_edges, deriving_bytes, edge_bytes};
 use crate::entry::Entry;
 use crate::registry::Registry;
 
@@ -66,7 +66,8 @@ fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Cens
         + folding_bytes(entry, jobs, census))
     .saturating_sub(footprint.total());
     let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
-    Footprint { fixed, scratch: footprint.scratch + making, ..footprint }
+    let state = footprint.state + bytes_beside_lists(entry, jobs, census);
+    Footprint { fixed, state, scratch: footprint.scratch + making, ..footprint }
 }
 
 impl Registry {
