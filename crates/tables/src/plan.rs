@@ -7,6 +7,7 @@ use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::csv::sample::{Sample, wider};
 use crate::edge_columns::{self, EdgeRows};
+use crate::logged::LoggedTable;
 use crate::partitions::{Partitions, Pruning};
 use crate::split::{Format, Table, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
@@ -19,10 +20,20 @@ use phantom_store::outage;
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
     pub fn plan(&self) -> Result<Plan, Error> {
-        outage::await_descriptors(|| self.plan_once())
+        outage::await_descriptors(|| {
+            if self.spec.is_empty() { self.plan_tables(None) } else { self.plan_spec() }
+        })
     }
 
-    fn plan_once(&self) -> Result<Plan, Error> {
+    /// All paths that it names.
+    pub fn paths(&self) -> Vec<String> {
+        let of_spec = self.spec.iter().flat_map(|table| &table.paths);
+        self.edges.iter().chain(&self.vertices).chain(of_spec).cloned().collect()
+    }
+
+    /// One table of a spec need not have edges, or all columns that are named. It removes its own from the `unused_types`.
+    pub(crate) fn plan_tables(&self, unused_types: Option<&mut BTreeSet<String>>) -> Result<Plan, Error> {
+        let is_of_spec = unused_types.is_some();
         let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
         let id = [IdColumn::new("id", &self.id)];
         if ends[0].name == ends[1].name {
@@ -32,7 +43,7 @@ impl Input {
             return Err(Error::Options(format!("--{}: a column of that name cannot hold ids", column.flag)));
         }
         let filter = self.edge_filter.as_deref().map(Filter::parse).transpose().map_err(bad_filter)?;
-        if self.edges.is_empty() {
+        if self.edges.is_empty() && !is_of_spec {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
         let marks = self.text.marks()?;
@@ -43,10 +54,19 @@ impl Input {
         filtered.extend(self.edge_columns.iter().map(String::as_str));
         let mut warnings = Vec::new();
         let mut list = |paths| listing::list(paths, self.roots.as_deref(), &mut warnings);
-        let edge_files = list(&self.edges)?;
+        let mut edge_files = list(&self.edges)?;
         let vertex_files = list(&self.vertices)?;
         let edge_folders = Partitions::of(&self.edges, &edge_files.files, &self.types)?;
         let vertex_folders = Partitions::of(&self.vertices, &vertex_files.files, &self.types)?;
+        let mut not_in_files = edge_folders.keys();
+        not_in_files.extend(edge_files.tables.iter().flat_map(LoggedTable::names).cloned());
+        let mut has_pruned_logs = false;
+        if let Some(filter) = &filter {
+            edge_files
+                .tables
+                .iter_mut()
+                .for_each(|table| has_pruned_logs |= table.prune(filter, &self.types));
+        }
         let survey_both = |has_no_headers| {
             let Self { missing_header, ref text, undirected, .. } = *self;
             let reading =
@@ -55,7 +75,7 @@ impl Input {
             let is_filtered = |name: &str| filtered.contains(&name);
             let (edges, pruning) = edge_folders.survey(&edge_files, filter.as_ref(), |files| {
                 room = MOST_COLUMN_BYTES;
-                survey_table(files, &reading(&ends), is_filtered, (&needed, &edge_folders.keys()), &mut room)
+                survey_table(files, &reading(&ends), is_filtered, (&needed, &not_in_files), &mut room)
             })?;
             let survey = |files: &[File]| {
                 survey_table(files, &reading(&id), |_| true, (&[], &BTreeSet::new()), &mut room)
@@ -70,11 +90,22 @@ impl Input {
             drop((edges, vertices));
             (edges, vertices, pruning) = survey_both(true)?;
         }
-        let Pruning { is_pruned, in_folders } = pruning;
+        let Pruning { is_pruned, mut in_folders } = pruning;
+        let is_pruned = is_pruned || has_pruned_logs;
+        for table in &edge_files.tables {
+            edges.extend(table.survey(&ends, &needed)?);
+            in_folders.clear();
+        }
+        for table in &vertex_files.tables {
+            vertices.extend(table.survey(&id, &[])?);
+        }
+        let tables = edge_files.tables.iter().chain(&vertex_files.tables);
+        let versions = tables.filter_map(|table| Some((table.path.clone(), table.version()?))).collect();
         crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
-        if let Some(name) =
-            self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
-        {
+        let is_lacking = |name: &String| found(&edges, name).chain(found(&vertices, name)).count() == 0;
+        if let Some(unused_types) = unused_types {
+            unused_types.retain(is_lacking);
+        } else if let Some(name) = self.types.keys().find(|name| is_lacking(name)) {
             return Err(Error::Options(format!("--type: there is no column `{name}`")));
         }
 
@@ -88,9 +119,11 @@ impl Input {
         let is_typed = id_columns.iter().any(|(_, found)| self.types.contains_key(&found.name));
         let doubts_points = ids == IdKind::Text && !is_typed && ambiguities::may_be_integers(&id_columns);
         let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
-        let kept = match self.edge_columns.is_empty() {
+        let wanted =
+            Vec::from_iter(self.edge_columns.iter().filter(|it| !(is_of_spec && is_lacking(it))).cloned());
+        let kept = match wanted.is_empty() {
             true => Vec::new(),
-            false => edge_columns::choose(&self.edge_columns, self.fields(&edges, &ends, ids)?)?,
+            false => edge_columns::choose(&wanted, self.fields(&edges, &ends, ids)?)?,
         };
         edge_fields.extend(kept.iter().cloned());
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
@@ -134,6 +167,7 @@ impl Input {
                 partitions: if ids == 1 { vertex_folders.keys() } else { edge_folders.keys() },
                 in_folders: if ids == 1 { BTreeSet::new() } else { in_folders.clone() },
                 edge_rows: EdgeRows::default(),
+                shape: None,
             }
         };
         let rows = total(&edges, |survey| survey.rows);
@@ -153,6 +187,8 @@ impl Input {
             edge_fields: kept,
             vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
+            versions,
+            join: Default::default(),
         })
     }
 
