@@ -28,9 +28,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
-- [Weights and times beside the lists](edge-values.md)
-- [Edge filters: derived layouts against masks](edge-filters.md)
 - [Weights and times beside the lists](edge-values.md), and [cycles in time order](timed-cycles.md)
+- [Edge filters: derived layouts against masks](edge-filters.md)
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [threads for links](link-threads.md), [routing](routing.md) and [combining on the way](combining.md)
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)
@@ -128,6 +127,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 **Mended**
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A load's scratch files could pass a quota that was near its estimate](bugs/scratch-passes-a-tight-quota.md)
+- [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
 - [An export deleted files that a Delta table had adopted](bugs/export-breaks-delta-table.md)
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
 - [A backup of a blank or old catalogue replaced the good one](bugs/backup-of-blank-catalogue.md)
@@ -180,6 +180,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A write that etcd forgot was lost if the leader died before it could write it back](bugs/etcd-and-leader-lost-together.md)
 - [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
+- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
 - [A number in text that no float comes near loaded as infinity or zero](bugs/exponent-loses-number.md)
 - [The export of a job that had since failed deleted that job's own table](bugs/export-deletes-own-table.md)
@@ -272,12 +273,14 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that had no file descriptors for a moment failed a load](bugs/no-descriptors-fail-survey.md)
 - [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
 - [A machine that stayed cut off from S3 failed loads that the others could do](bugs/node-cut-from-s3-for-good.md)
+- [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
 - [A node from before a restore stopped the recovery from an etcd that had forgotten the restore](bugs/old-node-stops-recovery.md)
 - [A download took a very small node past its limit, if one blob did not fit in it](bugs/one-blob-outgrows-idle-node.md)
 - [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
 - [One falsely good measurement kept a node that was stopped most of the time from suspicion for 5 s](bugs/one-good-measurement-buys-respite.md)
 - [On a busy host one good measurement cleared a node that was stopped most of the time](bugs/one-good-measurement-clears-stutter.md)
 - [A machine that had missed a forgotten write let a new leader go on without it](bugs/one-machine-attests-old-catalogue.md)
+- [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
 - [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
 - [Other words for NULL were read as ids or as text, with no warning](bugs/other-null-spellings-join-all.md)
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
@@ -371,6 +374,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Many mounts that hang held up exports and loads elsewhere](bugs/two-hung-mounts-stall-exports.md)
 - [Two literals were compared as floats](bugs/two-literals-rounded.md)
 - [Two `submit --out --await-load` for one folder could lose the earlier table](bugs/two-waits-lose-earlier-table.md)
+- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
 - [One user's short jobs made the nightly load, or a long job, take many times as long](bugs/users-delay-nightly-load.md)
