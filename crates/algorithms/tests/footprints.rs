@@ -79,6 +79,8 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "aggregate", "direction": "both", "values": {"a": "avg(other.id)", "b": "max(other.id / self.id)"}}),
         json!({"algorithm": "summary", "by": "id", "values": {"a": "avg(id)", "b": "max(id / 7)"}}),
         json!({"algorithm": "summary", "by": "bucket", "one_row": true, "values": {"n": "count(*)"}}),
+        json!({"algorithm": "pagerank", "iterations": 3, "weight": "amount"}),
+        json!({"algorithm": "kcore", "k": 2, "edge_where": "ts < 500"}),
         json!({"algorithm": "sssp", "sources": [0], "weight": "amount"}),
         json!({"algorithm": "temporal_reach", "sources": sources, "time": "ts", "paths": true}),
         json!({"algorithm": "cycles", "max_length": 4, "time": "ts", "window": 300, "members": true}),
