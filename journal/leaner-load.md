@@ -8,6 +8,17 @@ On [the tenth](the-tenth.md), 8f6c7d99 loaded in 247 s with its cores 32% busy, 
 Unless it says otherwise, a figure is from `benchmarks/load.py lifted:2e8:0 --nodes 16 --threads 2 --memory 850MiB --slots`, which gives an edge the
 memory that the long night does. It ran on four cores of a busy host, where one build's core-seconds varied by a fifth. Bytes and slots repeat.
 
+## Where it stands
+
+`benchmarks/load.py lifted:1e8:128 --nodes 8 --threads 1`, three runs in turn. *Now* includes [vertex tables that are not shuffled](wide-tables.md).
+
+| | seconds | core-seconds | MB sent | summed peak, MiB |
+|---|---|---|---|---|
+| 8f6c7d99 | 26.4, 23.8, 21.1 | 64.5, 67.8, 65.2 | 4,553 | 2,520 |
+| now | 27.4, 19.0, 18.1 | 57.9, 58.9, 56.1 | 3,253 | 3,170 |
+
+With no `--memory` the peak is a quarter higher. We did not find out how much of that is the wider window of the upload, and how much the vertex table's early copy.
+
 ## What each change gained
 
 Each acts on phases of its own, which is how they are told apart. One run each.
