@@ -42,6 +42,18 @@ The new build also has a cheaper placement, which is worth about 1.5 core-second
 
 The table itself now takes about 1 core-second and sends its own size. Tying the rows to their vertices takes 0.3 core-seconds and 9 MB.
 
+**The first job to name a column pays for it.** These are medians, with ranges, of seven alternating runs on the usual seven columns, at 2e7 edges on 4 nodes of
+one thread. The host was very busy, so the seconds say little.
+
+| | 8f6c7d99 | this |
+|---|---|---|
+| load, core-seconds | 9.2 (8.4 to 9.8) | 7.6 (7.0 to 8.4) |
+| load, seconds | 4.8 (3.8 to 6.3) | 4.0 (3.5 to 4.7) |
+| a first short search with a filter, ms | 62 (36 to 625) | **125** (106 to 165) |
+| the same again, ms | 45 (22 to 487) | 42 (34 to 55) |
+| the standard night, core-seconds | 17.5 (15.4 to 18.3) | 17.8 (16.4 to 19.3) |
+| the standard night, seconds | 8.2 (6.3 to 10.2) | 9.1 (7.7 to 10.8) |
+
 ## Wrong guesses
 
 - We first began the copy after the ids were read, since one load had only ever read one table at a time. The links are idle before that, so it now runs beside the edges.

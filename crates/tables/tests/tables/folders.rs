@@ -288,3 +288,30 @@ fn a_link_does_not_hide_the_name_that_marks_a_file_as_part_of_a_table() {
     std::os::unix::fs::symlink(files.path("t/ducklake-1.parquet"), files.path("e/monday")).unwrap();
     assert_refused(&files.input(), "DuckLake");
 }
+
+#[test]
+fn a_log_leads_no_user_out_of_the_roots_and_tells_nothing_of_what_is_there() {
+    let column = |name| serde_json::json!({"name": name, "type": "long", "nullable": true, "metadata": {}});
+    let schema = serde_json::json!({"type": "struct", "fields": [column("src"), column("dst")]}).to_string();
+    let files = Files::new(&[
+        ("private/there.parquet", b"PAR1"),
+        ("open/t/_delta_log/00000000000000000000.json", b""),
+    ]);
+    let absolute = format!("file://{}", files.path("private/there.parquet"));
+    for path in ["../../private/there.parquet", "../../private/missing.parquet", &absolute] {
+        let actions = [
+            serde_json::json!({"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}),
+            serde_json::json!({"metaData": {"id": "t", "format": {"provider": "parquet", "options": {}},
+                "schemaString": schema, "partitionColumns": [], "configuration": {}}}),
+            serde_json::json!({"add": {"path": path, "partitionValues": {}, "size": 4, "modificationTime": 0,
+                "dataChange": true}}),
+        ];
+        let log = actions.map(|action| action.to_string()).join("\n");
+        std::fs::write(files.path("open/t/_delta_log/00000000000000000000.json"), log).unwrap();
+        let roots = Some(vec![files.path("open")]);
+        assert_refused(
+            &Input { edges: vec![files.path("open/t")], roots, ..Input::default() },
+            "outside the roots",
+        );
+    }
+}
