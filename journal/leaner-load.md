@@ -56,21 +56,22 @@ the tenth has 56 and so waited for the topology. None of this has been timed on 
 
 On 16 nodes. The coarse levels' luck moves a count by about 3% either way.
 
-| | 8f6c7d99 | now | without `INERTIA` | the search's core-seconds | its MB |
-|---|---|---|---|---|---|
-| payments, 2e8 edges | 17,304k | 17,401k | 17,398k | 46 → 28 to 33 | 2,480 → 1,442 |
-| lifted, 2e8 | 15,213k | 15,247k | 15,363k | | |
-| rough, 5e7 | 4,332k | 4,237k | 4,415k | 13.3 → 7.8 | 578 → 355 |
-| geometric, 2e7 | 114.5k | 113.7k | 113.7k | 4.4 → 2.7 | 209 → 115 |
-| hyperbolic, 2e7 | 229.8k | 230.4k | 232.7k | 4.9 → 2.9 | 197 → 111 |
-| chains, 2e7 | 1,428 | 1,206 | 1,183 | 8.4 → 5.1 | 433 → 276 |
+| | 8f6c7d99 | now | without `INERTIA` |
+|---|---|---|---|
+| payments, 2e8 edges | 17,304k | 17,401k | 17,398k |
+| lifted, 2e8 | 15,213k | 15,247k | 15,363k |
+| rough, 5e7 | 4,332k | 4,237k | 4,415k |
+| geometric, 2e7 | 114.5k | 113.7k | 113.7k |
+| hyperbolic, 2e7 | 229.8k | 230.4k | 232.7k |
+| chains, 2e7 | 1,428 | 1,206 | 1,183 |
 
 `INERTIA` gains about 1% on average, which is within the luck. These runs sent every arc that left a small cluster, which on lifted made contraction
 dearer than it had been: 14.8 core-seconds and 650 MB. So vertices with many such arcs give half again. With that, and with parts that are made even, lifted has 15,520k slots.
 
 ## What did not pay
 
-- **Fewer rounds of clustering.** Four in place of seven left only 2% more slots, but more clusters to contract: the search sent 1,704 MB against 1,525.
+- **Fewer rounds of clustering.** Four in place of seven left only 2% more slots, but more clusters to contract. It seemed to send more, 1,704 MB against 1,525,
+  but that sum had missed the finest level's clustering, so four rounds may really save bytes.
 - **Thinning the arcs that leave a cluster.** We guessed that a few hundred arcs would find a cluster's 16 best neighbours. Halving them from 64 members on
   saved 250 MB and cost 11% more slots, and from 512 members on 4%. It now begins at 2,048 members, where it only bounds a task.
 - **More rounds, or 32 arcs, on the coarse levels,** which cost next to nothing. At 5e7 edges they left 1 to 9% more slots.
