@@ -33,6 +33,41 @@ One wrong guess: that nothing looks at an end's hash shard before its value. The
 
 Any failure to read the old snapshot ends the attempt, and the next reads the files. The splits that were read already are kept, so there is no second path inside the load.
 
+## Figures
+
+3e7 rows of `generate --model payments --night N --amounts` in thirty partitions, on four nodes of one thread. The host was overloaded, so the core-seconds are rough, and each is one run.
+
+| | core-seconds | sent, MB | with `amount` and `ts`: core-seconds | sent, MB |
+|---|---|---|---|---|
+| 4da87425 | 14.7 | 655 | | |
+| afresh | 13.7 | 561 | 21.2, 22.6 | 1,099 |
+| `--like`, every file new | 9.6 | 375 | 17.2 | 912 |
+| `--like`, one day replaced | 8.0 | 287 | 14.4 | 444 |
+| the same with `--memory 256MiB` | | | 17.3 | 443 |
+
+So a day costs 0.58 of a fresh load's core-seconds and 0.51 of its bytes, and with columns 0.64 and 0.40. The aim of 0.35 is missed. The origins are 18 MB of 153, and the two columns 4.75 bytes a row.
+
+- **Bytes.** The second copy of the new snapshot is 153 MB, which is 0.27 by itself. Registering, recalling and moving the vertices is 65, the vote 19, carrying 8, and rows and blocks the rest.
+- **Time,** from a run of 8.3: the layout and storing 2.5, carrying 1.4, packing beside the vertex table 1.6, the shuffle 1.0, the vertices 0.9, the vote 0.7, reading 0.2. No function has over 4%.
+  Merging old blocks in place, with no sort, would save about one more core-second. With columns, sorting and compressing them again is 4 of 14.
+
+Getting to 0.35 needs new snapshots that are not written whole, such as deltas, which slow every read.
+
+Sixty nights of 1.5e6 rows (`benchmarks/nights.py`), each like the last, which was then removed: 15.9 MB of disk on night 30 and 16.0 on night 60, and 185 and 186 MB resident.
+Message slots were 1.051 times a fresh placement's on night 33 and 1.060 on night 45, since the search had become better than [when the vote was tuned](kept-placement.md). A vertex's turn to move was drawn anew each
+night, so a new one waited sixteen nights on average. Turns in rotation halve that at no cost: 1.036 on night 33, 1.048 on night 45 and 1.036 on night 60.
+
+## Losing a node
+
+A load of the same rows on eight nodes sends 750 MB. With a node killed at a share of its usual time:
+
+| at | 60% | 70% | 80% | 80% | 90% |
+|---|---|---|---|---|---|
+| bytes, against no loss | 1.21 | 1.39 | 1.39 | 1.33 | 1.05 |
+
+It was 1.76 at 80%, and the aim was 1.3. The last figure is of a load that had stored everything and lacked only its layout: the next attempt now just replaces the lost copies. Before that point the ends are registered and the edges
+shuffled again, and whatever was sent of the second copies is wasted too. Keeping the packed blocks would not help as things are, because the next attempt deals the shards out anew, and most would move.
+
 ## Stored splits
 
 A split of the vertex table is an object of its own, which loads and snapshots hold, and which goes with the last. It was to be named by load and file. But two attempts may cut the same split into

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_tables::{Checks, Chunks, Excerpt, IdKind, Identity, Notes, Origin, Original, Plan, Stream};
+use phantom_tables::{
+    Checks, Chunks, Excerpt, Extents, IdKind, Identity, Notes, Origin, Original, Plan, Stream,
+};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -218,6 +220,12 @@ impl Source {
     pub(crate) fn path(&self, split: usize) -> Option<&str> {
         let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };
         Some(nth(plan, self.index_in_plan(split))?.path())
+    }
+
+    /// What its `notes` say of the rows that this node has read in the file of one of its splits.
+    pub(crate) fn extents(&self, split: usize, notes: &Notes) -> Extents {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return Extents::default() };
+        nth(plan, self.index_in_plan(split)).map(|split| notes.extents_of(split)).unwrap_or_default()
     }
 
     /// Where one of this node's splits is among those of the plan that it has.

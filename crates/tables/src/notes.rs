@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::{Digest, Error, Extents, Original};
+use crate::{Digest, Error, Extents, Original, Split};
 use phantom_store::file::File;
 use phantom_store::stamp::Stamp;
 
@@ -19,8 +19,8 @@ struct Noted {
     stamps: BTreeMap<String, Stamp>,
     /// By path, for the files that have been hashed whole.
     digests: BTreeMap<String, Digest>,
-    /// By path, for the rows that a filter has been given.
-    extents: BTreeMap<String, Extents>,
+    /// By table and path, for the rows that a filter has been given.
+    extents: BTreeMap<(usize, String), Extents>,
 }
 
 impl Notes {
@@ -34,13 +34,18 @@ impl Notes {
         self.0.lock().digests.insert(file.to_string(), digest);
     }
 
-    /// Those of all rows that this process has read of the file at `path`, whether the filter kept them or not.
-    pub fn extents_of(&self, path: &str) -> Extents {
-        self.0.lock().extents.get(path).cloned().unwrap_or_default()
+    /// Those of all rows that this process has read of a `split`'s file, whether the filter kept them or not.
+    pub fn extents_of(&self, split: &Split) -> Extents {
+        self.0
+            .lock()
+            .extents
+            .get(&(split.table_number(), split.path().to_owned()))
+            .cloned()
+            .unwrap_or_default()
     }
 
-    pub(crate) fn widen_extents(&self, path: &str, extents: Extents) {
-        self.0.lock().extents.entry(path.to_owned()).or_default().widen(extents);
+    pub(crate) fn widen_extents(&self, table: usize, path: &str, extents: Extents) {
+        self.0.lock().extents.entry((table, path.to_owned())).or_default().widen(extents);
     }
 
     /// `file`, with the stamp that it had when this process first read it. The plan's may be of another machine.

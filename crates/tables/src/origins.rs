@@ -22,7 +22,7 @@ const FEWEST_FOLDERS: usize = 16;
 /// Some consecutive files of the edge table.
 #[derive(Clone, Debug)]
 pub struct Origin {
-    /// Their splits, among those of that table.
+    /// Their splits, among those of all edges.
     pub splits: Range<usize>,
     /// Their size.
     pub bytes: u64,
@@ -33,51 +33,29 @@ pub struct Origin {
 }
 
 impl Plan {
-    /// The origins of the edge table, in order.
+    /// The origins of the edge tables, in order. Each is of one table, so there are none if a spec has too many of those.
     pub fn origins(&self) -> Vec<Origin> {
-        let Some(Split { table, .. }) = self.edges.first() else { return Vec::new() };
-        let files =
-            Vec::from_iter(self.edges.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
-        let reading = table.identity_without_filter();
-        // Each table of a spec has its own columns and filter, all of which must be as they were.
-        let of_spec = crate::identity::of_spec(&self.edges);
-        let mut end = 0;
-        let origin = |bounds: &[usize]| {
-            let files = &files[bounds[0]..bounds[1]];
-            let start = end;
-            end += files.iter().map(|splits| splits.len()).sum::<usize>();
-            let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
-            let describe = |split @ Split { file, format, range: _, table: _ }: &Split| {
-                Identity::of(&(
-                    &file.path,
-                    file.len,
-                    &file.version,
-                    without_own_names(format),
-                    of_spec.get(&split.table_number()),
-                ))
-            };
-            let identity = Identity::of(&(reading, Vec::from_iter(files.iter().copied().map(describe))));
-            Origin {
-                splits: start..end,
-                bytes: files.iter().map(|split| split.file.len).sum(),
-                identity: files.iter().all(|split| !split.file.version.is_empty()).then_some(identity),
-                folders: table.extents_of_folders(&files),
-            }
-        };
-        bounds(&Vec::from_iter(files.iter().map(|splits| splits[0].path()))).windows(2).map(origin).collect()
+        let tables = Vec::from_iter(self.edges.chunk_by(|a, b| a.table_number() == b.table_number()));
+        let mut origins = Vec::<Origin>::new();
+        for splits in tables.iter().filter(|_| tables.len() <= MOST_ORIGINS) {
+            let first = origins.last().map_or(0, |origin| origin.splits.end);
+            origins.extend(origins_of_table(splits, first, MOST_ORIGINS / tables.len()));
+        }
+        origins
     }
 
     /// For each origin, whose rows were `measured` when they were read, the identity of what `--edge-where` asks of them. A
     /// window that slides asks nothing of the days inside it, so that stays the same from night to night.
     pub fn selections<'a>(&self, measured: impl Iterator<Item = (&'a Origin, &'a Extents)>) -> Vec<Identity> {
-        let Some(Split { table, .. }) = self.edges.first() else { return Vec::new() };
-        let filter = Filter::parse(table.filter.as_deref().unwrap_or("true")).expect("it has been planned");
+        let mut filters = BTreeMap::new();
         let selection = |(origin, measured): (&Origin, &Extents)| {
+            let split @ Split { table, .. } = &self.edges[origin.splits.start];
+            let parse =
+                || Filter::parse(table.filter.as_deref().unwrap_or("true")).expect("it has been planned");
+            let filter = filters.entry(split.table_number()).or_insert_with(parse);
             let extremes = table.fields.iter().filter_map(|field| {
-                Some((
-                    field.name.as_str(),
-                    origin.folders.extremes(field).or_else(|| measured.extremes(field))?,
-                ))
+                let extremes = origin.folders.extremes(field).or_else(|| measured.extremes(field));
+                Some((field.name.as_str(), extremes?))
             });
             let left = filter.within(&table.fields, &BTreeMap::from_iter(extremes));
             let named = left.columns_in(&table.fields);
@@ -88,15 +66,41 @@ impl Plan {
     }
 }
 
+/// Divides the `splits` of one table, of which the `first` has this number, into at `most` so many origins.
+fn origins_of_table(splits: &[Split], first: usize, most: usize) -> Vec<Origin> {
+    let table = &splits[0].table;
+    let reading = table.identity_without_filter();
+    let files = Vec::from_iter(splits.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
+    let mut end = first;
+    let origin = |bounds: &[usize]| {
+        let files = &files[bounds[0]..bounds[1]];
+        let start = end;
+        end += files.iter().map(|splits| splits.len()).sum::<usize>();
+        let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
+        let describe = |Split { file, format, range: _, table: _ }: &Split| {
+            Identity::of(&(&file.path, file.len, &file.version, without_own_names(format)))
+        };
+        let identity = Identity::of(&(reading, Vec::from_iter(files.iter().copied().map(describe))));
+        Origin {
+            splits: start..end,
+            bytes: files.iter().map(|split| split.file.len).sum(),
+            identity: files.iter().all(|split| !split.file.version.is_empty()).then_some(identity),
+            folders: table.extents_of_folders(&files),
+        }
+    };
+    let paths = Vec::from_iter(files.iter().map(|splits| splits[0].path()));
+    bounds(&paths, most).windows(2).map(origin).collect()
+}
+
 /// The first of these files in each origin, and then their number.
-fn bounds(paths: &[&str]) -> Vec<usize> {
+fn bounds(paths: &[&str], most: usize) -> Vec<usize> {
     let is_inside_folder =
         |file: usize| Path::new(paths[file]).parent() == Path::new(paths[file - 1]).parent();
     let mut bounds = Vec::from_iter(1..paths.len());
-    if paths.len() > MOST_ORIGINS {
+    if paths.len() > most {
         let folders = 1 + bounds.iter().filter(|&&file| !is_inside_folder(file)).count();
         bounds.sort_by_cached_key(|&file| (is_inside_folder(file), Identity::of(&paths[file])));
-        bounds.truncate(if folders < FEWEST_FOLDERS { MOST_ORIGINS } else { folders.min(MOST_ORIGINS) } - 1);
+        bounds.truncate(if folders < FEWEST_FOLDERS { most } else { folders.min(most) } - 1);
     }
     bounds.extend([0, paths.len()]);
     bounds.sort_unstable();
@@ -126,10 +130,10 @@ impl Table {
             filter: _,
             chosen: _,
             in_folders: _,
-            shape: _,
+            shape,
         } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
-        Identity::of(&(kept, edge_rows, nulls, doubts_points, partitions))
+        Identity::of(&(kept, edge_rows, nulls, doubts_points, partitions, shape))
     }
 
     fn how_read<'a>(&self, fields: impl Iterator<Item = &'a Field>) -> Vec<(&'a Field, bool)> {
@@ -163,7 +167,7 @@ mod tests {
             let origins = |first: usize| {
                 let path = |file: usize| format!("t/day={:03}{separator}{}", file / files, file % files);
                 let paths = Vec::from_iter((first * files..(first + days) * files).map(path));
-                let bounds = bounds(&Vec::from_iter(paths.iter().map(String::as_str)));
+                let bounds = bounds(&Vec::from_iter(paths.iter().map(String::as_str)), MOST_ORIGINS);
                 BTreeSet::from_iter(bounds.windows(2).map(|ends| paths[ends[0]..ends[1]].to_vec()))
             };
             let kept: usize = origins(0).intersection(&origins(1)).map(Vec::len).sum();

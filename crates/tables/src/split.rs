@@ -93,12 +93,13 @@ impl Split {
         let file = self.file.clone();
         let notes = notes.clone();
         let filtered = table.filtered_fields();
+        let table_number = self.table_number();
         let chunks = Box::new(std::iter::from_fn(move || {
             let (batches, filter) = reading.as_mut()?;
             let keep = |columns: Vec<Column>| {
                 if !filtered.is_empty() && !columns[0].is_empty() {
                     let named = filtered.iter().map(|&field| (&*table.fields[field].name, &columns[field]));
-                    notes.widen_extents(&file.path, Extents::of(named));
+                    notes.widen_extents(table_number, &file.path, Extents::of(named));
                 }
                 table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why))
             };

@@ -129,7 +129,7 @@ impl Findings {
         }
         let mut own = self.tallies.lock().clone();
         for split in loader.splits(Table::Edges) {
-            let extents = loader.notes.extents_of(loader.source.path(split).unwrap_or_default());
+            let extents = loader.source.extents(split, &loader.notes);
             own[loader.origins.of_split(split) as usize].extents.widen(extents);
         }
         let Tallies(mut all) = rounds.reduce(Tallies(own)).await?;
