@@ -31,6 +31,7 @@ mod context;
 mod cut_blobs;
 mod directory;
 mod edge_rows;
+mod edge_values;
 mod edges;
 mod export;
 mod filters;
@@ -56,6 +57,7 @@ mod probe;
 mod reports;
 mod reshape;
 mod routes;
+mod row_reader;
 mod row_totals;
 mod rows;
 mod run;
@@ -130,8 +132,8 @@ pub async fn start(
             () = work => {}
             () = upkeep::run(&node.store) => {}
             () = upkeep::measure_free_space(&node) => {}
-            () = reshape::tidy(&node) => {}
             () = memory::release_unwanted_pages(&node) => {}
+            () = reshape::tidy(&node) => {}
             () = watchdog::run(&node) => {}
         }
     };

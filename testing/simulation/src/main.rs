@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, night_storm,
-    rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm, sparse_storm, storm,
-    structure_storm,
+    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, money_storm,
+    night_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm, sparse_storm,
+    storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -37,6 +37,9 @@ struct Args {
     /// As --groups, with aggregates and the other questions of an investigation.
     #[arg(long)]
     analysis: bool,
+    /// Runs jobs that read weights and times.
+    #[arg(long)]
+    money: bool,
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         structure,
         uses,
         analysis,
+        money,
         restless,
         sick,
         cramped,
@@ -86,6 +90,7 @@ fn main() -> ExitCode {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if analysis => analysis_storm,
+        _ if money => money_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
         _ if sick => sick_storm,
@@ -99,7 +104,7 @@ fn main() -> ExitCode {
         _ => storm,
     };
     if replay.is_some() {
-        tracing_subscriber::fmt().without_time().with_target(false).init();
+        tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
     }
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let run = |seed| storm(seed).inspect_err(|error| println!("seed {seed}: {error:#}")).ok();

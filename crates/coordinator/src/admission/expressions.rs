@@ -4,7 +4,7 @@
 //! checked when it runs.
 
 use phantom_algorithms::Registry;
-use phantom_filter::{Filter, Quantity};
+use phantom_filter::{Filter, Quantity, RowQuery};
 use phantom_format::columns::Field;
 use phantom_format::jobs::{Job, Measure};
 use phantom_protocol::Snapshot;
@@ -20,6 +20,9 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
         {
             filter.check(&fields).map_err(|error| error.to_string())?;
         }
+    }
+    if let Some(query) = algorithms.edge_query(job) {
+        RowQuery::bind(&query, &snapshot.row_fields())?;
     }
     for measure in algorithms.measures(job).iter().flat_map(Measure::parts) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);

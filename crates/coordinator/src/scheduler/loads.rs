@@ -103,9 +103,10 @@ pub fn is_premature(view: View, decision: &Decision) -> bool {
     let Decision::StartPass(pass, _) = decision else { return false };
     let Some(load) = view.loads.previewed_as(pass.snapshot) else { return false };
     let has_columns = view.attempt_at_load(load).is_some_and(Attempt::has_stored_columns);
-    pass.lanes
-        .iter()
-        .any(|lane| view.algorithms.reads_columns(lane) && (lane.reads_stored_rows || !has_columns))
+    pass.lanes.iter().any(|lane| {
+        let reads_rows = lane.reads_stored_rows || view.algorithms.edge_query(lane).is_some();
+        view.algorithms.reads_columns(lane) && (reads_rows || !has_columns)
+    })
 }
 
 /// Turns a decision that [is premature](is_premature) into a reason to wait.
