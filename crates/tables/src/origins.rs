@@ -30,6 +30,8 @@ pub struct Origin {
     pub identity: Option<Identity>,
     /// Those of the columns that only their folders give.
     folders: Extents,
+    /// Its first split in the plan, however a caller numbers `splits`.
+    first_split: usize,
 }
 
 impl Plan {
@@ -49,7 +51,7 @@ impl Plan {
     pub fn selections<'a>(&self, measured: impl Iterator<Item = (&'a Origin, &'a Extents)>) -> Vec<Identity> {
         let mut filters = BTreeMap::new();
         let selection = |(origin, measured): (&Origin, &Extents)| {
-            let split @ Split { table, .. } = &self.edges[origin.splits.start];
+            let split @ Split { table, .. } = &self.edges[origin.first_split];
             let parse =
                 || Filter::parse(table.filter.as_deref().unwrap_or("true")).expect("it has been planned");
             let filter = filters.entry(split.table_number()).or_insert_with(parse);
@@ -83,6 +85,7 @@ fn origins_of_table(splits: &[Split], first: usize, most: usize) -> Vec<Origin> 
         let identity = Identity::of(&(reading, Vec::from_iter(files.iter().copied().map(describe))));
         Origin {
             splits: start..end,
+            first_split: start,
             bytes: files.iter().map(|split| split.file.len).sum(),
             identity: files.iter().all(|split| !split.file.version.is_empty()).then_some(identity),
             folders: table.extents_of_folders(&files),
