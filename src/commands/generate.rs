@@ -23,9 +23,6 @@ pub struct Args {
     /// Write only the jobs, for a graph that `load --model` generates inside the cluster
     #[arg(long)]
     jobs_only: bool,
-    /// Give each edge an `amount`, and a time `ts` within thirty days
-    #[arg(long)]
-    amounts: bool,
     /// Use UUIDs as ids
     #[arg(long)]
     string_ids: bool,
@@ -35,6 +32,9 @@ pub struct Args {
     /// Write night N of consecutive nights of payments, from 0. Each has another day of thirty, and some new accounts
     #[arg(long, value_name = "N")]
     night: Option<u64>,
+    /// As --amounts, with planted rings, mules and shared devices, and a night for them in jobs-analysts.jsonl
+    #[arg(long)]
+    fraud: bool,
     #[command(flatten)]
     details: Details,
 }
@@ -53,15 +53,20 @@ pub struct Details {
     /// The power law's exponent [default: 2.2]
     #[arg(long, requires = "model")]
     pub exponent: Option<f64>,
+    /// Give each edge an `amount`, and a time `ts` within thirty days
+    #[arg(long, requires = "model")]
+    pub amounts: bool,
 }
 
 impl Args {
     pub fn run(self, console: &Console) -> Result<()> {
-        let Details { pad_bytes, seed, vertex_count: vertices, exponent } = self.details;
-        let spec = Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent };
+        let Details { pad_bytes, seed, vertex_count: vertices, exponent, amounts } = self.details;
+        let spec =
+            Spec { model: self.model, edges: self.edges, pad_bytes, seed, vertices, exponent, amounts };
         let [edges, vertices, jobs] = ["edges", "vertices", "jobs.jsonl"].map(|name| self.out.join(name));
         let variant = Variant {
-            has_amounts: self.amounts,
+            has_amounts: amounts || self.fraud,
+            has_fraud: self.fraud,
             has_uuids: self.string_ids,
             is_wide: self.wide,
             night: self.night,
@@ -73,10 +78,11 @@ impl Args {
         }
         write(&spec, variant, &self.out, console)?;
         let text = format!(
-            "Wrote {}. Next:\n\n  phantom load night --edges {} --vertices {}\n  phantom submit night {} --wait",
+            "Wrote {}. Next:\n\n  phantom load night --edges {} --vertices {}{}\n  phantom submit night {} --wait",
             self.out.display(),
             edges.display(),
             vertices.display(),
+            if variant.has_amounts { " --edge-columns amount,ts" } else { "" },
             jobs.display(),
         );
         console.answer(&json!({ "edges": edges, "vertices": vertices, "jobs": jobs }), text);

@@ -6,22 +6,19 @@
 
 use std::ops::Range;
 
-use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::columns::{Column, Field, Kind};
 use phantom_format::jobs::{Id, Job};
 use phantom_tables::Error;
 
+use crate::amounts::{DAYS, day_of, payment_columns, payment_fields};
+use crate::fraud;
 use crate::graph::{Graph, Shape};
 use crate::payments::MERCHANT_ONE_IN;
 use crate::random::{Random, Stream};
 use crate::{Model, Spec, Table, properties, wide};
 
-const DAYS: u64 = 30;
 const ACCOUNT_DAYS: u64 = 300;
 const LAST_NIGHT: u64 = 100_000;
-
-/// 2026-03-01, in days since 1970.
-const FIRST_DAY: u64 = 20_513;
-const SECONDS_A_DAY: u64 = 86_400;
 
 /// How the files differ from the plain graph.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +31,8 @@ pub struct Variant {
     pub is_wide: bool,
     /// Which of consecutive nights it is, from 0. Without one, no account is ever closed.
     pub night: Option<u64>,
+    /// Some payments are [fraud](crate::fraud). It needs amounts.
+    pub has_fraud: bool,
 }
 
 impl Variant {
@@ -42,6 +41,7 @@ impl Variant {
             Some(_) if spec.model != Model::Payments => {
                 Err(Error::Options("--night is only for --model payments".into()))
             }
+            Some(_) if self.has_fraud => Err(Error::Options("--fraud cannot be used with --night".into())),
             Some(night) if night > LAST_NIGHT => {
                 Err(Error::Options(format!("--night must be at most {LAST_NIGHT}")))
             }
@@ -50,26 +50,30 @@ impl Variant {
     }
 
     pub(crate) fn fields(self, spec: &Spec, table: Table) -> Vec<Field> {
+        let planted = (self.has_fraud && table == Table::Vertices).then(fraud::fields);
+        [self.usual_fields(spec, table), planted.unwrap_or_default()].concat()
+    }
+
+    /// Some rows of a table, as a column for each of its [`fields`](Self::fields).
+    pub(crate) fn columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
+        let planted =
+            (self.has_fraud && table == Table::Vertices).then(|| fraud::columns(graph, rows.clone()));
+        [self.usual_columns(graph, table, rows), planted.unwrap_or_default()].concat()
+    }
+
+    fn usual_fields(self, spec: &Spec, table: Table) -> Vec<Field> {
         let id = |name| Field::new(name, if self.has_uuids { Kind::Text } else { Kind::Int });
         match table {
             Table::Vertices if self.is_wide => {
                 [vec![id("id")], properties::fields(spec), wide::fields().collect()].concat()
             }
             Table::Vertices => [vec![id("id")], properties::fields(spec)].concat(),
-            Table::Edges if self.has_amounts => {
-                vec![
-                    id("src"),
-                    id("dst"),
-                    Field::new("amount", Kind::Float),
-                    Field::new("ts", Kind::Timestamp),
-                ]
-            }
+            Table::Edges if self.has_amounts => [vec![id("src"), id("dst")], payment_fields()].concat(),
             Table::Edges => vec![id("src"), id("dst")],
         }
     }
 
-    /// Some rows of a table, as a column for each of its [`fields`](Self::fields).
-    pub(crate) fn columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
+    fn usual_columns(self, graph: &Graph, table: Table, rows: Range<u64>) -> Vec<Column> {
         if table == Table::Vertices {
             let ids = self.id_column(rows.clone().map(|vertex| self.id(graph, vertex, self.last_day())));
             let further = self.is_wide.then(|| wide::columns(graph.spec.seed, rows.clone()).collect());
@@ -79,19 +83,20 @@ impl Variant {
         // Rows are numbered from the first night's first.
         let first_row = (u128::from(self.night.unwrap_or(0)) * edges).div_ceil(DAYS.into()) as u64;
         let rows = first_row + rows.start..first_row + rows.end;
-        let day_of = |row: u64| (u128::from(row) * u128::from(DAYS) / edges) as u64;
+        let day_of = |row: u64| day_of(&graph.spec, row);
+        let fraud = |row: u64| self.has_fraud.then(|| fraud::payment(graph, row))?;
         let ends = |row: u64| {
             // The rings are planted anew whenever they leave the window.
             let place = row % graph.spec.edges;
             let is_planted = matches!(&graph.shape, Shape::Payments(payments) if payments.is_ring_row(place));
-            let (src, dst) = graph.edge(if is_planted { place } else { row });
+            let usual = graph.edge(if is_planted { place } else { row });
+            let (src, dst) = fraud(row).map_or(usual, |it| it.ends);
             (self.id(graph, src, day_of(row)), self.id(graph, dst, day_of(row)))
         };
         let (src, dst): (Vec<_>, Vec<_>) = rows.clone().map(ends).unzip();
         let mut columns = vec![self.id_column(src.into_iter()), self.id_column(dst.into_iter())];
         if self.has_amounts {
-            let (amounts, times): (Vec<_>, Vec<_>) = rows.map(|row| payment(graph, row, day_of(row))).unzip();
-            columns.extend([Column::floats(amounts), Column::from_values(Kind::Timestamp, times)]);
+            columns.extend(payment_columns(&graph.spec, rows, |row| Some(fraud(row)?.payment)));
         }
         columns
     }
@@ -124,15 +129,6 @@ impl Variant {
     fn id_column(self, ids: impl Iterator<Item = i64>) -> Column {
         if self.has_uuids { Column::texts(ids.map(uuid)) } else { Column::ints(ids.collect()) }
     }
-}
-
-/// The amount and the time of a row. Amounts are about log-normal.
-fn payment(graph: &Graph, row: u64, day: u64) -> (f64, Value<'static>) {
-    let mut random = Random::new(graph.spec.seed, Stream::Payment, row);
-    let bell = random.unit() + random.unit() + random.unit() + random.unit() - 2.0;
-    let cents = libm::ceil(4000.0 * libm::exp(2.6 * bell));
-    let seconds = (FIRST_DAY + day) * SECONDS_A_DAY + random.below(SECONDS_A_DAY);
-    (cents / 100.0, Value::Int(seconds as i64 * 1_000_000))
 }
 
 /// Each half is a shuffle of all 64-bit numbers, so no two ids share one.
