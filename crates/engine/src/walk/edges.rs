@@ -208,6 +208,12 @@ fn scale_for(exponents @ [Max(most), Max(minus_least)]: Exponents) -> Result<f64
     if exponents == Exponents::NOTHING || most.max(minus_least) < 500 {
         return Ok(1.0);
     }
+    // A pair's sum stops at the largest float, and would then get less than its share.
+    if most >= f64::MAX_EXP.into() {
+        return Err(Error::Failed(
+            "the `weight` of the rows between one pair adds up to more than a float holds; divide it".into(),
+        ));
+    }
     if most + minus_least > 2000 {
         return Err(Error::Failed(
             "the greatest `weight` is over 1e600 times the least; leave either out with `edge_where`".into(),
@@ -222,5 +228,17 @@ impl Graph {
         let input = self.edge_input().filter(|_| !self.engine.is_replaying());
         let here = input.map_or(Exponents::NOTHING, |input| self.engine.exponents_here(&input));
         scale_for(self.engine.reduce(&[here]).await?[0])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sum_that_has_stopped_at_the_largest_float_fails_its_job() {
+        let scale = |most: f64| scale_for([Max(most.log2() as i64), Max(0)]);
+        assert!(scale(1.7e308).is_ok());
+        assert!(scale(f64::MAX).is_err());
     }
 }

@@ -16,9 +16,6 @@ use crate::cover::{Election, Role, for_each_election};
 use crate::layout::Layout;
 use crate::runs::run_of;
 
-/// How many items one task of a [map](Beside::map) takes.
-const TASK: usize = 1 << 16;
-
 /// An item for each edge that a layout lists. Each array is there for both sides, and has eight more items at its end.
 pub struct Beside<T> {
     /// By position in a side's `neighbours`.
@@ -34,20 +31,6 @@ impl<T: Pod + Send + Sync> Beside<T> {
     pub fn size(&self) -> usize {
         let arrays = [&self.neighbours, &self.members, &self.terminals].into_iter().flatten();
         arrays.map(|items| size_of_val(&**items)).sum()
-    }
-
-    /// Makes another item from each.
-    pub fn map<U: Pod + Send>(&self, workers: &Workers, change: impl Fn(T) -> U + Sync) -> Beside<U> {
-        let map = |items: &Pages<T>| {
-            let mut changed = Pages::resident(items.len(), items.len(), workers);
-            workers.map(changed.chunks_mut(TASK).zip(items.chunks(TASK)), |(changed, items)| {
-                changed.iter_mut().zip(items).for_each(|(changed, &item)| *changed = change(item));
-            });
-            changed
-        };
-        let [neighbours, members, terminals] =
-            [&self.neighbours, &self.members, &self.terminals].map(|sides| sides.each_ref().map(map));
-        Beside { neighbours, members, terminals }
     }
 }
 

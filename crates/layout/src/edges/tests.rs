@@ -32,7 +32,7 @@ fn each_entry_and_phantom_has_the_number_of_its_own_edge() {
                             shards[far.0 as u32 as usize].0[(far.0 >> 32) as usize];
                     });
                 }
-                (layout.edge_numbers(&order, &workers).map(&workers, |edge| ends[edge as usize]), layout)
+                (layout.edge_numbers(&order, &workers), ends, layout)
             };
             let built = Vec::from_iter((0..nodes).map(build));
             (0..nodes).for_each(|rank| (0..2).for_each(|side| assert_ends_are_right(&built, rank, side)));
@@ -40,24 +40,27 @@ fn each_entry_and_phantom_has_the_number_of_its_own_edge() {
     }
 }
 
-/// Each node has the keys of each edge's source and target beside its layout.
-fn assert_ends_are_right(built: &[(Beside<[i64; 2]>, Layout)], rank: usize, side: usize) {
-    let (ends, layout) = &built[rank];
+/// Each node has its edges' numbers, and by number the keys of their sources and targets.
+fn assert_ends_are_right(built: &[(Beside<u32>, Vec<[i64; 2]>, Layout)], rank: usize, side: usize) {
+    let (numbers, ends, layout) = &built[rank];
     let lists = &layout.sides[side];
     let edge =
         |near: usize, far: i64| if side == 0 { [layout.key(near), far] } else { [far, layout.key(near)] };
     let mut mirrored_keys = Vec::new();
-    for (slots, (_, peer)) in lists.peers.iter().zip(built) {
+    for (slots, (.., peer)) in lists.peers.iter().zip(built) {
         let far = &peer.sides[1 - side];
         let far_key = |terminal| peer.key(far.terminals.get(terminal).number());
         mirrored_keys.extend(far.peers[rank].mirrored.clone().map(far_key));
         for (near, far) in slots.phantoms.clone().zip(far.peers[rank].phantoms.clone()) {
-            assert_eq!(ends.terminals[side][near], edge(lists.terminals.get(near).number(), far_key(far)));
+            assert_eq!(
+                ends[numbers.terminals[side][near] as usize],
+                edge(lists.terminals.get(near).number(), far_key(far))
+            );
         }
     }
     for (mirror, &far) in mirrored_keys.iter().enumerate() {
         for (position, member) in lists.members.positions(mirror).zip(lists.members.row(mirror)) {
-            assert_eq!(ends.members[side][position], edge(member.number(), far));
+            assert_eq!(ends[numbers.members[side][position] as usize], edge(member.number(), far));
         }
     }
     for master in 0..layout.numbering.masters() {
@@ -66,7 +69,7 @@ fn assert_ends_are_right(built: &[(Beside<[i64; 2]>, Layout)], rank: usize, side
                 Some(mirror) => mirrored_keys[mirror],
                 None => layout.key(proxy.number()),
             };
-            assert_eq!(ends.neighbours[side][position], edge(master, far));
+            assert_eq!(ends[numbers.neighbours[side][position] as usize], edge(master, far));
         }
     }
 }
