@@ -68,7 +68,8 @@ A load of the same rows on eight nodes sends 750 MB. With a node killed at a sha
 It was 1.76 at 80%, and the aim was 1.3. The last figure is of a load that had stored everything and lacked only its layout: the next attempt now just replaces the lost copies. Before that point the ends are registered and the edges
 shuffled again, and whatever was sent of the second copies is wasted too. Keeping the packed blocks would not help as things are, because the next attempt deals the shards out anew, and most would move.
 
-So a load still does not end if some machine fails every half of its usual time: with six machines of two nodes on four busy cores, one of 20 s had not ended after 11 restarts.
+With one of six machines restarted every half of a load's usual time, on four busy cores, one load had not ended after 11 restarts, and another ended after 4. Its log showed attempts that gave up all their
+splits, because a piece was missing a second after the machine had come back. Its return made a third copy, which repair was free to drop from under the attempt. Spare copies now stay until the attempt ends.
 
 ## Stored splits
 

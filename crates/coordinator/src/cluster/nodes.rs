@@ -240,7 +240,8 @@ impl Cluster {
     }
 
     pub(super) fn repair(&mut self) {
-        for node in self.replication.repair(&self.members, &mut self.cx) {
+        let in_use = self.splits_in_use();
+        for node in self.replication.repair(&self.members, &in_use, &mut self.cx) {
             self.members.retire(node, &mut self.cx);
         }
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_protocol::{RunId, StoredSplit};
-use phantom_storage::Want;
+use phantom_storage::{Object, Want};
 use phantom_transport::Address;
 
 use super::Cluster;
@@ -81,6 +81,12 @@ impl Cluster {
         splits.records.extend(records);
         splits.adopt(&offered).iter().for_each(|split| self.replication.hold(split));
         self.release_splits(left.into_iter().map(|(_, split)| split));
+    }
+
+    /// The splits that running attempts have inherited.
+    pub(super) fn splits_in_use(&self) -> BTreeSet<Object> {
+        let running = self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_some());
+        running.flat_map(|load| &load.splits.inherited).map(|(split, _)| split.object()).collect()
     }
 
     /// Credits the copies that a complete attempt has made of the splits that it inherited.

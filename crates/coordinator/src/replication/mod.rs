@@ -317,7 +317,13 @@ impl Replication {
     }
 
     /// Gives each idle node whatever there is for it to do. Returns the draining nodes that now hold nothing.
-    pub fn repair(&mut self, members: &Membership, cx: &mut Context) -> Vec<NodeId> {
+    /// Loads have been told where the objects are that are `in_use`, so only a draining node drops a spare copy of those.
+    pub fn repair(
+        &mut self,
+        members: &Membership,
+        in_use: &BTreeSet<Object>,
+        cx: &mut Context,
+    ) -> Vec<NodeId> {
         let now = cx.now();
         let roster = members.roster();
         let idle = self
@@ -338,6 +344,9 @@ impl Replication {
         let planning = PAUSE_PER_STEP * plan.steps() as u32;
         // Not all may get their task, so those whose last one is the oldest go first.
         let mut tasks = Vec::from_iter(plan.into_tasks());
+        for (_, planned) in tasks.iter_mut().filter(|(node, _)| !roster.is_draining(*node)) {
+            planned.task.drop.retain(|spare| !in_use.contains(&spare.object));
+        }
         tasks.sort_by_key(|(node, _)| self.workers[node].next_listing_at);
         let mut listed_objects = 0;
         let mut drained = Vec::new();

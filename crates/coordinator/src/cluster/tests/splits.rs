@@ -188,3 +188,17 @@ fn a_load_that_has_stored_everything_only_replaces_its_lost_copies_unless_some_a
         }
     }
 }
+
+#[test]
+fn no_copy_of_a_split_is_dropped_under_the_attempt_that_inherited_it() {
+    let mut rig = Rig::new(6, None);
+    let object = rig.store_split("h");
+    rig.kill(0);
+    rig.wait(60);
+    rig.start(0);
+    rig.wait(60);
+    assert_eq!(rig.nodes_with(object).len(), 3);
+    assert!(rig.end_attempt());
+    rig.wait(60);
+    assert_eq!(rig.nodes_with(object).len(), 2);
+}
