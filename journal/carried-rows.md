@@ -69,7 +69,7 @@ It was 1.76 at 80%, and the aim was 1.3. The last figure is of a load that had s
 shuffled again, and whatever was sent of the second copies is wasted too. Keeping the packed blocks would not help as things are, because the next attempt deals the shards out anew, and most would move.
 
 With one of six machines restarted every half of a load's usual time, on four busy cores, one load had not ended after 11 restarts, and another ended after 4. Its log showed attempts that gave up all their
-splits, because a piece was missing a second after the machine had come back. Its return made a third copy, which repair was free to drop from under the attempt. Spare copies now stay until the attempt ends.
+splits, because a piece was missing a second after the machine had come back. Its return made a third copy, which repair was free to drop from under the attempt. Spare copies now stay until the attempt ends. Two loads then ended after 1 restart and after 5, and gave up nothing. The margin is thin, since an attempt still needs about half of the usual time.
 
 ## Stored splits
 
