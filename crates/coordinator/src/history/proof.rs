@@ -97,7 +97,8 @@ impl History {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }
             Standing::Unproven(testimonies) => Some(format!(
-                "too few machines have called this leader to show that the catalogue has not gone back: {}",
+                "too few machines have called this leader to show that the catalogue has not gone back{}: {}",
+                self.describe_step(),
                 advice(&|node| !testimonies.contains_key(node))
             )),
             Standing::Sound if !self.is_shared || self.quorum.can_go_on_with(|it| self.turnout.is_able(it)) => None,
@@ -106,6 +107,13 @@ impl History {
                 advice(&|node| !self.turnout.is_able(node))
             )),
         }
+    }
+
+    /// In the middle of a step each set must vouch, so the machines that would do for all the voters may be too few.
+    fn describe_step(&self) -> String {
+        let sizes =
+            Vec::from_iter(self.quorum.sets().iter().map(|set| format!("{} voters", set.iter().count())));
+        if sizes.len() > 1 { format!(" during a change from {}", sizes.join(" to ")) } else { String::new() }
     }
 
     fn note_loss(&mut self, reason: String, sought: Option<RunId>, root: &Root) {
