@@ -1,6 +1,6 @@
 //! Columns whose surveys could be read in two ways that give different answers. Each is refused with the flag that settles it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_format::columns::{Field, Kind};
 use phantom_store::file::File;
@@ -17,9 +17,9 @@ const MOST_SPELLINGS: usize = 50;
 
 /// Fails if one of a table's `properties` is in doubt.
 pub fn refuse_properties(input: &Input, surveys: &[Survey], properties: &[Field]) -> Result<(), Error> {
+    Units::default().add(surveys, properties)?;
     for field in properties.iter().filter(|field| field.is_visible()) {
         let columns = Vec::from_iter(survey::found(surveys, &field.name));
-        refuse_mixed_units(&columns)?;
         refuse_bare_uuids(&columns)?;
         let is_sampled = |(_, found): &(_, &Found)| matches!(found.kind, Evidence::Sampled(_));
         if field.kind == Kind::Text
@@ -106,15 +106,27 @@ pub fn may_be_integers(columns: &[(&File, &Found)]) -> bool {
         && !columns.iter().map(sample).any(|(_, has_fraction)| has_fraction)
 }
 
-/// Fails if some of the `columns` that become one hold durations in different units.
-fn refuse_mixed_units(columns: &[(&File, &Found)]) -> Result<(), Error> {
-    let mut durations = columns.iter().filter_map(|(file, found)| match found.kind {
-        Evidence::Duration(unit) => Some((file, &found.name, unit)),
-        _ => None,
-    });
-    let Some((first, name, its_unit)) = durations.next() else { return Ok(()) };
-    let Some((file, _, unit)) = durations.find(|&(.., unit)| unit != its_unit) else { return Ok(()) };
-    Err(Error::at(file, format!("`{name}` counts {unit} here, but {its_unit} in {first}")))
+/// By column, the unit of its durations, and the first file that has some.
+#[derive(Default)]
+pub struct Units(BTreeMap<String, (&'static str, File)>);
+
+impl Units {
+    /// Notes the units of some `fields` in these files, and fails if any differs from an earlier one.
+    pub fn add(&mut self, surveys: &[Survey], fields: &[Field]) -> Result<(), Error> {
+        for (file, Found { name, kind }) in
+            fields.iter().flat_map(|field| survey::found(surveys, &field.name))
+        {
+            let &Evidence::Duration(unit) = kind else { continue };
+            let (its_unit, first) = self.0.entry(name.clone()).or_insert_with(|| (unit, file.clone()));
+            if unit != *its_unit {
+                return Err(Error::at(
+                    file,
+                    format!("`{name}` counts {unit} here, but {its_unit} in {first}"),
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.

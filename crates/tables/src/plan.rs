@@ -31,9 +31,9 @@ impl Input {
         self.edges.iter().chain(&self.vertices).chain(of_spec).cloned().collect()
     }
 
-    /// One table of a spec need not have edges, or all columns that are named. It removes its own from the `unused_types`.
-    pub(crate) fn plan_tables(&self, unused_types: Option<&mut BTreeSet<String>>) -> Result<Plan, Error> {
-        let is_of_spec = unused_types.is_some();
+    /// One table of a spec need not have edges, or all columns that are named. It adds what it finds to `spec`.
+    pub(crate) fn plan_tables(&self, mut spec: Option<&mut crate::spec::Findings>) -> Result<Plan, Error> {
+        let is_of_spec = spec.is_some();
         let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
         let id = [IdColumn::new("id", &self.id)];
         if ends[0].name == ends[1].name {
@@ -103,8 +103,8 @@ impl Input {
         let versions = tables.filter_map(|table| Some((table.path.clone(), table.version()?))).collect();
         crate::csv::headers::refuse_numbers_beside_words(edges.iter().chain(&vertices))?;
         let is_lacking = |name: &String| found(&edges, name).chain(found(&vertices, name)).count() == 0;
-        if let Some(unused_types) = unused_types {
-            unused_types.retain(is_lacking);
+        if let Some(spec) = &mut spec {
+            spec.unused_types.retain(is_lacking);
         } else if let Some(name) = self.types.keys().find(|name| is_lacking(name)) {
             return Err(Error::Options(format!("--type: there is no column `{name}`")));
         }
@@ -146,6 +146,10 @@ impl Input {
         }
         ambiguities::refuse_properties(self, &edges, &edge_fields[2..])?;
         ambiguities::refuse_properties(self, &vertices, &vertex_fields[1..])?;
+        if let Some(spec) = spec {
+            spec.edge_units.add(&edges, &kept)?;
+            spec.vertex_units.add(&vertices, &vertex_fields[1..])?;
+        }
         let table = |fields: Vec<Field>, ids, filter| {
             let decimals = BTreeSet::from_iter(fields.iter().filter_map(|field| decimal::owner(&field.name)));
             let is_chosen = |number, name: &String| match number < ids {

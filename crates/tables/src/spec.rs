@@ -3,13 +3,14 @@
 //! Each is planned as if it were the only one. Its splits then get a [`Shape`], which gives their rows the prefixes and the
 //! columns of the whole. Rows of different vertex tables may have the same id, and are [joined](Join) by whoever loads them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 use std::sync::Arc;
 
 use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
+use crate::ambiguities::Units;
 use crate::split::{Format, Table};
 use crate::{Checks, Chunk, Error, IdKind, Ids, Input, Plan, Split};
 
@@ -82,6 +83,15 @@ impl Shape {
     }
 }
 
+/// What has been found in the tables that are planned so far.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// The columns that `--type` names, and that none of them has.
+    pub unused_types: BTreeSet<String>,
+    pub edge_units: Units,
+    pub vertex_units: Units,
+}
+
 /// One table, and its plan.
 struct Planned<'a> {
     table: &'a SpecTable,
@@ -111,13 +121,14 @@ impl Planned<'_> {
 impl Input {
     pub(crate) fn plan_spec(&self) -> Result<Plan, Error> {
         self.check_spec().map_err(|reason| Error::Options(format!("--spec: {reason}")))?;
-        let mut unused_types = self.types.keys().cloned().collect();
+        let mut findings =
+            Findings { unused_types: self.types.keys().cloned().collect(), ..Findings::default() };
         let mut tables = Vec::new();
         for table in &self.spec {
             let input = self.for_only(table);
-            tables.push(Planned { table, plan: input.plan_tables(Some(&mut unused_types))?, input });
+            tables.push(Planned { table, plan: input.plan_tables(Some(&mut findings))?, input });
         }
-        if let Some(name) = unused_types.first() {
+        if let Some(name) = findings.unused_types.first() {
             return Err(Error::Options(format!("--type: there is no column `{name}`")));
         }
         let fields = unite(tables.iter().filter(|it| !it.table.has_edges()))?;

@@ -298,6 +298,12 @@ fn durations_in_different_units_are_not_made_one_column() {
     let micros = write(vec![("id", ints([2])), ("age", Arc::new(DurationMicrosecondArray::from(vec![9])))]);
     let mixed = Files::new(&[("e", b""), ("v/a", &seconds), ("v/b", &micros)]);
     assert_refused(&mixed.input(), "`age` counts microseconds here, but seconds in");
+    let Input { edges, vertices, .. } = mixed.input();
+    let table =
+        |paths, ids| phantom_tables::SpecTable { paths, ids: vec![(None, None); ids], ..Default::default() };
+    let [a, b] = ["a", "b"].map(|name| table(vec![format!("{}/{name}", vertices[0])], 1));
+    let spec = Input { spec: vec![table(edges, 2), a, b], ..Input::default() };
+    assert_refused(&spec, "`age` counts microseconds here, but seconds in");
     assert_eq!(rows(&Files::new(&[("e", b""), ("v", &seconds)]).input()).unwrap(), ["1 2"]);
 }
 
