@@ -77,7 +77,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
 - [The tests side by side](quicker-tests.md)
-- [Fault tests that changed with voters, racks and the one rule for turns](changed-fault-tests.md)
+- [Fault tests that changed with the designs](changed-fault-tests.md)
 - [The audit](audit.md)
 - [Checks of the promises](promise-checks.md)
 - [A second attack on the mended cluster](second-attack.md)
@@ -115,14 +115,12 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
+- [A load may never end while machines keep restarting](bugs/faults-outpace-a-load.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
-- [A catalogue that has gone back is listed as it is, until a node that knows better is up](bugs/old-catalogue-is-listed.md)
-- [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
-- [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)
-- [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
-- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
-- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
+
+The README's other [known issues](../README.md#known-issues) are limits of a design, and have no file here: those of [the embedded catalogue](voters.md), of [Iceberg without its catalogue](the-lake.md),
+and of [files that Iceberg has adopted](bugs/export-breaks-delta-table.md).
 
 **Mended**
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
@@ -180,7 +178,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A write that etcd forgot was lost if the leader died before it could write it back](bugs/etcd-and-leader-lost-together.md)
 - [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
-- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
 - [A number in text that no float comes near loaded as infinity or zero](bugs/exponent-loses-number.md)
 - [The export of a job that had since failed deleted that job's own table](bugs/export-deletes-own-table.md)
@@ -318,6 +315,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
 - [A rerun of a batch during its load left a dependent job failed](bugs/rerun-leaves-dependant-failed.md)
 - [A batch that was finished on a reloaded snapshot could not be exported](bugs/rerun-on-reloaded-snapshot-splits-batch.md)
+- [A job that is rerun on a reloaded snapshot cannot use a result on the old one](bugs/rerun-strands-dependant.md)
 - [`submit --out` succeeded without the table of a job that had been rerun](bugs/rerun-under-submit-out.md)
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
@@ -374,7 +372,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Many mounts that hang held up exports and loads elsewhere](bugs/two-hung-mounts-stall-exports.md)
 - [Two literals were compared as floats](bugs/two-literals-rounded.md)
 - [Two `submit --out --await-load` for one folder could lose the earlier table](bugs/two-waits-lose-earlier-table.md)
-- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 - [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
 - [One user's short jobs made the nightly load, or a long job, take many times as long](bugs/users-delay-nightly-load.md)
@@ -394,6 +391,10 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
 - [A stranger's wrong tokens kept users from the leader](bugs/wrong-tokens-hold-the-lock.md)
 - [Text with a block of zeros in it loaded without the rows that belonged there](bugs/zeroed-block-drops-rows.md)
+
+**Closed without a mend**
+- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
+- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 
 **Reported, and cleared**
 - [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)

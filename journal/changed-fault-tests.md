@@ -1,4 +1,4 @@
-# Fault tests that changed with voters, racks and the one rule for turns
+# Fault tests that changed with the designs
 
 **Problem.** Four designs withdrew behaviour that fault tests had encoded: [voters](voters.md), [racks](racks.md), [one rule for turns](one-rule-for-turns.md) and
 [one store](one-store.md). A test that is changed by the author of the change can hide a fault. So each was checked apart from that work, from the whole diff since 4da87425
@@ -47,3 +47,56 @@ Three reproductions of older defects did: a cut that strands a last copy, a lead
 Each was run again on a real pair of partners, and held.
 
 The audit's planted bugs all still fit the source. They were not built and run.
+
+## Since 8f6c7d99: stored splits, link threads and waiting for absent holders
+
+The same check was made of every test, audit rule and simulation that changed or went after 8f6c7d99. No seed or number of seeds was changed.
+
+### Weaker than need be
+
+| test | what had been lost | now |
+|---|---|---|
+| `audit/test_excuses.py` | Absent holders no longer excuse a failed job, which is stricter. But the cases that must not excuse one all had absent holders, so they passed for that reason alone. With the checker's demand for the word `lost` taken out, all 128 unit tests still passed | Those cases have wiped disks too, and that change fails one |
+| the simulation's `crash_during_load` | It runs each seed twice, but still asked for only 10 runs of each rare kind | It asks for 20. It holds |
+| `tests/cluster/threads.rs` | The limit rose from 3T + 8 to 3¼T + 8, and was tested only with one thread, where there is no thread for links | It is also tested with two. It holds |
+
+### Looser, in one case each
+
+Both were changed after they had failed, and each change was read apart from its making.
+
+**The audit's `done_means_on_two_machines` has a new waiver.** On a host with ten times as much work as cores, a listing named one holder for 259 results, 6 to 8 s after a rack had been killed.
+A machine that is down leaves `stored_on` after a failure timeout, which is 3 s in the audit. So the rule demanded that repair reach every result in 3 s, which nothing promises.
+Repair was under way: the missing copies fell from 29,558 to 9,712 in 7 s. Nor had it become much slower. In alternate runs on a busy host, 12,800 copies took 3.5, 3.3 and 2.8 s at 8f6c7d99, and 4.3, 3.1 and 3.4 s now.
+
+One name now passes, but only if all of this holds:
+
+- The disks show each part on the named machine, and on one in another rack that the audit took away at least a failure timeout before.
+- No holder that has been in reach for that long is left unnamed.
+- The count of missing copies falls while the same machines are down.
+
+All 259 had that evidence. Thirteen unit cases that lack some of it are still breaches.
+
+**In the simulation's `store_keeps_forgetting`, the operator may act on five machines.** With seed 14 the power failed while the voters were changing from four to five, and one of the four stayed away.
+The leader waited, where the manual said that four of five suffice. Both sets must vouch, and three of four cannot rule out an old disk, so the wait follows from [the rule for voters](voters.md). The manual now says so, which narrows its promise.
+The operator runs `accept-loss` there only if the leader says that it is in a change from or to four voters. The test still demands every acknowledged job.
+It takes the leader's word for the change, so it would miss a change that was needless or slow.
+
+### Forced, and as strict
+
+| tests | why |
+|---|---|
+| `yielding`: a load that hangs a second time | An expected failure with a limit of 44 s now passes with one of 63 s. The leader is no faster. The limit is the promise less the nodes' wait, which fell from 20 s to 1 s after a hang, and a new case in `running.rs` holds them to that. No test has both halves together |
+| `quotas`: scratch near the quota | An expected failure that now passes, and also checks the sum on either side of the quota |
+| `crash_during_load`: a rate for each connection | The old runs are all kept. On their links the topology now waits behind the vertex table, so no crash falls between a job's start and its load's end. Only the new runs reach that case |
+| four tests of first and later columns | That design is gone. A job with a filter still waits until every node has stored the table, and the columns still line up in chunks |
+| `rows_far_wider_than_the_first…` | The refusal went with that design. It now bounds each chunk |
+| `early_jobs`: a pass leaves its memory to the next | The rig now reports `Computed`, as nodes already did |
+| the harness of `ingest` | Origins are compared apart, since they depend on who read what. The scratch folder outlives an attempt, as a node's does |
+| `votes`: weights from 5, where they began at 4 | The byte for 4 now means no arc. It bears only on the placement |
+| two tests of checkpoints, and the checksums of formats | The first two moved. The checksums changed together with their versions |
+| refusals of Delta tables, of `edge_where` and of weights | Those now work, and their answers are tested. A broken log and an unknown column are still refused |
+| the Python example's ten rings | It now tells planted rings from other cycles by their times. It must find every ring, with a precision above 0.9 |
+| Ray and the pods | They have a spot host more, and the copies must be on the same two hosts as before |
+
+One reproduction of an older defect lost its aim: that of [a lost snapshot that blocks repair](bugs/lost-snapshot-blocks-repair.md) no longer recognised the packs that it meant to damage.
+Aimed at the body, and then at the stored splits, it held.
