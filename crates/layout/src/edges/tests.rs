@@ -40,8 +40,10 @@ fn each_entry_and_phantom_has_the_number_of_its_own_edge() {
     }
 }
 
-/// Each node has its edges' numbers, and by number the keys of their sources and targets.
-fn assert_ends_are_right(built: &[(Beside<u32>, Vec<[i64; 2]>, Layout)], rank: usize, side: usize) {
+/// A node's edges' numbers, by number the keys of their sources and targets, and its layout.
+type Built = (Beside<u32>, Vec<[i64; 2]>, Layout);
+
+fn assert_ends_are_right(built: &[Built], rank: usize, side: usize) {
     let (numbers, ends, layout) = &built[rank];
     let lists = &layout.sides[side];
     let edge =
