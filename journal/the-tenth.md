@@ -50,3 +50,28 @@ The two runs had different machines, so a difference of a tenth means nothing.
 **Do the mends for those five findings shorten the night, and what waits now?** Four of them cannot show on one host: peers that take turns on a
 link with a real round trip, smaller parts for slower machines, PageRank beside betweenness in 25 GiB, and a vertex table that is copied while
 the edges are read. One run as before. A second, on the same machines and with `--check-last`, says what the check beside the night costs it.
+
+### 4293b544 took 466 s, and 462 s with the check last
+
+All 200 answers were right in both. The aim is missed by a factor of two. The machines were not those of the first question.
+
+| | 8f6c7d99 | 4293b544 | the same, `--check-last` |
+|---|---|---|---|
+| load + batch, s | 247 + 372 | 165 + 301 | 116 + 346 |
+| core-seconds; during the load | 32,000; 10,200 | 22,700; 6,700 | 22,700; 6,200 |
+| busy | 40% | 38% | 38% |
+| sent, GB; during the load | 860; 312 | 772; 234 | 695; 233 |
+| passes | 9 | 16 | 17 |
+| the largest peak, of 27 GB | 17 | 21 | 25 |
+
+- **The check may cost the load 50 s,** most of it in reading and registering. But the second night also ran on machines whose memory had been touched
+  once, which one pair of runs cannot tell apart. Its batch then lost a minute in which nearly only one machine worked. That machine had 805 s stolen in all, and the cause was not found.
+- **PageRank is now bound by the links.** Its two full passes ran side by side for 210 s and sent 315 GB, with 140 to 190 MB/s leaving the average machine. That is
+  about what the slowest machines took in with plain TCP in the first run. Faster kernels gain nothing there. Fewer message slots, groups and fewer bits would.
+- **The order of the passes is wrong.** Both PageRanks start together and share the links while the cores idle. Betweenness, which mostly computes, then runs with the
+  links a third full. One of each at a time would overlap them.
+- **Betweenness runs in slivers again:** ten passes of one to six jobs, where 8f6c7d99 ran one of eighteen. A guess is that each is filled to the room that
+  the last has left, and a pass of one job takes nearly as much as one of six.
+- **One machine still gets half a share,** since parts have no lower bound.
+- **No job started during the load,** because the layout is now built only as the load ends.
+- **The load sends 41 bytes an edge,** which alone takes 90 s at 160 MB/s. Splits are still dealt in advance, so reading waits for the slowest machine.
