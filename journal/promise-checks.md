@@ -572,3 +572,46 @@ It called a checkpoint lost that was only the last of a job that had ended. And 
 
 **Not checked:** S3 and the delegation of a store's calls to nodes, odd input files, the embedded catalogue put back, backups, upgrades, hostile users, quotas, the 5% for turns, hung disks and mounts,
 the six hours' limit, Python and Ray, and any scale beyond nine nodes. The fuzzers' graphs had at most 3e6 edges, and the audit's 5e6.
+
+## The check of `4b1e8c14`
+
+New since the last check were carried rows and shared splits (P9, P13, P61, P71), vertex columns in their own pages (P61, P70), weights, times and edge filters (P2, P5, P10),
+PageRank's tighter code (P2), cheaper checkpoints (P26), hedges for racks (P28, P67), new formats (P24), and Delta, Iceberg and `--spec` (P57, P61, P69).
+A debug build, `6116b384` and `4293b544` were checked while the changes landed, and then `4b1e8c14` with new seeds. Answers were compared with those of DuckDB, SciPy, igraph, Spark and
+plain searches in Python, by tools that are not in this repository. All clusters shared four cores, so no time here is a measurement.
+
+| what was run | on the earlier builds | on `4b1e8c14` |
+|---|---|---|
+| 4 or 8 machines in network namespaces, 3 coordinators and etcd. Whole racks are paused, cut off, killed, emptied or put back; spot machines vanish; leaders fail | 93 faults; 2,377 jobs | 45 faults; 916 jobs |
+| Chains of `--like`. Windows slide; up to about 300 files are rewritten, moved, swapped, added or removed; flags and types change; either snapshot is removed, also in mid-load | 159 faults; 404 loads, of which 246 skipped files | 144 faults; 268 loads, of which 154 did |
+| Odd files and flags, loaded with and without `--like`. This alone compares Phantom with itself | 652 pairs, of which 485 were both refused | 503 pairs, of which 414 were |
+| 27 kinds of vertex column from Arrow, DuckDB and Polars, in random encodings, codecs and page sizes, in 64 MiB and up. A granted user first reads them after the input has gone | 179 faults; 1,513 tables | 114 faults; 1,014 tables; 540 requests that had to be refused |
+| Weights, times and up to 80 edge filters in a batch, with ties, NULLs and the limits of int64 and of floats | 151 faults; 4,341 jobs; 499 rings by `--path-to` | 132 faults; 1,465 jobs; 156 rings |
+| 44 versions of two Delta and two Iceberg tables that Spark wrote, with deletion vectors, deletes by position, and swapped, widened and re-added columns; through `--like` and `--spec` | 75 loads | 67 faults; 66 loads |
+| Of the clusters above, those that `4da87425` or `8f6c7d99` had made and loaded | 73 | 58 |
+| PageRank alone, on five random graphs | 56 faults; 753 jobs | |
+
+Below the first row, clusters had one coordinator. A node was killed, stopped, paused or emptied, or the coordinator or every process was killed, mostly during the command under test.
+
+**No fault changed an answer, nothing confirmed was lost, nothing leaked, and no process panicked.** In the row of weights and times, PageRank's worst error was 28% of its bound.
+Odd input showed these, none of which needs a fault:
+
+- A weighted PageRank was silently wrong if the rows of one pair added up to more than a float holds. On `4b1e8c14` that job fails and says why.
+- `--spec` accepts a column that is a duration in milliseconds in one entry and in microseconds in another, and keeps both numbers. It still did on `4b1e8c14`.
+- `--like` can accept a load that is refused without it. The value that a fresh load refuses is in an unchanged file, in a column that only `--edge-where` names, and the file's partition
+  decides the filter without it. The snapshot has the right rows.
+- `--path-to` of `cycles` says that the snapshot has been removed and should be loaded again, also after a `revoke`, and when other input has been loaded under that name.
+- With `RUST_BACKTRACE` set, the message for a torn Delta commit includes a backtrace.
+
+These alarms were no breaches:
+
+- A snapshot and results were called lost while two machines were away at once. Jobs on a `full-records` snapshot that needed 78 MiB were refused under 64 MiB.
+- A batch outlasted the checker's 200 s. Its `sssp` on a ring was advancing, and ended with the right answer after 3,623 supersteps and 36 restarts. That run of larger graphs was not repeated on `4b1e8c14`.
+- DuckDB's delta encoding of 32-bit integers that span their whole range is called damaged. Arrow cannot read it either. `8f6c7d99` refused the load, and now the column's first use fails.
+  The checker stopped writing such files, and that run is not counted.
+- After an upgrade from `4da87425` a user read a closed column, by the documented grant of `*` to those who have a token. The last run revoked that first, and all were refused.
+- The checker at first expected no repeated edges where rows are kept, and named the operator in `--loaded-by`. Those two runs are not counted. The second mistake was in the last check's driver too,
+  where a batch without a grant would have been refused for that reason alone. It is now refused without the flag.
+
+**Not checked:** S3, also for lakes; Iceberg's equality deletes; `edge_where` on `communities`; the same `leiden` on different clusters; power cuts, rot and full disks; etcd put back; backups; quotas; Python and Ray;
+the audit and the simulation; and anything beyond nine nodes or a few million rows. So paths that only large loads take were not reached.
