@@ -79,3 +79,19 @@ The plain night is three times its first line, and the slow one 3.5 times its li
 | peak memory, GB | 49.8, 42.5, 46.7 | 44.6 |
 | passes that ended | 21, 21, 24 | 8 |
 | jobs that were stopped and resumed | 27, 28, 19 | 0 |
+
+## After the leaner load, the link threads and the smaller footprints
+
+The plain night, three runs each in turn on a quiet machine, with every answer checked.
+
+| | 4da87425 | 4293b544 | medians | aim |
+|---|---|---|---|---|
+| seconds | 207, 179, 194 | 163, 161, 170 | 0.84 | 0.5 |
+| of which the load | 82, 81, 77 | 47, 45, 47 | 0.58 | |
+| core-seconds | 5,780, 4,943, 5,389 | 4,495, 4,444, 4,596 | 0.83 | 0.5 |
+| sent, GB | 129, 128, 142 | 106 | 0.82 | 0.6 |
+| written, GB | 71, 72, 91 | 61 | 0.85 | |
+| peak memory, GB | 39.5, 40.5, 41.0 | 35.3, 35.4, 35.6 | 0.87 | |
+| passes that ended | 11, 14, 14 | 6 | | |
+
+All of the gain is before the load's end. What follows took 125, 98 and 117 s before, and 116, 116 and 123 s now.
