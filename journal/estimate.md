@@ -52,6 +52,17 @@ this, and the lower ratios stand.
 A load now [keeps its edges](load-beside-the-batch.md) until it ends. On the test's graph a node then peaked at 184 MB against a prediction
 of 126, so on several nodes the prediction adds 6 bytes for each edge that a node reads.
 
+Between 8f6c7d99 and 88c5dd9f, which has [the leaner load](leaner-load.md), the peak on the test's graph rose from 192–199 MB to
+233–235 MB (four runs each), against a prediction of 187. We have not found which change did it. The sort's buffers and the held pages
+of freed arrays are the suspects. The prediction now adds 3 more bytes an edge, chosen from these nine runs. Each ran once, five at
+a time, with two threads a node and without verifying. No other case has checked the figure.
+
+| predicted / measured, before and after | 2e7 edges, 2 nodes | 6e7, 2 nodes | 6e7, 6 nodes |
+|---|---|---|---|
+| payments | 0.95, 1.10 | 0.72, 0.86 | 0.77, 0.89 |
+| R-MAT | 1.09, 1.26 | 0.83, 0.99 | 0.88, 1.02 |
+| Chung-Lu | 0.88, 1.03 | 0.76, 0.91 | 0.77, 0.89 |
+
 ## What it does not predict
 
 It speaks of one job at a time. Given spare memory, a batch fills it with shared passes: the peak of a night is

@@ -105,3 +105,17 @@ the edges 1.8, and the blocks with their second copies 2.3.
 - The tenth's search brought 0.59 of the weight together, where graphs of 2e8 edges get 0.73. We could not make that happen on one host.
 - `O_DIRECT` was not built. Copying into the page cache was 0.3% of the samples here, and the real machines' disks were five times as fast as their links.
 - The generator itself is 100 ns an edge of these figures.
+
+## On a quiet machine
+
+4da87425 and 705569b9 took turns on 1e8 rows, with 8 nodes of 4 threads (`benchmarks/load.py DATA --nodes 8 --threads 4 --no-phases`).
+These are medians of three runs, whose answers were not verified.
+
+| before, after | seconds | core-seconds | MB sent | peak, MiB |
+|---|---|---|---|---|
+| integers | 3.72, 3.25 | 87, 76 | 2,865, 2,411 | 2,289, 2,512 |
+| UUIDs | 10.73, 5.99 | 281, 141 | 10,136, 3,968 | 2,457, 4,096 |
+| wide vertices | 10.36, 3.65 | 189, 86 | 8,315, 3,909 | 3,050, 2,538 |
+
+The peak rose by a tenth for integers, and by two thirds for UUIDs. After one more day, `--like` took 0.56 of a fresh load's
+core-seconds and 0.45 of its bytes (`benchmarks/nights.py --edges 1e8 --nodes 8`, two runs).

@@ -27,6 +27,9 @@ const MOVED_ROWS: u64 = 12 << 20;
 /// What a node keeps of each edge that it has read until the load ends, in case another node is lost.
 const SAVED_EDGE: u64 = 6;
 
+/// What else a load on several nodes holds at its peak for each such edge. Fitted to the runs in `journal/estimate.md`.
+const PASSING_EDGE: u64 = 3;
+
 /// The memory that a load must have for each vertex of a node, if its table of keys has just grown.
 const LOADED_VERTEX: u64 = 112;
 
@@ -213,7 +216,7 @@ pub(crate) fn estimate_on(
     let state_bytes = (reserved as f64 * TOUCHED) as u64;
     let buffer_bytes = if nodes > 1 { (Shares::of(None).buffers / 2).min(census.bytes / 4) } else { 0 };
     let moving = if graph.by_community { MOVED_VERTEX * census.vertices + MOVED_ROWS } else { 0 };
-    let saved = if nodes > 1 { SAVED_EDGE * graph.edges / nodes as u64 } else { 0 };
+    let saved = if nodes > 1 { (SAVED_EDGE + PASSING_EDGE) * graph.edges / nodes as u64 } else { 0 };
     // Rows with columns are held by their reader and by their block, and are on disk before the layout is built.
     let row_bytes = SAVED_EDGE + 8 * graph.edge_columns.len() as u64;
     let rows = if graph.edge_columns.is_empty() { 0 } else { row_bytes * graph.rows / nodes as u64 };
