@@ -198,10 +198,6 @@ pub fn store_keeps_forgetting(seed: u64) -> Result<()> {
         let is_away = client.world.random.random::<bool>();
         // Of under five voters, those that are left cannot show that none of them has an old disk.
         client.world.operator.set_on_duty(is_away && client.world.shape.machines < 5);
-        if is_away && client.world.shape.machines == 5 {
-            // A machine that has just restarted may still be regaining its vote.
-            client.world.operator.await_cue(" 4 voters");
-        }
         client
             .world
             .hosts()

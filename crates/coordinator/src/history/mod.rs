@@ -321,13 +321,17 @@ impl History {
             Some(last) if self.quorum.is_stepping() => last.share_of(|node| names.contains(node)) != Greater,
             Some(last) => {
                 // Voters that have only just gone, and have missed nothing, stay. Otherwise a cluster that is shut down would
-                // come to depend on the machine that stops last.
+                // come to depend on the machine that stops last. They may even miss writes while the others have slack,
+                // since after a power cut a smaller set can spare fewer machines.
                 let (since, visible) = *self.absence.get_or_insert((now, self.visible));
                 let stays =
                     |voter: &Voter| names.contains(voter.node.as_str()) || !self.turnout.is_up(&voter.node);
                 let only_lacks_some =
                     last.iter().all(stays) && wanted.iter().all(|it| last.get(&it.node) == Some(it));
-                !only_lacks_some || self.visible > visible || now >= since + self.failure_timeout
+                let has_slack = || self.is_shared && last.has_slack(|node| self.turnout.is_prompt(node));
+                !only_lacks_some
+                    || now >= since + self.failure_timeout
+                    || (self.visible > visible && !has_slack())
             }
         };
         if !is_due || (self.is_shared && !self.quorum.can_go_on_with(|node| self.turnout.is_able(node))) {

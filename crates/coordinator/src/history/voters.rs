@@ -76,6 +76,19 @@ impl Voters {
         self.against_half(self.weight_of(|ballot| counts(&ballot.voter.node)))
     }
 
+    /// Whether the nodes that `count` would still be a majority without any one of their racks or machines.
+    pub fn has_slack(&self, counts: impl Fn(&str) -> bool) -> bool {
+        let first_rack = self.iter().next().map(|voter| &voter.rack);
+        let has_racks = self.iter().any(|voter| Some(&voter.rack) != first_rack);
+        let mut domains = BTreeMap::<Result<&str, &str>, u64>::new();
+        for Ballot { voter, weight, .. } in self.0.values().filter(|ballot| counts(&ballot.voter.node)) {
+            let domain = voter.rack.as_deref().filter(|_| has_racks).ok_or(voter.machine.as_str());
+            *domains.entry(domain).or_default() += weight;
+        }
+        let heaviest = domains.values().max().unwrap_or(&0);
+        self.against_half(domains.values().sum::<u64>() - heaviest) == Ordering::Greater
+    }
+
     /// How the nodes that have written down this stamp compare with half of the votes.
     pub fn share_with(&self, stamp: Option<RunId>) -> Ordering {
         self.against_half(self.weight_of(|ballot| ballot.stamp >= stamp))

@@ -105,6 +105,19 @@ fn the_voters_shrink_as_machines_fail_one_by_one_but_not_as_the_cluster_is_shut_
 }
 
 #[test]
+fn four_of_five_suffice_after_a_power_cut_though_one_had_just_missed_a_write() {
+    let mut rig = shared(5, |_, _| {});
+    rig.kill(0);
+    rig.write();
+    rig.wait(1);
+    assert!(rig.is_acknowledged());
+    rig.leases.clear();
+    rig.fail_over(0..4);
+    rig.wait(30);
+    assert!(rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
 fn a_leader_that_loses_most_machines_at_once_reads_on_and_says_which_its_writes_wait_for() {
     let mut rig = shared(5, |_, _| {});
     (2..5).for_each(|node| rig.kill(node));

@@ -52,6 +52,16 @@ fn no_rack_has_a_majority_and_either_of_two_has_half() {
 }
 
 #[test]
+fn voters_have_slack_if_a_majority_would_outlast_one_more_rack_or_machine() {
+    let has_slack_without_the_first = |nodes: &str| voters(nodes).has_slack(|node| node != &nodes[..3]);
+    assert!(has_slack_without_the_first("-a0 -b0 -c0 -d0 -e0"));
+    assert!(has_slack_without_the_first("xa0 xb0 xc0 xd0 xe0"));
+    assert!(has_slack_without_the_first("xa0 xb0 xc0 yd0 ye0 yf0 zg0 zh0 zi0"));
+    assert!(!has_slack_without_the_first("-a0 -b0 -c0 -d0"));
+    assert!(!has_slack_without_the_first("xa0 xb0 xc0 xd0 ye0 yf0 yg0 yh0"));
+}
+
+#[test]
 fn a_new_leader_needs_a_majority_and_one_more_after_a_power_cut_or_half_with_a_lease() {
     let fewest = |machines: u8, testimony| {
         let nodes = Vec::from_iter((0..machines).map(|machine| format!("-{}0", char::from(b'a' + machine))));
