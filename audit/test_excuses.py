@@ -156,6 +156,51 @@ def test_a_leader_may_name_fewer_than_two_holders_only_while_they_are_away(tmp_p
     assert objections("m0", "m2")
 
 
+def missing(*counts: int, down_at_last: tuple[str, ...] = ("m1",)) -> list[dict]:
+    looks = zip([19, 21], [("m1",), down_at_last], counts, strict=True)
+    return [status(down) | {"start": at, "end": at, "under_replicated": count} for at, down, count in looks]
+
+
+def objects_to_one_holder(events: list[dict], folder: Path, named: tuple[str, ...] = ("m0",)) -> bool:
+    listing = seen(stored_on=list(named)) | {"start": 20, "end": 20.5}
+    return bool(breaches(durability.done_means_on_two_machines, [*events, listing], folder))
+
+
+REBUILDING = [*on("m0", "m1"), *away("m1"), *missing(9, 5)]
+NOT_REBUILDING = {
+    "nobody is away": [*on("m0", "m1"), *missing(9, 5)],
+    "the absent machine never had it": [*on("m0"), *away("m1"), *missing(9, 5)],
+    "it lacked one part": [*REBUILDING, stock("m0") | {"came": {"output-7-0": [1]}}],
+    "the named machine lacks one part": [*REBUILDING, stock("m1") | {"came": {"output-7-0": [1]}}],
+    "the cluster had deleted its copy": [
+        *on("m0", "m1"),
+        stock("m1", went=OBJECTS),
+        *away("m1", start=9),
+        *missing(9, 5),
+    ],
+    "both are in one rack": [CLUSTER | {"racks": {"m0": 0, "m1": 0}}, *REBUILDING[1:]],
+    "it may only be reconnecting": [*on("m0", "m1"), *away("m1", start=18.5), *missing(9, 5)],
+    "a holder in reach is not named": [*on("m0", "m1", "m2"), *away("m1"), *missing(9, 5)],
+    "no copy is said to be missing": [*on("m0", "m1"), *away("m1"), *missing(0, 0)],
+    "repair stands still": [*on("m0", "m1"), *away("m1"), *missing(9, 9)],
+    "only its return ends the lack": [*on("m0", "m1"), *away("m1"), *missing(9, 0, down_at_last=())],
+}
+
+
+def test_a_leader_may_name_one_holder_while_the_copies_that_the_audit_took_are_rebuilt(
+    tmp_path: Path,
+) -> None:
+    assert not objects_to_one_holder(REBUILDING, tmp_path)
+    assert not objects_to_one_holder([*on("m0", "m1"), *wiped("m1"), *missing(9, 5)], tmp_path)
+    assert objects_to_one_holder(REBUILDING, tmp_path, named=())
+    assert objects_to_one_holder(REBUILDING, tmp_path, named=("m2",))
+
+
+@pytest.mark.parametrize("case", NOT_REBUILDING)
+def test_nothing_less_excuses_a_single_holder(case: str, tmp_path: Path) -> None:
+    assert objects_to_one_holder(NOT_REBUILDING[case], tmp_path)
+
+
 def test_a_command_may_give_up_only_while_no_coordinator_can_answer(tmp_path):
     def objections(*dead):
         gave_up = failed_result("unavailable", "cannot reach the cluster (no answer)")

@@ -14,7 +14,11 @@ def done_means_on_two_machines(history: History):
         for seen in sightings:
             if seen.job["state"] == "done" and len(set(seen.job["stored_on"])) < 2:
                 when = (seen.start, seen.end)
-                if not (evidence.all_nodes_were_away(*when) or evidence.result_was_gone(name, *when)):
+                if not (
+                    evidence.all_nodes_were_away(*when)
+                    or evidence.result_was_gone(name, *when)
+                    or any(evidence.was_being_rebuilt_from(it, name, *when) for it in seen.job["stored_on"])
+                ):
                     yield f"{name} is done, and stored on {seen.job['stored_on']} at {seen.end:.3f}"
     for search in history.all("copies"):
         holders = _holders(history, search)

@@ -7,9 +7,10 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass
-from itertools import combinations, product
+from itertools import combinations, pairwise, product
 
 from ..copies import shard_of
+from ..testbed.cluster import FAILURE_TIMEOUT
 
 Interval = tuple[float, float]
 
@@ -79,6 +80,33 @@ class Evidence:
         manifest = self._manifests.get(job)
         objects = [manifest["output"], manifest["ids"]] if manifest else []
         return self._excuses("results that could not be read", objects, start, end, for_good)
+
+    def was_being_rebuilt_from(self, machine: str, job: str, start: float, end: float) -> bool:
+        """Whether one machine alone had a result in reach, through no fault of the cluster.
+
+        Each part must be on its disk, and have had a copy in another rack, which the audit took away at least
+        a failure timeout ago. No other machine may have had a part in reach for that long.
+        """
+        name = self._manifests.get(job, {}).get("output")
+        earlier = end - FAILURE_TIMEOUT
+
+        def is_long_gone(copy: Copy) -> bool:
+            return all(self._gone(name, copy, time, False) for time in [(earlier, earlier), (start, end)])
+
+        def is_explained(copies: list[Copy]) -> bool:
+            own = [copy for copy in copies if copy.machine == machine]
+            others = [copy for copy in copies if copy.machine != machine]
+            lasting = [copy for copy in others if copy.came < start - FAILURE_TIMEOUT and end < copy.went]
+            return (
+                any(copy.stored_at <= end and start <= copy.went for copy in own)
+                and any(is_long_gone(it) and self._rack(it.machine) != self._rack(machine) for it in others)
+                and all(map(is_long_gone, lasting))
+            )
+
+        parts = self._copies.get(name, {}).values()
+        was_so = bool(parts) and all(map(is_explained, parts)) and self._repair_advanced(start, end)
+        self.excused["results that were being rebuilt"] += was_so
+        return was_so
 
     def all_nodes_were_away(self, start: float, end: float) -> bool:
         """Nothing is lost then, but a leader can name no holder."""
@@ -150,6 +178,19 @@ class Evidence:
         self.excused["commands that found no coordinator"] += was_so
         return was_so
 
+    def _repair_advanced(self, start: float, end: float) -> bool:
+        """Whether the count of missing copies fell at about this time, and not because a machine returned."""
+        about = (start - FAILURE_TIMEOUT, end + FAILURE_TIMEOUT)
+        looks = [status for status in self._statuses if _meet(_span(status), about)]
+        return any(
+            one["down"] == later["down"] and one["under_replicated"] > later["under_replicated"]
+            for one, later in pairwise(looks)
+        )
+
+    def _rack(self, machine: str) -> int | str:
+        """A machine that has no label is a rack of its own."""
+        return self._racks.get(machine, machine)
+
     def _of_blob(self, blob: str) -> list[Copy]:
         name, shard = shard_of(blob)
         return self._copies.get(name, {}).get(shard, [])
@@ -162,11 +203,11 @@ class Evidence:
     def _was_gone(self, name: str, during: Interval, for_good: bool) -> bool:
         """Whether the copies of one shard in two racks were out of reach at the same moment.
 
-        A machine that has no label is a rack of its own. `for_good` leaves out holders that are only away.
+        `for_good` leaves out holders that are only away.
         """
         for copies in self._copies.get(name, {}).values():
             for one, other in combinations(copies, 2):
-                if self._racks.get(one.machine, one.machine) != self._racks.get(other.machine, other.machine):
+                if self._rack(one.machine) != self._rack(other.machine):
                     pairs = product(*(self._gone(name, copy, during, for_good) for copy in (one, other)))
                     if any(_meet(*pair) for pair in pairs):
                         return True

@@ -253,7 +253,7 @@ impl Cluster {
             self.ask_again_for_checkpoints();
             self.exports.forget_old_outcomes(now);
             if !self.members.is_in_flux() {
-                self.replication.forget_departures(now);
+                self.replication.forget_departures();
             }
         }
         // Copies are not moved for a machine that may yet speak.

@@ -26,8 +26,8 @@ pub struct Inventory {
     /// Objects whose copies may not be exactly where they belong.
     unsettled: BTreeSet<Object>,
     shared: SharedArrangements,
-    /// What nodes had when their sessions ended, in order, for as long as they may only be reconnecting or repair is
-    /// under way. It is shown to clients, and decides nothing.
+    /// What nodes had when their sessions ended, in order, for as long as they may only be reconnecting. It is shown
+    /// to clients, and decides nothing.
     departed: BTreeMap<NodeId, Vec<Object>>,
     /// For each node that is down, if this leader has heard it.
     departures: BTreeMap<NodeId, Departure>,

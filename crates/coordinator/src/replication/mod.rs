@@ -40,8 +40,6 @@ const PAUSE_PER_STEP: Duration = Duration::from_micros(2);
 const PAUSE_PER_LISTED_OBJECT: Duration = Duration::from_nanos(100);
 /// A round gives out no further task once the listings that will answer its tasks come to so many objects.
 const LISTED_OBJECTS_PER_ROUND: usize = 4_000_000;
-/// Repair has stalled if for so long it has asked for nothing that it had not already sought in vain.
-const STALL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Replication {
@@ -55,7 +53,6 @@ pub struct Replication {
     /// For each node that is up.
     workers: BTreeMap<NodeId, RepairWorker>,
     next_round_at: Duration,
-    stalls_at: Duration,
     /// The last object that a round looked at, if it had no time for the rest.
     planned_up_to: Option<Object>,
 }
@@ -273,11 +270,9 @@ impl Replication {
         self.unlisted.update(node, BTreeMap::new());
     }
 
-    /// Stops showing clients the copies of nodes that are down, unless repair is still replacing them.
-    pub fn forget_departures(&mut self, now: Duration) {
-        if now >= self.stalls_at {
-            self.inventory.forget_departures();
-        }
+    /// Stops showing clients the copies of nodes that are down.
+    pub fn forget_departures(&mut self) {
+        self.inventory.forget_departures();
     }
 
     /// Has a node list its disk as soon as it is idle.
@@ -455,9 +450,6 @@ impl Replication {
         }
         worker.busy_since = Some(self.inventory.commits());
         worker.sought = task.fetch.iter().map(|want| want.object).collect();
-        if worker.sought.iter().flat_map(|&it| self.inventory.get(it)).any(|it| it.fruitless_tasks == 0) {
-            self.stalls_at = cx.now() + STALL;
-        }
         worker.joining = joining;
         worker.next_listing_at = cx.now() + LISTING_INTERVAL;
         self.inventory.remove_copies(node, &task.drop);

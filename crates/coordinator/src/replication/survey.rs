@@ -55,7 +55,7 @@ impl Survey {
             .or_insert_with(|| replication.is_reachable(object, roster))
     }
 
-    /// The machines that have an output. One that has lately gone down is among them until its copies have been
+    /// The machines that have an output. One that may only be reconnecting is among them until its copies have been
     /// rebuilt elsewhere.
     pub fn machines_with(
         &mut self,

@@ -285,18 +285,6 @@ fn an_output_is_shown_on_machines_that_may_only_be_reconnecting_but_not_for_ever
 }
 
 #[test]
-fn a_dead_machine_is_shown_while_its_copies_are_being_rebuilt_but_not_once_that_stalls() {
-    let mut rig = one_job_done(3);
-    rig.held_repairs = Some(Vec::new());
-    rig.kill(2);
-    rig.wait(15);
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1", "m2"]);
-    assert!(rig.cluster.status().under_replicated > 0);
-    rig.wait(10);
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1"]);
-}
-
-#[test]
 fn a_dead_machine_is_not_shown_once_its_copies_are_rebuilt() {
     let mut rig = one_job_done(4);
     rig.kill(3);
