@@ -46,17 +46,17 @@ impl Algorithm for ShortestPaths {
         let drawn = graph.filter(&vertices, |v| hash(v, 0).is_multiple_of(ONE_IN));
         let distance = graph.field::<Distance>();
         let mailbox = graph.mailbox();
-        let [reached, waiting, drawn_and_waiting] = [(); 3].map(|()| graph.set());
-        let relax = |v: Vertex, offer: Distance| {
-            if !reached.contains(v) || offer < distance.get(v) {
+        let [waiting, drawn_and_waiting] = [(); 2].map(|()| graph.set());
+        let accept = |v: Vertex, offer: Distance| {
+            if offer < distance.get(v) {
                 distance.set(v, offer);
-                reached.insert(v);
                 waiting.insert(v);
                 drawn.contains(v).then(|| drawn_and_waiting.insert(v));
             }
         };
 
-        graph.vertex_map(&sources, |v| relax(v, Min(0)));
+        graph.vertex_map(&vertices, |v| distance.set(v, Distance::NOTHING));
+        graph.vertex_map(&sources, |v| accept(v, Min(0)));
         let rounds = graph.start_loop(0u8)?;
         loop {
             let bound = bound(graph.reduce(&drawn_and_waiting, |v| sample(v, distance.get(v))).await?);
@@ -68,10 +68,11 @@ impl Algorithm for ShortestPaths {
                 }
             });
             let add = |Min(bits), edge: Edge| Min((f64::from_bits(bits) + edge.weight()).to_bits());
-            if !graph.edge_map_with(Direction::Out, &mailbox, &vertices, add).await? {
+            if !graph.relax(Direction::Out, &mailbox, &distance, add).await? {
+                let reached = graph.filter(&vertices, |v| distance.get(v) != Distance::NOTHING);
                 return Ok(graph.output_numbers(&reached, &[false], |v, _| Number(distance.get(v).0)));
             }
-            graph.for_each_received(&mailbox, relax);
+            graph.for_each_received(&mailbox, accept);
             graph.next_round(&rounds)?;
         }
     }

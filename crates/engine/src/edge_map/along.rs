@@ -1,10 +1,13 @@
 //! The same superstep with a function of each edge. It always pushes, since a pull would read the value of every edge.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use phantom_format::groups::GROUP;
 use phantom_format::pass::Copies;
-use phantom_layout::{Beside, EdgeValues, Lists, Piece};
+use phantom_layout::{Beside, Cursor, EdgeValues, Entry, Lists, Piece};
+use phantom_runtime::prefetch;
 
 use super::push::weigh;
 use super::remote::RemoteHalf;
@@ -19,15 +22,19 @@ use crate::engine::Engine;
 use crate::error::Result;
 use crate::merge::{Merge, Or};
 use crate::scatter::Scatter;
+use crate::state::Field;
+use crate::vertex::Context;
 
 /// So many edges are listed before their values are read, which lets those reads overlap.
-const BATCH: usize = 8192;
+const BATCH: usize = 4096;
 
 /// The values of the edges, and what they do to a message.
-pub(crate) struct Along<'a, F> {
+pub(crate) struct Along<'a, U, F> {
     pub values: &'a EdgeValues,
     pub numbers: &'a Beside<u32>,
     pub change: F,
+    /// What each master has already, if no edge makes a message better. It is then sent only what improves on that.
+    pub known: Option<&'a Field<U>>,
 }
 
 /// Lists with a row for each proxy from the `first` on, and the numbers beside them.
@@ -38,12 +45,9 @@ struct Numbered<'a> {
     numbers: &'a [u32],
 }
 
-impl<F> Along<'_, F> {
+impl<U: Merge, F: Fn(U, Edge) -> U> Along<'_, U, F> {
     #[inline(always)]
-    fn carry<U: Merge>(&self, message: U, number: u32) -> U
-    where
-        F: Fn(U, Edge) -> U,
-    {
+    fn carry(&self, message: U, number: u32) -> U {
         let values = self.values;
         if values.has(number) { (self.change)(message, Edge { values, number }) } else { U::NOTHING }
     }
@@ -56,9 +60,10 @@ impl Engine {
         buffers: &Buffers<U>,
         flows: &'static [Flow],
         targets: &Bits,
-        edges: Along<'_, impl Fn(U, Edge) -> U + Sync>,
+        edges: Along<'_, U, impl Fn(U, Edge) -> U + Sync>,
     ) -> Result<Or<u8>> {
-        let masters = self.context.masters();
+        let context = self.context.clone();
+        let masters = context.masters();
         self.clear(&[&buffers.reached]);
         let tally = self.tally(Or(u8::from(buffers.sending.any(0..masters))));
         let (step, channel) = Superstep::new(self, buffers, targets, flows);
@@ -72,7 +77,11 @@ impl Engine {
             let side = step.sides(flow).0;
             let pieces = &step.plan.neighbours[flow.side];
             let numbers = &edges.numbers.neighbours[flow.side];
-            work += step.push_along(Numbered { lists: &side.neighbours, pieces, first: 0, numbers }, &edges);
+            work += step.push_along(
+                Numbered { lists: &side.neighbours, pieces, first: 0, numbers },
+                &edges,
+                &context,
+            );
             buffers.mirrors_merging[flow.side].store(side.mirror_proxies().len(), Relaxed);
             let to_terminals = weigh(&buffers.sending, &side.terminals_of, 0, 2 * WORTH_FORKING);
             step.mark_terminals(flow, to_terminals);
@@ -85,7 +94,7 @@ impl Engine {
             let pieces = &step.plan.members[1 - flow.side];
             let numbers = &edges.numbers.members[1 - flow.side];
             let first = side.mirror_proxies().start;
-            step.push_along(Numbered { lists: &side.members, pieces, first, numbers }, &edges);
+            step.push_along(Numbered { lists: &side.members, pieces, first, numbers }, &edges, &context);
             buffers.mirrors_copying[1 - flow.side].store(side.mirror_proxies().len(), Relaxed);
         }
         self.clear(&[&buffers.sending]);
@@ -96,7 +105,12 @@ impl Engine {
 
 impl<U: Merge> Superstep<'_, U> {
     /// Pushes from the senders to the targets and the mirrors in their rows. Says about how much work that was.
-    fn push_along(&self, rows: Numbered, edges: &Along<impl Fn(U, Edge) -> U + Sync>) -> usize {
+    fn push_along(
+        &self,
+        rows: Numbered,
+        edges: &Along<U, impl Fn(U, Edge) -> U + Sync>,
+        context: &Context,
+    ) -> usize {
         let Numbered { lists, pieces, first, numbers } = rows;
         let sending = &self.buffers.sending;
         if lists.len() == 0 || !sending.any(first..first + lists.rows()) {
@@ -112,38 +126,107 @@ impl<U: Merge> Superstep<'_, U> {
             let is_target = self.targets.test();
             // SAFETY: nothing writes an outbox during a push.
             let outbox = unsafe { self.buffers.outbox.share() };
-            // Each edge's number and the proxy that it leads to, and beside those its message.
-            let flush = |listed: &mut Vec<(u32, u32)>, messages: &mut Vec<U>| {
-                for (at, (&(number, _), message)) in listed.iter().zip(&mut *messages).enumerate() {
-                    listed.get(at + AHEAD).into_iter().for_each(|&(later, _)| edges.values.prefetch(later));
-                    *message = edges.carry(*message, number);
+            // SAFETY: no vertex is lent, so nothing writes a field.
+            let known = edges.known.map_or(&[][..], |known| unsafe { known.share(context) });
+            let nothing = Cell::new(U::NOTHING);
+            let improves = |proxy: u32, message: U| {
+                let known = known.get(proxy as usize).unwrap_or(&nothing).get();
+                known.merge(message) != known
+            };
+            let mut messages = Vec::new();
+            let mut flush = |listed: &mut Listed| {
+                let mut wanted =
+                    listed.take(numbers, |proxy| (proxy >= masters) | is_target(proxy.min(masters - 1)));
+                if !known.is_empty() {
+                    let mut kept = 0;
+                    for at in 0..wanted.len() {
+                        wanted
+                            .get(at + AHEAD)
+                            .into_iter()
+                            .for_each(|later| prefetch(known, later.to as usize));
+                        let edge = wanted[at];
+                        wanted[kept] = edge;
+                        kept += usize::from(improves(edge.to, outbox[edge.from as usize].get()));
+                    }
+                    wanted = &mut wanted[..kept];
                 }
+                messages.clear();
+                messages.extend(wanted.iter().enumerate().map(|(at, edge)| {
+                    wanted.get(at + AHEAD).into_iter().for_each(|later| edges.values.prefetch(later.number));
+                    edges.carry(outbox[edge.from as usize].get(), edge.number)
+                }));
                 let changed = Cell::from_mut(&mut messages[..]).as_slice_of_cells();
                 // SAFETY: only these scatters touch an inbox.
                 let mut scatter =
                     unsafe { Scatter::new(self.buffers, changed, (!alone).then_some(self.stripes)) };
-                for (at, (_, proxy)) in listed.drain(..).enumerate() {
-                    let proxy = proxy as usize;
-                    let is_wanted = (proxy >= masters) | is_target(proxy.min(masters - 1));
-                    scatter.add(is_wanted & (changed[at].get() != U::NOTHING), proxy, at);
+                for (at, edge) in wanted.iter().enumerate() {
+                    scatter.add(improves(edge.to, changed[at].get()), edge.to as usize, at);
                 }
-                drop(scatter);
-                messages.clear();
             };
-            let mut listed = Vec::new();
-            let mut messages = Vec::new();
+            let mut listed = Listed::default();
             while let Some(piece) = pieces.get(next.fetch_add(1, Relaxed)) {
-                Rows::In(sending, first).read(lists, piece, |row, entries| {
-                    let numbers = numbers[entries.positions()].iter().copied();
-                    listed.extend(numbers.zip(entries.map(|entry| entry.number() as u32)));
-                    messages.resize(listed.len(), outbox[first + row].get());
-                    if listed.len() >= BATCH {
-                        flush(&mut listed, &mut messages);
+                Rows::In(sending, first).read(lists, piece, |row, mut entries| {
+                    prefetch(outbox, first + row);
+                    while !entries.is_empty() {
+                        listed.add(first + row, &mut entries, numbers);
+                        if listed.len == BATCH {
+                            flush(&mut listed);
+                        }
                     }
                 });
             }
-            flush(&mut listed, &mut messages);
+            flush(&mut listed);
         });
         weight
+    }
+}
+
+/// An edge between two proxies.
+#[derive(Clone, Copy, Default)]
+struct Hop {
+    from: u32,
+    to: u32,
+    number: u32,
+}
+
+/// Up to a [`BATCH`] of entries, whose numbers are being loaded.
+#[derive(Default)]
+struct Listed {
+    entries: Vec<Entry>,
+    len: usize,
+    /// Each run's proxy and positions.
+    runs: Vec<(u32, Range<usize>)>,
+    hops: Vec<Hop>,
+}
+
+impl Listed {
+    /// Takes as many of a proxy's entries as there is room for.
+    #[inline(always)]
+    fn add(&mut self, from: usize, entries: &mut Cursor, numbers: &[u32]) {
+        let start = entries.positions().start;
+        let end = BATCH.min(self.len + entries.positions().len()) + GROUP;
+        if self.entries.len() < end {
+            self.entries.resize(2 * end, Entry::default());
+        }
+        let count = entries.unpack(&mut self.entries[self.len..end]);
+        prefetch(numbers, start);
+        prefetch(numbers, start + count - 1);
+        self.runs.push((from as u32, start..start + count));
+        self.len += count;
+    }
+
+    /// Empties it, and gives the edges that lead to a proxy which `is_wanted`.
+    #[inline]
+    fn take(&mut self, numbers: &[u32], is_wanted: impl Fn(usize) -> bool) -> &mut [Hop] {
+        self.hops.resize(self.hops.len().max(std::mem::take(&mut self.len)), Hop::default());
+        let mut entries = self.entries.iter();
+        let mut kept = 0;
+        for (from, positions) in self.runs.drain(..) {
+            for (&number, entry) in numbers[positions].iter().zip(&mut entries) {
+                self.hops[kept] = Hop { from, to: entry.number() as u32, number };
+                kept += usize::from(is_wanted(entry.number()));
+            }
+        }
+        &mut self.hops[..kept]
     }
 }

@@ -6,7 +6,7 @@ use crate::error::Result;
 use crate::footprint::Cost;
 use crate::graph::Graph;
 use crate::merge::{Merge, Or};
-use crate::state::{Mailbox, Vertices};
+use crate::state::{Field, Mailbox, Vertices};
 
 impl Graph {
     /// As [`edge_map`](Self::edge_map), but only edges with a passing row carry a message, and each carries what `along` makes
@@ -21,6 +21,29 @@ impl Graph {
         targets: &Vertices,
         along: impl Fn(M, Edge) -> M + Sync,
     ) -> Result<bool> {
+        self.map_along(direction, mailbox, targets, None, along).await
+    }
+
+    /// As [`edge_map_with`](Self::edge_map_with) to all vertices, where no edge makes a message better. A vertex need not receive
+    /// what would not improve on the value that is `known` of it, so most edges' values are never read.
+    pub async fn relax<M: Merge>(
+        &mut self,
+        direction: Direction,
+        mailbox: &Mailbox<M>,
+        known: &Field<M>,
+        along: impl Fn(M, Edge) -> M + Sync,
+    ) -> Result<bool> {
+        self.map_along(direction, mailbox, &self.vertices(), Some(known), along).await
+    }
+
+    async fn map_along<M: Merge>(
+        &mut self,
+        direction: Direction,
+        mailbox: &Mailbox<M>,
+        targets: &Vertices,
+        known: Option<&Field<M>>,
+        along: impl Fn(M, Edge) -> M + Sync,
+    ) -> Result<bool> {
         // Mirrors hold values here, even in a pass that streams its other messages.
         let mirrors = Cost { proxy_bits: 2 * 8 * size_of::<M>() as u64, ..Cost::NOTHING };
         let _charge = self.meter.charge(Cost::OF_EDGE_NUMBERS + mirrors);
@@ -31,7 +54,7 @@ impl Graph {
             self.edges_of(self.job).zip(self.edge_numbers()).ok_or_else(crate::edge::not_asked_for)?;
         let flows = if direction == Direction::Both { EVERY_EDGE } else { direction.flows() };
         let buffers = mailbox.buffers(self.engine.context.pass);
-        let edges = crate::edge_map::Along { values: &values, numbers: &numbers, change: along };
+        let edges = crate::edge_map::Along { values: &values, numbers: &numbers, change: along, known };
         Ok(self.engine.edge_map_along(buffers, flows, &targets.bits, edges).await? != Or(0))
     }
 }
