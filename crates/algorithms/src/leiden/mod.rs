@@ -10,18 +10,20 @@
 mod moves;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{
-    Block, Coarsening, Direction, Graph, Key, Level, Merge, Min, Multilevel, Output, Result, Sum,
-};
+use phantom_engine::{Coarsening, Graph, Key, Level, Merge, Min, Multilevel, Name, Output, Result, Sum};
 use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use self::moves::{Draw, Objective};
 use crate::algorithm::Algorithm;
 
-/// A search ends after this many iterations, or at one that raises modularity by less than [`LEAST_GAIN`].
+/// A search ends after this many iterations, or at one that raises modularity by less than its [`least_gain`].
 const MOST_ITERATIONS: u64 = 64;
-const LEAST_GAIN: f64 = 1e-4;
+
+/// A search whose gains have fallen quickly has little left to find. One that goes on gaining does so in many small steps.
+fn least_gain(iterations: u64) -> f64 {
+    (2e-3 / iterations.pow(2) as f64).max(1e-4)
+}
 
 /// Luck matters more in a small graph, so that is searched again from the start: as often as this many ends of edges allow, up
 /// to [`MOST_SEARCHES`].
@@ -59,8 +61,7 @@ impl Algorithm for Leiden {
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let vertices = graph.vertices();
-        let has_values = self.weight.is_some() || graph.has_edge_values();
-        let degrees = if has_values { None } else { Some(graph.degrees(Direction::Both).await?) };
+        let mut hierarchy = graph.hierarchy(self.weight.is_some() || graph.has_edge_values());
         let resolution = self.resolution.unwrap_or(1.0);
 
         let leader = graph.field();
@@ -72,18 +73,18 @@ impl Algorithm for Leiden {
                 graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
             }
             let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
-            let iteration = Iteration { resolution, draw };
-            let [score, [Sum(volume), Sum(ends)]] = match &degrees {
-                Some(degrees) => graph.multilevel(&iteration, degrees, &leader).await?,
-                None => graph.multilevel_by_value(&iteration, &leader).await?,
-            };
+            let iteration = Iteration { resolution, draw, refines: progress.iterations > 0 };
+            let [score, [Sum(volume), Sum(ends)]] =
+                graph.multilevel(&mut hierarchy, &iteration, &leader).await?;
             let modularity = iteration.objective(volume).modularity(score);
-            if modularity > progress.highest {
+            if iteration.refines && modularity > progress.highest {
                 graph.vertex_map(&vertices, |v| best.set(v, leader.get(v)));
                 progress.highest = modularity;
             }
             progress.iterations += 1;
-            if modularity - progress.latest < LEAST_GAIN || progress.iterations == MOST_ITERATIONS {
+            if modularity - progress.latest < least_gain(progress.iterations)
+                || progress.iterations == MOST_ITERATIONS
+            {
                 *progress = Progress { searches: progress.searches + 1, highest: progress.highest, ..start };
             } else {
                 progress.latest = modularity;
@@ -94,6 +95,7 @@ impl Algorithm for Leiden {
             graph.next_round(&progress)?;
         }
 
+        drop(hierarchy);
         let smallest = graph.field();
         let label = graph.field();
         graph.vertex_map(&vertices, |v| smallest.set(v, Min::NOTHING));
@@ -132,15 +134,15 @@ impl Objective {
         counts: impl Fn(usize) -> bool + Sync,
     ) -> Result<Score> {
         let of_block = |index| {
-            let leaving: u64 = level.links(index).iter().map(|link| link.weight).sum();
+            let leaving = level.links(index).weight_to(|_| true);
             let share = level.volume(index) as f64 / self.volume;
             [Sum(level.volume(index) - leaving), Sum((share * share / SQUARE_UNIT) as u64)]
         };
         let of_task = |task: std::ops::Range<usize>| {
             task.filter(|&index| counts(index)).map(of_block).fold(Score::NOTHING, Score::merge)
         };
-        let here = coarsening.in_tasks(level.indices().len(), of_task);
-        coarsening.merge(here.into_iter().fold(Score::NOTHING, Score::merge)).await
+        let here = coarsening.in_tasks(level.blocks(), of_task);
+        coarsening.merge(level, here.into_iter().fold(Score::NOTHING, Score::merge)).await
     }
 }
 
@@ -148,6 +150,8 @@ impl Objective {
 struct Iteration {
     resolution: f64,
     draw: Draw,
+    /// Otherwise it contracts whole communities, as Louvain's method does.
+    refines: bool,
 }
 
 impl Iteration {
@@ -163,28 +167,44 @@ impl Multilevel for Iteration {
     async fn run(
         &self,
         coarsening: &mut Coarsening<'_>,
-        mut level: Level,
-        mut communities: Vec<Block>,
+        first: &Level,
+        mut communities: Vec<Name>,
     ) -> Result<[Score; 2]> {
-        let volume = coarsening.merge(Sum(level.indices().map(|index| level.volume(index)).sum())).await?;
-        let size = [volume, Sum(level.all_links())];
-        let objective = self.objective(volume.0);
+        let size = [first.all_volume(), first.all_links()].map(Sum);
+        let objective = self.objective(first.all_volume());
         let mut score = Score::NOTHING;
         let mut draw = self.draw;
+        let mut latest = None;
         loop {
-            let mut parts = Vec::from_iter(level.indices().map(|index| level.block(index)));
+            let level = latest.as_ref().unwrap_or(first);
+            draw = draw.then(1);
             // A small level is only copied to every node, where its blocks can take turns.
-            if level.is_replicated() || !level.is_small() {
-                draw = draw.then(1);
-                moves::improve(coarsening, &level, &mut communities, objective, draw.then(2)).await?;
-                if !moves::refine(coarsening, &level, &communities, &mut parts, objective, draw).await? {
-                    return Ok([score.merge(objective.score(coarsening, &level, |_| true).await?), size]);
+            let is_copied = level.is_small() && !level.is_replicated();
+            let parts = if is_copied {
+                Some(coarsening.map(level.blocks(), |index| level.name(index)))
+            } else {
+                communities = moves::improve(coarsening, level, communities, objective, draw.then(2)).await?;
+                match self.refines {
+                    true => moves::refine(coarsening, level, &communities, objective, draw).await?,
+                    false => Some(std::mem::replace(
+                        &mut communities,
+                        coarsening.map(level.blocks(), |it| level.name(it)),
+                    )),
                 }
-            }
+            };
+            let Some(parts) = parts else { break };
             // A block without links is a whole community, and is left out of the next level.
-            score = score
-                .merge(objective.score(coarsening, &level, |index| level.links(index).is_empty()).await?);
-            (level, communities) = coarsening.contract(level, parts, communities).await?;
+            score = score.merge(objective.score(coarsening, level, |index| level.degree(index) == 0).await?);
+            let next;
+            (next, communities) = coarsening.contract(level, parts, |index| communities[index]).await?;
+            let has_merged = is_copied || next.linked_blocks() < level.linked_blocks();
+            latest = Some(next);
+            if !has_merged {
+                break;
+            }
         }
+        let last = latest.as_ref().unwrap_or(first);
+        coarsening.finish(last).await?;
+        Ok([score.merge(objective.score(coarsening, last, |_| true).await?), size])
     }
 }

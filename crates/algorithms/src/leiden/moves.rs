@@ -7,16 +7,17 @@ use std::hint::select_unpredictable;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Block, Coarsening, Level, Link, Outbox, Result, Sum, Wanted, Weights};
+use phantom_engine::{Appeal, Chooser, Coarsening, Level, Name, Outbox, Result, Sum};
 
-/// How many turns the blocks of a level share, unless it is replicated.
-const TURNS: usize = 16;
+/// How many turns the blocks of a level share. On a replicated one a turn takes no barrier.
+const TURNS: usize = 8;
+const REPLICATED_TURNS: usize = 512;
 
 /// Blocks that move together can undo each other's gains for ever, so a phase has at most so many sweeps.
 const MOST_SWEEPS: u64 = 32;
 
-/// A phase ends once no more than one block in so many has moved in a sweep.
-const SETTLED: u64 = 256;
+/// A phase ends with a sweep that raises modularity by less than this. On a replicated level sweeps cost little, and it goes on longer.
+const SETTLED: f64 = 1e-4;
 
 /// A seed from which orders are drawn.
 #[derive(Clone, Copy)]
@@ -39,6 +40,12 @@ impl Draw {
     fn place(self, key: i64) -> u64 {
         self.then(key as u64).0
     }
+
+    /// Its place in another order, which is quicker to find and less random. No two keys have the same.
+    #[inline(always)]
+    fn roughly(self, key: i64) -> u64 {
+        (key as u64 ^ self.0).wrapping_mul(self.0 | 1)
+    }
 }
 
 /// Modularity, at some resolution, of a graph whose weights at all vertices add up to `volume`.
@@ -49,10 +56,16 @@ pub(super) struct Objective {
 }
 
 impl Objective {
-    /// What a block gains by joining others of some volume, to which it has links of some weight, rather than being alone.
-    #[inline]
-    fn gain(self, own_volume: u64, weight: u64, volume: u64) -> f64 {
-        weight as f64 - self.resolution / self.volume * own_volume as f64 * volume as f64
+    /// What a block gains by joining others rather than being alone, given the weight of its links to them and their volume.
+    #[inline(always)]
+    fn gain(self, own_volume: u64) -> impl Fn(u64, u64) -> f64 + Copy {
+        let price = self.resolution / self.volume * own_volume as f64;
+        move |weight, volume| weight as i64 as f64 - price * volume as i64 as f64
+    }
+
+    /// By how much a gain raises modularity.
+    fn rise(self, gain: f64) -> f64 {
+        2.0 * gain / self.volume
     }
 }
 
@@ -69,8 +82,8 @@ struct Candidate {
 struct Candidates(Vec<(AtomicU64, i64)>);
 
 impl Candidates {
-    fn new(level: &Level, volume: impl Fn(usize) -> u64) -> Self {
-        Self(level.indices().map(|index| (volume(index).into(), level.key(index))).collect())
+    fn new(coarsening: &Coarsening, level: &Level, volume: impl Fn(usize) -> u64 + Sync) -> Self {
+        Self(coarsening.map(level.blocks(), |index| (volume(index).into(), level.key(index))))
     }
 
     #[inline(always)]
@@ -80,215 +93,289 @@ impl Candidates {
     }
 
     #[inline]
-    fn add(&self, index: usize, change: i64) {
-        self.0[index].0.fetch_add(change as u64, Relaxed);
+    fn volume(&self, index: usize) -> &AtomicU64 {
+        &self.0[index].0
     }
 }
 
-/// What one thread needs in order to choose for many blocks.
-#[derive(Default)]
-struct Chooser {
-    weights: Weights,
-    /// The links of the block at hand to each of its candidates.
-    choices: Vec<(Link, Candidate)>,
-}
-
-impl Chooser {
-    /// Lists the candidates that a block's neighbours are in.
-    #[inline]
-    fn list(
-        &mut self,
-        links: &[Link],
-        is_in: impl Fn(Block) -> Block,
-        candidate: impl Fn(Block) -> Candidate,
-    ) {
-        self.choices.clear();
-        self.choices.extend(self.weights.add_up([links], is_in).iter().map(|&sum| (sum, candidate(sum.to))));
-    }
-
-    /// The choice with the highest gain for a block of some volume, if that is above `least`. Ties go by the drawn order.
-    fn best(&self, objective: Objective, volume: u64, least: f64, draw: Draw) -> Option<Block> {
-        let mut best = None;
-        let mut highest = least;
-        for &(link, candidate) in &self.choices {
-            let gain = objective.gain(volume, link.weight, candidate.volume);
-            let wins_tie = |(_, key)| draw.place(candidate.key) < draw.place(key);
-            if gain > highest || gain == highest && best.is_some_and(wins_tie) {
-                best = Some((link.to, candidate.key));
-                highest = gain;
-            }
-        }
-        best.map(|(block, _)| block)
+/// What a block would gain from each candidate. Ties go by a drawn order.
+#[inline(always)]
+fn appeal(
+    level: &Level,
+    index: usize,
+    objective: Objective,
+    draw: Draw,
+) -> impl Fn(Name, u64, Candidate) -> Appeal {
+    let gain = objective.gain(level.volume(index));
+    let draw = draw.then(level.key(index) as u64);
+    move |group, weight, Candidate { volume, key }| Appeal {
+        group,
+        gain: gain(weight, volume),
+        tie: draw.roughly(key),
     }
 }
 
-/// The indices of the chosen blocks that have links, turn by turn. On a replicated level, each has a turn to itself.
+/// The indices of the chosen blocks that have links, turn by turn. Those of one turn are in order.
 fn turns(
     coarsening: &Coarsening,
     level: &Level,
     draw: Draw,
     is_chosen: impl Fn(usize) -> bool + Sync,
 ) -> Vec<Vec<u32>> {
-    let takes_part = |&index: &usize| is_chosen(index) && !level.links(index).is_empty();
+    let takes_part = |&index: &usize| level.degree(index) > 0 && is_chosen(index);
     if level.is_replicated() {
-        let mut order = Vec::from_iter(level.indices().filter(takes_part));
-        order.sort_by_cached_key(|&index| draw.place(level.key(index)));
-        return order.into_iter().map(|index| vec![index as u32]).collect();
+        let mut order = Vec::from_iter((0..level.blocks()).filter(takes_part).map(|index| index as u32));
+        order.sort_by_cached_key(|&index| draw.place(level.key(index as usize)));
+        let mut turns = Vec::from_iter(order.chunks(order.len() / REPLICATED_TURNS + 1).map(<[u32]>::to_vec));
+        turns.iter_mut().for_each(|turn| turn.sort_unstable());
+        return turns;
     }
-    let of_tasks = coarsening.in_tasks(level.indices().len(), |task| {
+    let of_tasks = coarsening.in_tasks(level.blocks(), |task| {
         let mut turns = vec![Vec::new(); TURNS];
         for index in task.filter(takes_part) {
             turns[draw.place(level.key(index)) as usize % TURNS].push(index as u32);
         }
         turns
     });
-    (0..TURNS).map(|turn| of_tasks.iter().flat_map(|turns| &turns[turn]).copied().collect()).collect()
+    (0..TURNS).map(|turn| Vec::from_iter(of_tasks.iter().map(|turns| &turns[turn][..])).concat()).collect()
 }
 
-/// Has each block of a turn choose, in parallel. Gives those that move, and where to.
-fn choose(
-    coarsening: &Coarsening,
-    level: &Level,
-    turn: &[u32],
-    choice: impl Fn(usize, &mut Chooser) -> Option<Block> + Sync,
-) -> Vec<(usize, Block)> {
-    let of_task = |task: std::ops::Range<usize>| {
-        let mut chooser = Chooser::default();
-        Vec::from_iter(task.filter_map(|item| {
-            level.prefetch(&turn[item..]);
-            let index = turn[item] as usize;
-            Some((index, choice(index, &mut chooser)?))
-        }))
-    };
-    coarsening.in_tasks(turn.len(), of_task).concat()
+/// The phase in which blocks choose communities.
+struct Moving<'a> {
+    level: &'a Level,
+    objective: Objective,
+    draw: Draw,
+    /// By place.
+    communities: Vec<Name>,
+    candidates: Candidates,
 }
 
-/// Asks for something of each neighbour of a turn's blocks.
-fn of_neighbours(
-    level: &Level,
-    turn: &[u32],
-    block: impl Fn(Block) -> Block + Sync,
-) -> impl Fn(usize, &mut Wanted) + Sync {
-    move |item, wanted| {
-        level.heaviest_links(turn[item] as usize).iter().for_each(|it| wanted.add(block(it.to)))
+impl Chooser for Moving<'_> {
+    type Group = Candidate;
+    /// Where to, and what that gains.
+    type Choice = (Name, f32);
+
+    #[inline(always)]
+    fn groups(&self, index: usize) -> (Name, impl Fn(usize) -> Name) {
+        let communities = &self.communities[..];
+        (communities[index], move |place| communities[place])
+    }
+
+    #[inline(always)]
+    fn describe(&self, index: usize) -> Candidate {
+        self.candidates.get(index)
+    }
+
+    #[inline(always)]
+    fn appeal(&self, index: usize) -> impl Fn(Name, u64, Candidate) -> Appeal {
+        appeal(self.level, index, self.objective, self.draw)
+    }
+
+    #[inline(always)]
+    fn decide(&self, index: usize, (weight, own): (u64, Candidate), mut best: Appeal) -> Option<(Name, f32)> {
+        let level = self.level;
+        let staying = self.objective.gain(level.volume(index))(weight, own.volume - level.volume(index));
+        // A block can be alone in the community that it names, unless others are in that. A hub cannot tell what it would lose.
+        if staying < 0.0
+            && level.name(index) != self.communities[index]
+            && level.heaviest_links(index).places().len() == level.degree(index)
+        {
+            best = best.or(self.appeal(index)(level.name(index), 0, self.describe(index)));
+        }
+        (best.gain > staying).then(|| (best.group, self.objective.rise(best.gain - staying) as f32))
     }
 }
 
-/// Sent in place of a change of volume, it tells a block that a neighbour has moved.
-const LOOK_AGAIN: i64 = i64::MIN;
+impl Moving<'_> {
+    /// Whether a block would gain by leaving its community of some volume, if all its other links led to one that cost nothing.
+    #[inline]
+    fn is_tempted(&self, index: usize, volume: u64) -> bool {
+        let links = self.level.heaviest_links(index);
+        let (own, community) = self.groups(index);
+        let inside = links.weight_to(|place| community(place) == own);
+        let gain = self.objective.gain(self.level.volume(index));
+        gain(inside, volume - self.level.volume(index)) < gain(links.weight_to(|_| true) - inside, 0)
+    }
+}
 
-/// Moves blocks to the communities where they gain most, and looks again at those whose neighbours have moved.
+/// Moves blocks to the communities where they gain most, and looks again at those whose neighbours have moved. Gives
+/// the communities by place.
 pub(super) async fn improve(
     coarsening: &mut Coarsening<'_>,
     level: &Level,
-    communities: &mut [Block],
+    communities: Vec<Name>,
     objective: Objective,
     draw: Draw,
-) -> Result<()> {
-    let candidates = Candidates::new(level, |_| 0);
-    let is_unsettled = Vec::from_iter(level.indices().map(|_| AtomicBool::new(true)));
-    let receive = |index: usize, message| match message {
-        LOOK_AGAIN => is_unsettled[index].store(true, Relaxed),
-        change => candidates.add(index, change),
-    };
+) -> Result<Vec<Name>> {
+    let communities = coarsening.share(level, move |index| communities[index]).await?;
+    let candidates = Candidates::new(coarsening, level, |_| 0);
     let volume = |index| level.volume(index) as i64;
-    coarsening
-        .send(communities.len(), |it, outbox| outbox.send(communities[it], volume(it)), receive)
-        .await?;
+    let add = |candidates: &Candidates, index, Sum(change): Sum<i64>| {
+        candidates.volume(index).fetch_add(change as u64, Relaxed);
+    };
+    let join = |index: usize, outbox: &mut Outbox<_, _>| outbox.send(communities[index], Sum(volume(index)));
+    coarsening.send(level, level.blocks(), join, |index, change| add(&candidates, index, change)).await?;
 
+    let mut phase = Moving { level, objective, draw, communities, candidates };
+    let mut unsettled: Option<Vec<AtomicBool>> = None;
     for sweep in 0..MOST_SWEEPS {
-        let draw = draw.then(sweep);
-        let mut moved = 0;
-        for turn in turns(coarsening, level, draw, |index| is_unsettled[index].load(Relaxed)) {
-            let community = coarsening
-                .read(turn.len(), of_neighbours(level, &turn, |it| it), |it| communities[it])
-                .await?;
-            let want = |item, wanted: &mut Wanted| {
-                wanted.add(communities[turn[item] as usize]);
-                of_neighbours(level, &turn, |neighbour| community.get(neighbour))(item, wanted);
-            };
-            let candidate = coarsening.read(turn.len(), want, |index| candidates.get(index)).await?;
+        phase.draw = draw.then(sweep);
+        let is_unsettled = |index: usize| unsettled.as_ref().is_none_or(|it| it[index].load(Relaxed));
+        let present = |index| if is_unsettled(index) { phase.communities[index] } else { Name::NONE };
+        let volumes = coarsening.read(level, level.blocks(), present, |it| phase.describe(it).volume).await?;
+        let turns =
+            turns(coarsening, level, phase.draw, |it| is_unsettled(it) && phase.is_tempted(it, volumes[it]));
+        drop(volumes);
 
-            let moves = choose(coarsening, level, &turn, |index, chooser| {
-                is_unsettled[index].store(false, Relaxed);
-                let links = level.heaviest_links(index);
-                chooser.list(links, |neighbour| community.get(neighbour), |it| candidate.get(it));
-                let present = communities[index];
-                let own = level.volume(index);
-                let listed = chooser.choices.iter().position(|(link, _)| link.to == present);
-                let weight = listed.map_or(0, |place| chooser.choices.swap_remove(place).0.weight);
-                let staying = objective.gain(own, weight, candidate.get(present).volume - own);
-                // A block can be alone in the community that it names, unless others are in that. A hub cannot tell
-                // what it would lose.
-                let alone = level.block(index);
-                if staying < 0.0 && alone != present && links.len() == level.links(index).len() {
-                    chooser.choices.push((Link { to: alone, weight: 0 }, candidate.get(alone)));
-                }
-                chooser.best(objective, own, staying, draw.then(level.key(index) as u64))
-            });
-            let announce = |item: usize, outbox: &mut Outbox<_, _>| {
-                let (index, to) = moves[item];
-                outbox.send(communities[index], -volume(index));
-                outbox.send(to, volume(index));
-                // Others may have moved in the same turn.
-                outbox.send(level.block(index), LOOK_AGAIN);
-                let elsewhere = level.heaviest_links(index).iter().filter(|it| community.get(it.to) != to);
-                elsewhere.for_each(|link| outbox.send(link.to, LOOK_AGAIN));
+        let mut movers = Vec::new();
+        let mut rise = 0;
+        for turn in turns {
+            let choices = coarsening.choose(level, &turn, &phase).await?;
+            rise += choices.iter().map(|&(_, (_, rise))| (rise.min(1.0) / RISE_UNIT) as u64).sum::<u64>();
+            let moves = Vec::from_iter(choices.into_iter().map(|(index, (to, _))| (index, to)));
+            let tell = |index: usize, to, outbox: &mut Outbox<_, _>| {
+                outbox.send(phase.communities[index], Sum(-volume(index)));
+                outbox.send(to, Sum(volume(index)));
             };
-            coarsening.send(moves.len(), announce, receive).await?;
-            moved += moves.len() as u64;
-            moves.into_iter().for_each(|(index, to)| communities[index] = to);
+            let others = coarsening
+                .announce(level, &moves, tell, |it, change| add(&phase.candidates, it, change))
+                .await?;
+            movers.extend(moves.iter().map(|&(index, _)| index));
+            moves.into_iter().chain(others).for_each(|(place, to)| phase.communities[place as usize] = to);
         }
-        if coarsening.merge(Sum(moved)).await?.0 <= level.linked_blocks() / SETTLED {
+        let [Sum(moved), Sum(rise)] = coarsening.merge(level, [movers.len() as u64, rise].map(Sum)).await?;
+        if rise as f64 * f64::from(RISE_UNIT) < if level.is_replicated() { SETTLED / 100.0 } else { SETTLED }
+        {
             break;
         }
+        unsettled = match moved < level.linked_blocks() / 8 {
+            true => Some(neighbours_elsewhere(coarsening, level, &movers, &phase.communities).await?),
+            false => None,
+        };
     }
-    Ok(())
+    Ok(phase.communities)
+}
+
+/// Rises of modularity are added up as multiples of this, so that their order does not matter.
+const RISE_UNIT: f32 = 1.0 / (1u64 << 44) as f32;
+
+/// Marks some blocks, and those of their neighbours that are in other communities.
+async fn neighbours_elsewhere(
+    coarsening: &mut Coarsening<'_>,
+    level: &Level,
+    blocks: &[u32],
+    communities: &[Name],
+) -> Result<Vec<AtomicBool>> {
+    let marks = coarsening.map(level.blocks(), |_| AtomicBool::new(false));
+    let mark = |index: usize, ()| marks[index].store(true, Relaxed);
+    let tell = |item: usize, outbox: &mut Outbox<_, _>| {
+        let index = blocks[item] as usize;
+        mark(index, ());
+        for place in level.heaviest_links(index).places().iter().map(|&place| place as usize) {
+            if communities[place] != communities[index] {
+                outbox.send(level.name(place), ());
+            }
+        }
+    };
+    coarsening.send(level, blocks.len(), tell, mark).await?;
+    Ok(marks)
+}
+
+/// The phase in which blocks choose parts of their communities.
+struct Refining<'a> {
+    level: &'a Level,
+    objective: Objective,
+    draw: Draw,
+    /// By place: the community and the part, side by side.
+    groups: Vec<[Name; 2]>,
+    candidates: Candidates,
+}
+
+/// Stands for the volume of a part that is choosing, and so cannot be chosen.
+const CHOOSING: u64 = u64::MAX;
+
+impl Chooser for Refining<'_> {
+    type Group = Candidate;
+    /// The part to join, or [none](Name::NONE) in order to choose again in the next turn.
+    type Choice = Name;
+
+    /// Links that leave the community are counted as the block's own, which it does not look at.
+    #[inline(always)]
+    fn groups(&self, index: usize) -> (Name, impl Fn(usize) -> Name) {
+        let groups = &self.groups[..];
+        let [own_community, own_part] = groups[index];
+        (own_part, move |place| {
+            select_unpredictable(groups[place][0] == own_community, groups[place][1], own_part)
+        })
+    }
+
+    #[inline(always)]
+    fn describe(&self, index: usize) -> Candidate {
+        self.candidates.get(index)
+    }
+
+    /// A part that is choosing comes after all that gain, and only for one of two such parts, which will then try again.
+    #[inline(always)]
+    fn appeal(&self, index: usize) -> impl Fn(Name, u64, Candidate) -> Appeal {
+        let appeal = appeal(self.level, index, self.objective, self.draw);
+        let place = self.draw.roughly(self.level.key(index));
+        move |name, weight, part| {
+            let appeal = appeal(name, weight, part);
+            let is_choosing = part.volume == CHOOSING;
+            let is_awaited = is_choosing & (place < self.draw.roughly(part.key));
+            let gains = [f64::NEG_INFINITY, -1.0, appeal.gain];
+            Appeal {
+                gain: gains[usize::from(is_awaited) + 2 * usize::from(!is_choosing & (appeal.gain > 0.0))],
+                ..appeal
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn decide(&self, _: usize, _: (u64, Candidate), best: Appeal) -> Option<Name> {
+        best.gain.is_finite().then_some(if best.gain > 0.0 { best.group } else { Name::NONE })
+    }
 }
 
 /// Has each block that is still a part by itself join the neighbouring part of its community where it gains most. No block joins
-/// one that chooses in the same turn, and none leaves another, so parts are connected. Says whether any block has joined one.
+/// one that chooses in the same turn, and none leaves another, so parts are connected. Gives the parts, if any block has joined one.
 pub(super) async fn refine(
     coarsening: &mut Coarsening<'_>,
     level: &Level,
-    communities: &[Block],
-    parts: &mut [Block],
+    communities: &[Name],
     objective: Objective,
     draw: Draw,
-) -> Result<bool> {
-    let candidates = Candidates::new(level, |index| level.volume(index));
-    let is_joined = Vec::from_iter(level.indices().map(|_| AtomicBool::new(false)));
-    // Each block's community and part, side by side.
-    let mut places = coarsening.map(parts.len(), |index| [communities[index], parts[index]]);
+) -> Result<Option<Vec<Name>>> {
+    let candidates = Candidates::new(coarsening, level, |index| level.volume(index));
+    let groups = coarsening.map(level.places(), |place| [communities[place], level.name(place)]);
+    let mut phase = Refining { level, objective, draw, groups, candidates };
+    let is_joined = coarsening.map(level.blocks(), |_| AtomicBool::new(false));
+    let mut again = Vec::new();
     let mut moved = 0;
-    for mut turn in turns(coarsening, level, draw, |_| true) {
+    for mut turn in turns(coarsening, level, draw, |_| true).into_iter().chain([Vec::new()]) {
+        turn.append(&mut again);
         turn.retain(|&index| !is_joined[index as usize].load(Relaxed));
-        turn.iter().for_each(|&index| places[index as usize][1] = Block::NONE);
-        let place = |index: usize| places[index];
-        let place = coarsening.read(turn.len(), of_neighbours(level, &turn, |it| it), place).await?;
-        let want = of_neighbours(level, &turn, |neighbour| place.get(neighbour)[1]);
-        let candidate = coarsening.read(turn.len(), want, |index| candidates.get(index)).await?;
+        turn.sort();
+        let candidates = &phase.candidates;
+        let set_volumes = |coarsening: &Coarsening, volume: &(dyn Fn(usize) -> u64 + Sync)| {
+            coarsening.map(turn.len(), |it| {
+                candidates.volume(turn[it] as usize).store(volume(turn[it] as usize), Relaxed)
+            })
+        };
+        set_volumes(coarsening, &|_| CHOOSING);
+        let mut moves = coarsening.choose(level, &turn, &phase).await?;
+        set_volumes(coarsening, &|index| level.volume(index));
+        again.extend(moves.extract_if(.., |&mut (_, to)| to == Name::NONE).map(|(index, _)| index));
 
-        let moves = choose(coarsening, level, &turn, |index, chooser| {
-            let own_community = communities[index];
-            let part_within = |neighbour| {
-                let [community, part] = place.get(neighbour);
-                select_unpredictable(community == own_community, part, Block::NONE)
-            };
-            chooser.list(level.heaviest_links(index), part_within, |part| candidate.get(part));
-            chooser.best(objective, level.volume(index), 0.0, draw.then(level.key(index) as u64))
-        });
-        let receive = |index: usize, volume| {
-            candidates.add(index, volume);
+        let tell = |index, to, outbox: &mut Outbox<_, _>| outbox.send(to, Sum(level.volume(index)));
+        let receive = |index: usize, Sum(volume)| {
+            candidates.volume(index).fetch_add(volume, Relaxed);
             is_joined[index].store(true, Relaxed);
         };
-        let volume = |item: usize| level.volume(moves[item].0) as i64;
-        coarsening
-            .send(moves.len(), |item, outbox| outbox.send(moves[item].1, volume(item)), receive)
-            .await?;
+        let others = coarsening.announce(level, &moves, tell, receive).await?;
         moved += moves.len() as u64;
-        moves.into_iter().for_each(|(index, to)| parts[index] = to);
-        turn.iter().for_each(|&index| places[index as usize][1] = parts[index as usize]);
+        moves.into_iter().chain(others).for_each(|(place, to)| phase.groups[place as usize][1] = to);
     }
-    Ok(coarsening.merge(Sum(moved)).await?.0 > 0)
+    let has_moved = coarsening.merge(level, Sum(moved)).await?.0 > 0;
+    Ok(has_moved.then(|| coarsening.map(level.blocks(), |index| phase.groups[index][1])))
 }

@@ -1,53 +1,15 @@
 //! One node's share of a weighted, undirected graph of blocks.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use foldhash::fast::FixedState;
-use phantom_layout::{Address, Numbering};
+use phantom_layout::Address;
 use phantom_runtime::prefetch;
 
-/// Names a block of one level: its node, and its index there. It differs from one layout to another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct Block(pub u64);
-
-impl Block {
-    /// No block at all.
-    pub const NONE: Self = Self(u64::MAX);
-
-    #[inline]
-    pub(super) fn new(rank: usize, index: usize) -> Self {
-        Self((rank as u64) << 32 | index as u64)
-    }
-
-    /// That of a vertex, in the first level.
-    #[inline]
-    pub(super) fn at(numbering: &Numbering, address: Address) -> Self {
-        let (rank, master) = numbering.locate(address);
-        Self::new(rank, master)
-    }
-
-    #[inline]
-    pub(super) fn rank(self) -> usize {
-        (self.0 >> 32) as usize
-    }
-
-    #[inline]
-    pub(super) fn index(self) -> usize {
-        self.0 as u32 as usize
-    }
-}
-
-/// All the edges from one block to another.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub struct Link {
-    /// The other block.
-    pub to: Block,
-    /// The sum of their weights.
-    pub weight: u64,
-}
+use crate::adjacency::{Ghosts, Name, Names, Subscribers, Talk};
+use crate::error::Result;
+use crate::merge::{Merge, Sum};
 
 /// What is known of a block beside its links.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -65,55 +27,142 @@ pub(super) const LONG_ROW: usize = 1 << 15;
 const MOST_HUBS: u64 = 1 << 12;
 
 /// Where a block's links are.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Zeroable)]
 pub(super) struct Span {
     pub array: u32,
     pub len: u32,
     pub start: usize,
 }
 
+/// The links of many rows. A *link* is all the edges from one block to another.
+#[derive(Default)]
+pub(super) struct LinkArray {
+    pub to: Vec<u32>,
+    /// Empty if each weighs 1.
+    pub weights: Vec<u64>,
+}
+
+impl LinkArray {
+    #[inline(always)]
+    pub fn slice(&self, range: Range<usize>) -> Links<'_> {
+        Links { to: &self.to[range.clone()], weights: self.weights.get(range).unwrap_or_default() }
+    }
+}
+
+/// Some links of one block.
+#[derive(Clone, Copy)]
+pub struct Links<'a> {
+    pub(super) to: &'a [u32],
+    pub(super) weights: &'a [u64],
+}
+
+impl<'a> Links<'a> {
+    /// The [places](Level::places) of the blocks that they lead to.
+    #[inline]
+    pub fn places(self) -> &'a [u32] {
+        self.to
+    }
+
+    /// The weight of those that lead to a place which `counts`.
+    #[inline(always)]
+    pub fn weight_to(self, counts: impl Fn(usize) -> bool) -> u64 {
+        let counted = self.to.iter().map(|&place| u64::from(counts(place as usize)));
+        match self.weights {
+            [] => counted.sum(),
+            weights => counted.zip(weights).map(|(counted, weight)| counted * weight).sum(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn slice(self, range: Range<usize>) -> Self {
+        Self { to: &self.to[range.clone()], weights: self.weights.get(range).unwrap_or_default() }
+    }
+
+    /// Starts loading the first of them.
+    #[inline(always)]
+    pub(super) fn prefetch(self) {
+        let last = self.to.len().saturating_sub(1);
+        [0, 16, 32].into_iter().for_each(|link| prefetch(self.to, link.min(last)));
+        if !self.weights.is_empty() {
+            [0, 8, 16, 24].into_iter().for_each(|link| prefetch(self.weights, link.min(last)));
+        }
+    }
+}
+
+/// Puts the heaviest links of a long row first.
+pub(super) fn order_if_long(to: &mut [u32], weights: &mut [u64]) {
+    if to.len() > LONG_ROW && !weights.is_sorted_by_key(Reverse) {
+        let mut links = Vec::from_iter(weights.iter().copied().zip(to.iter().copied()));
+        links.sort_unstable_by_key(|&(weight, _)| Reverse(weight));
+        weights.iter_mut().zip(to).zip(links).for_each(|((weight, to), link)| (*weight, *to) = link);
+    }
+}
+
 /// This node's blocks of one level, by their indices.
 pub struct Level {
-    /// The rank that its blocks are named by, which is 0 on every node if it is replicated.
-    pub(super) rank: usize,
+    pub(super) names: Names,
+    pub(super) ghosts: Ghosts,
+    pub(super) subscribers: Subscribers,
     pub(super) is_replicated: bool,
     pub(super) heads: Vec<Head>,
     /// A long row has its heaviest links first. No block has a link to itself.
     pub(super) rows: Vec<Span>,
-    /// A few long arrays hold all rows. An allocation for each would leave the heap in pieces, and later passes would then take
-    /// more than their footprints.
-    pub(super) arrays: Vec<Vec<Link>>,
+    pub(super) arrays: Vec<LinkArray>,
     /// On all nodes together.
     pub(super) linked_blocks: u64,
     pub(super) links: u64,
+    volume: u64,
 }
 
 impl Level {
-    /// So many blocks without weight or links.
-    pub(super) fn blank(rank: usize, len: usize) -> Self {
-        let heads = vec![Head::zeroed(); len];
-        let rows = vec![Span::default(); len];
-        Self { rank, is_replicated: false, heads, rows, arrays: vec![Vec::new()], linked_blocks: 0, links: 0 }
+    /// A level whose links lead to places.
+    pub(super) async fn new(
+        talk: &mut Talk<'_>,
+        (names, ghosts): (Names, Ghosts),
+        heads: Vec<Head>,
+        rows: Vec<Span>,
+        arrays: Vec<LinkArray>,
+    ) -> Result<Self> {
+        let subscribers = ghosts.subscribe(talk, &names, |_| true).await?;
+        let size = |it: usize| [u64::from(rows[it].len > 0), rows[it].len.into(), heads[it].volume].map(Sum);
+        let sizes = talk.in_tasks(rows.len(), |_, task| task.map(size).fold(Merge::NOTHING, Merge::merge));
+        let [Sum(linked_blocks), Sum(links), Sum(volume)] =
+            talk.merge(&names, sizes.into_iter().fold(Merge::NOTHING, Merge::merge)).await?;
+        Ok(Self {
+            names,
+            ghosts,
+            subscribers,
+            is_replicated: false,
+            heads,
+            rows,
+            arrays,
+            linked_blocks,
+            links,
+            volume,
+        })
     }
 
-    /// Takes an array that holds the rows of some blocks one after another, given their indices and lengths.
-    pub(super) fn add_rows(&mut self, links: Vec<Link>, rows: impl IntoIterator<Item = (usize, u32)>) {
-        let mut start = 0;
-        for (index, len) in rows {
-            self.rows[index] = Span { array: self.arrays.len() as u32, len, start };
-            start += len as usize;
-        }
-        self.arrays.push(links);
+    /// A level whose links still lead to names.
+    pub(super) async fn of_names(
+        talk: &mut Talk<'_>,
+        names: Names,
+        heads: Vec<Head>,
+        rows: Vec<Span>,
+        mut arrays: Vec<LinkArray>,
+    ) -> Result<Self> {
+        let ends = Vec::from_iter(arrays.iter_mut().map(|array| &mut array.to[..]));
+        let ghosts = Ghosts::take_from(talk, &names, ends).await?;
+        Self::new(talk, (names, ghosts), heads, rows, arrays).await
     }
 
     /// How many blocks are here.
-    pub(super) fn len(&self) -> usize {
+    pub fn blocks(&self) -> usize {
         self.heads.len()
     }
 
-    /// The indices of the blocks here.
-    pub fn indices(&self) -> std::ops::Range<usize> {
-        0..self.len()
+    /// How many blocks are here or linked to one here. Each has a *place* below that number, which for one here is its index.
+    pub fn places(&self) -> usize {
+        self.blocks() + self.ghosts.len()
     }
 
     /// How many blocks have a link, on all nodes together.
@@ -126,15 +175,20 @@ impl Level {
         self.links
     }
 
+    /// The volume of all blocks on all nodes.
+    pub fn all_volume(&self) -> u64 {
+        self.volume
+    }
+
     /// Whether every node has all of it.
     pub fn is_replicated(&self) -> bool {
         self.is_replicated
     }
 
-    /// The name of a block here.
+    /// The name of the block at a place.
     #[inline]
-    pub fn block(&self, index: usize) -> Block {
-        Block::new(self.rank, index)
+    pub fn name(&self, place: usize) -> Name {
+        self.ghosts.name(&self.names, place)
     }
 
     /// The key of the vertex that leads a block.
@@ -149,96 +203,28 @@ impl Level {
         self.heads[index].volume
     }
 
-    /// A block's links, in any order.
+    /// How many links a block has.
     #[inline]
-    pub fn links(&self, index: usize) -> &[Link] {
-        let Span { array, len, start } = self.rows[index];
-        &self.arrays[array as usize][start..][..len as usize]
+    pub fn degree(&self, index: usize) -> usize {
+        self.rows[index].len as usize
     }
 
-    /// Starts loading what will be read of the next few of some blocks.
-    #[inline]
-    pub fn prefetch(&self, next: &[u32]) {
-        // A row is found through its entry, so entries are loaded further ahead.
-        if let Some(&far) = next.get(6) {
-            prefetch(&self.rows, far as usize);
-            prefetch(&self.heads, far as usize);
-        }
-        if let Some(&near) = next.get(2) {
-            let row = self.links(near as usize);
-            (0..row.len().min(32)).step_by(4).for_each(|link| prefetch(row, link));
-        }
+    /// A block's links, in any order.
+    #[inline(always)]
+    pub fn links(&self, index: usize) -> Links<'_> {
+        let Span { array, len, start } = self.rows[index];
+        self.arrays[array as usize].slice(start..start + len as usize)
     }
 
     /// A block's links, or for a hub only those that weigh more than the rest. They are few enough for a value to be
-    /// [read](super::Coarsening::read) for each, and are the same on any layout.
-    #[inline]
-    pub fn heaviest_links(&self, index: usize) -> &[Link] {
+    /// fetched for each, and are the same on any layout.
+    #[inline(always)]
+    pub fn heaviest_links(&self, index: usize) -> Links<'_> {
         let row = self.links(index);
-        match row.get(LONG_ROW.max((self.links / MOST_HUBS) as usize)) {
-            Some(left_out) => &row[..row.partition_point(|link| link.weight > left_out.weight)],
-            None => row,
+        let most = LONG_ROW.max((self.links / MOST_HUBS) as usize);
+        if row.to.len() <= most {
+            return row;
         }
-    }
-}
-
-/// A map whose keys are blocks.
-pub(super) type ByBlock<T> = HashMap<Block, T, FixedState>;
-
-/// Adds up the weights of links that lead to the same block. One thread uses it for many rows.
-#[derive(Default)]
-pub struct Weights {
-    /// Where each block's sum is, once they are more than a few.
-    places: ByBlock<u32>,
-    sums: Vec<Link>,
-    renamed: Vec<Block>,
-}
-
-impl Weights {
-    /// So few sums are found sooner by looking at each.
-    const FEW: usize = 12;
-
-    /// So many links are renamed before any is added, which lets their cache misses overlap.
-    const CHUNK: usize = 256;
-
-    /// Renames the far ends of some rows' links, and gives one link for each name but [`Block::NONE`].
-    #[inline]
-    pub fn add_up<'a>(
-        &mut self,
-        rows: impl IntoIterator<Item = &'a [Link]>,
-        rename: impl Fn(Block) -> Block,
-    ) -> &[Link] {
-        // Emptying a map takes as long as it has ever been.
-        if self.places.capacity() > 16 * self.sums.len() + 1024 {
-            self.places = ByBlock::default();
-        }
-        self.places.clear();
-        self.sums.clear();
-        for row in rows {
-            for links in row.chunks(Self::CHUNK) {
-                self.renamed.clear();
-                self.renamed.extend(links.iter().map(|link| rename(link.to)));
-                self.add(links);
-            }
-        }
-        &self.sums
-    }
-
-    fn add(&mut self, links: &[Link]) {
-        for (link, &to) in links.iter().zip(&self.renamed).filter(|&(_, &to)| to != Block::NONE) {
-            let next = self.sums.len();
-            let place = if next <= Self::FEW {
-                self.sums.iter().position(|sum| sum.to == to).unwrap_or(next)
-            } else {
-                if self.places.is_empty() {
-                    self.places.extend(self.sums.iter().map(|sum| sum.to).zip(0..));
-                }
-                *self.places.entry(to).or_insert(next as u32) as usize
-            };
-            match self.sums.get_mut(place) {
-                Some(sum) => sum.weight += link.weight,
-                None => self.sums.push(Link { to, ..*link }),
-            }
-        }
+        row.slice(0..row.weights.partition_point(|&weight| weight > row.weights[most]))
     }
 }

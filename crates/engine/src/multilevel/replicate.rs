@@ -1,20 +1,18 @@
 //! Giving every node the whole of a small level.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytemuck::{Pod, Zeroable};
 
-use super::level::{Block, Head, Level, Link};
-use super::talk::Coarsening;
+use super::coarsening::Coarsening;
+use super::level::{Head, Level, LinkArray, Span};
+use crate::adjacency::{Name, Names, Packer, Parcel};
 use crate::error::Result;
-use crate::merge::Or;
 
 /// The memory that is set aside on each node for a replicated level and its successors.
 pub(super) const BYTES: u64 = 4 << 20;
 
 /// What those take at most, for each block and each link of the first.
-const BYTES_A_BLOCK: u64 = 256;
-const BYTES_A_LINK: u64 = 3 * size_of::<Link>() as u64;
+const BYTES_A_BLOCK: u64 = 160;
+const BYTES_A_LINK: u64 = 24;
 
 impl Level {
     /// Whether it would fit in the memory that every node sets aside. That does not depend on the cluster or on its memory.
@@ -28,61 +26,57 @@ impl Level {
 #[repr(C)]
 struct Record {
     head: Head,
-    group: Block,
-    links: u64,
+    group: Name,
+    links: u32,
 }
 
 impl Coarsening<'_> {
-    /// Numbers the blocks in the order of their nodes, and gives all of them to every node.
-    pub(super) async fn replicate(&mut self, part: Level, groups: Vec<Block>) -> Result<(Level, Vec<Block>)> {
-        let nodes = self.context.layout.numbering.nodes();
-        let here = [part.len(), part.indices().map(|index| part.links(index).len()).sum()];
-        let counts = self.concatenate([here].into_iter(), self.rank, nodes).await?;
-        let mut starts = vec![[0, 0]];
-        for (rank, [blocks, links]) in counts.into_iter().enumerate() {
-            starts.push([starts[rank][0] + blocks, starts[rank][1] + links]);
+    /// Makes one level of every node's blocks, whose links lead to names, and gives all their groups.
+    pub(super) async fn replicate(
+        &mut self,
+        names: &Names,
+        heads: &[Head],
+        rows: &[Span],
+        arrays: &[LinkArray],
+        groups: &[Name],
+    ) -> Result<(Level, Vec<Name>)> {
+        let mut records = Vec::new();
+        let mut links = LinkArray::default();
+        for ((&head, &group), span) in heads.iter().zip(groups).zip(rows) {
+            let row = arrays[span.array as usize].slice(span.start..span.start + span.len as usize);
+            records.push(Record { head, group, links: span.len });
+            links.to.extend(row.to);
+            links.weights.extend(row.weights);
         }
-        let renumber = |block: Block| Block::new(0, starts[block.rank()][0] + block.index());
+        let records = self.concatenate(names, records).await?;
+        links.to = self.concatenate(names, links.to).await?;
+        links.weights = self.concatenate(names, links.weights).await?;
 
-        let record = |index: usize| Record {
-            head: part.heads[index],
-            group: renumber(groups[index]),
-            links: part.links(index).len() as u64,
+        let mut end = 0;
+        let span = |record: &Record| {
+            end += record.links as usize;
+            Span { array: 0, len: record.links, start: end - record.links as usize }
         };
-        let [first_block, first_link] = starts[self.rank];
-        let [blocks, links] = starts[nodes];
-        let records = self.concatenate(part.indices().map(record), first_block, blocks).await?;
-        let own_links = part.indices().flat_map(|index| part.links(index));
-        let own_links = own_links.map(|&link| Link { to: renumber(link.to), ..link });
-        let links = self.concatenate(own_links, first_link, links).await?;
-
-        for place in self.places.iter().filter(|place| Block(place.load(Relaxed)) != Block::NONE) {
-            place.store(renumber(Block(place.load(Relaxed))).0, Relaxed);
-        }
-        self.rank = 0;
-        self.is_whole = true;
-        let mut whole = Level {
-            is_replicated: true,
-            heads: records.iter().map(|record| record.head).collect(),
-            linked_blocks: part.linked_blocks,
-            links: part.links,
-            ..Level::blank(0, blocks)
-        };
-        whole.add_rows(links, records.iter().map(|record| record.links as u32).enumerate());
+        let rows = records.iter().map(span).collect();
+        let heads = records.iter().map(|record| record.head).collect();
+        let mut whole = Level::of_names(&mut self.talk, names.whole(), heads, rows, vec![links]).await?;
+        whole.is_replicated = true;
         Ok((whole, records.iter().map(|record| record.group).collect()))
     }
 
-    /// A list of `len` items, of which this node has those from `first` on.
-    async fn concatenate<T: Pod>(
-        &mut self,
-        own: impl Iterator<Item = T>,
-        first: usize,
-        len: usize,
-    ) -> Result<Vec<T>> {
-        let mut list = vec![T::zeroed(); len];
-        list[first..].iter_mut().zip(own).for_each(|(place, item)| *place = item);
-        let whole = self.channel.reduce::<Or<u64>>(bytemuck::cast_slice(&list)).await?;
-        bytemuck::cast_slice_mut(&mut list).copy_from_slice(&whole);
-        Ok(list)
+    /// Every node's items, in the order of their ranks.
+    async fn concatenate<T: Pod>(&mut self, names: &Names, own: Vec<T>) -> Result<Vec<T>> {
+        if names.is_whole() {
+            return Ok(own);
+        }
+        let mut packer = Packer::new(0);
+        own.into_iter().zip(0..).for_each(|(item, position)| packer.add(0, position, item));
+        let to_all =
+            |it: Parcel| (0..names.nodes()).map(move |peer| Parcel { peer, bytes: it.bytes.clone() });
+        let parcels = packer.finish().into_iter().flat_map(to_all).collect();
+        let arrived = self.talk.post(names, parcels).await?;
+        let mut batches = Vec::from_iter(arrived.into_iter().map(|parcel| (parcel.peer, parcel.open::<T>())));
+        batches.sort_unstable_by_key(|(peer, batch)| (*peer, batch.slots[0]));
+        Ok(batches.into_iter().flat_map(|(_, batch)| batch.values).collect())
     }
 }
