@@ -73,11 +73,11 @@ impl Algorithm for Leiden {
                 graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
             }
             let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
-            let iteration = Iteration { resolution, draw, refines: progress.iterations > 0 };
+            let iteration = Iteration { resolution, draw };
             let [score, [Sum(volume), Sum(ends)]] =
                 graph.multilevel(&mut hierarchy, &iteration, &leader).await?;
             let modularity = iteration.objective(volume).modularity(score);
-            if iteration.refines && modularity > progress.highest {
+            if modularity > progress.highest {
                 graph.vertex_map(&vertices, |v| best.set(v, leader.get(v)));
                 progress.highest = modularity;
             }
@@ -150,8 +150,6 @@ impl Objective {
 struct Iteration {
     resolution: f64,
     draw: Draw,
-    /// Otherwise it contracts whole communities, as Louvain's method does.
-    refines: bool,
 }
 
 impl Iteration {
@@ -179,32 +177,21 @@ impl Multilevel for Iteration {
             let level = latest.as_ref().unwrap_or(first);
             draw = draw.then(1);
             // A small level is only copied to every node, where its blocks can take turns.
-            let is_copied = level.is_small() && !level.is_replicated();
-            let parts = if is_copied {
+            let parts = if level.is_small() && !level.is_replicated() {
                 Some(coarsening.map(level.blocks(), |index| level.name(index)))
             } else {
                 communities = moves::improve(coarsening, level, communities, objective, draw.then(2)).await?;
-                match self.refines {
-                    true => moves::refine(coarsening, level, &communities, objective, draw).await?,
-                    false => Some(std::mem::replace(
-                        &mut communities,
-                        coarsening.map(level.blocks(), |it| level.name(it)),
-                    )),
-                }
+                moves::refine(coarsening, level, &communities, objective, draw).await?
             };
-            let Some(parts) = parts else { break };
+            let Some(parts) = parts else {
+                coarsening.finish(level).await?;
+                return Ok([score.merge(objective.score(coarsening, level, |_| true).await?), size]);
+            };
             // A block without links is a whole community, and is left out of the next level.
             score = score.merge(objective.score(coarsening, level, |index| level.degree(index) == 0).await?);
-            let next;
-            (next, communities) = coarsening.contract(level, parts, |index| communities[index]).await?;
-            let has_merged = is_copied || next.linked_blocks() < level.linked_blocks();
+            let (next, groups) = coarsening.contract(level, parts, communities).await?;
             latest = Some(next);
-            if !has_merged {
-                break;
-            }
+            communities = groups;
         }
-        let last = latest.as_ref().unwrap_or(first);
-        coarsening.finish(last).await?;
-        Ok([score.merge(objective.score(coarsening, last, |_| true).await?), size])
     }
 }

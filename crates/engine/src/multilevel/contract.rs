@@ -15,20 +15,19 @@ impl Coarsening<'_> {
     /// Merges the blocks that have the same name in `parts`. The block of that name leads the new one, which is on its node.
     /// Blocks without links are left out. If this level [is small](Level::is_small), the next is replicated.
     ///
-    /// A new block is in the `group` of its leader. Those groups are returned too, each named by one of its blocks.
+    /// A new block is in the same of the `groups` as its leader. Those are returned too, each named by one of its blocks.
     pub async fn contract(
         &mut self,
         level: &Level,
         mut parts: Vec<Name>,
-        group: impl Fn(usize) -> Name + Sync,
+        groups: Vec<Name>,
     ) -> Result<(Level, Vec<Name>)> {
-        parts.truncate(level.blocks());
         self.talk.change(&mut parts, |index, part| {
             *part = if level.degree(index) > 0 { *part } else { Name::NONE }
         });
         let (leaders, heads) = self.heads(level, &parts).await?;
         let names = self.talk.name(heads.len(), level.names.rank(), level.names.nodes()).await?;
-        let groups = self.rename(level, &names, &heads, |next| group(leaders[next] as usize)).await?;
+        let groups = self.rename(level, &names, &heads, &leaders, groups).await?;
 
         let mut led = vec![0; level.blocks()];
         leaders.into_iter().zip(0..).for_each(|(leader, next): (_, u32)| led[leader as usize] = next);
@@ -87,8 +86,10 @@ impl Coarsening<'_> {
         level: &Level,
         names: &Names,
         heads: &[Head],
-        group: impl Fn(usize) -> Name + Sync,
+        leaders: &[u32],
+        groups: Vec<Name>,
     ) -> Result<Vec<Name>> {
+        let group = |next: usize| groups[leaders[next] as usize];
         let key = |next: usize| heads[next].key as u64;
         let least = self.map(level.blocks(), |_| AtomicU64::new(u64::MAX));
         let offer = |index: usize, Min(key)| _ = least[index].fetch_min(key, Relaxed);
@@ -102,7 +103,7 @@ impl Coarsening<'_> {
             }
         };
         self.send(level, heads.len(), |next, outbox| outbox.send(group(next), claim(next)), judge).await?;
-        let mut groups = self.map(heads.len(), &group);
+        let mut groups = self.map(heads.len(), group);
         self.talk.read(&level.names, &mut groups, |it| it, |it| Name(winners[it].load(Relaxed))).await?;
         Ok(groups)
     }
