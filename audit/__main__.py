@@ -8,7 +8,7 @@ import traceback
 from pathlib import Path
 from random import Random
 
-from . import campaign, checker, faults, inputs, shapes
+from . import campaign, checker, faults, inputs, investigations, shapes
 from .client import Client
 from .copies import CopyFinder
 from .nemesis import Nemesis
@@ -96,6 +96,8 @@ def datasets_in(folder: Path, arguments) -> list[inputs.Dataset]:
     )
     if "components" in arguments.habits:
         datasets.insert(-1, shapes.band(folder, Random(arguments.seed)))
+    if "investigations" in arguments.habits:
+        datasets.insert(-1, investigations.ledger(arguments.binary, folder / "ledger", arguments.seed))
     if any(kind in faults.FAMILIES["widths"] for kind in getattr(arguments, "kinds", [])):
         datasets.insert(-1, shapes.path(folder, Random(arguments.seed)))
     return datasets

@@ -20,12 +20,13 @@ from .client import Stuck, error_kind, until
 from .copies import CopyFinder
 from .early import EarlyBatch
 from .inputs import UNKNOWN_VERTEX, Dataset
+from .investigations import BATCHES
 from .shapes import draw_components
 from .watchers import Watchers
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
-MORE_HABITS = ["groups", "chains", "exports", "sums", "companions", "early", "components"]
+MORE_HABITS = ["groups", "chains", "exports", "sums", "companions", "early", "components", "investigations"]
 GROUPS = [None, None, 1, 2, 3, 5, 100]
 
 
@@ -53,6 +54,7 @@ class Workload:
         self._stopped = threading.Event()
         self._kept: list[deque[Batch]] = []
         self._nights = itertools.cycle(reversed(datasets[:3]))
+        self._investigations = itertools.cycle(BATCHES)
         (self.record.folder / "batches").mkdir()
 
     def start(self):
@@ -76,6 +78,9 @@ class Workload:
         if "components" in self.more_habits:
             self.load("band", self.dataset("band"), "partial")
             habits += [self._label_components]
+        if "investigations" in self.more_habits:
+            self.load("ledger", self.dataset("ledger"), "partial")
+            habits += [self._investigate] * 2
         self._users = [self._spawn(self._repeat, habit, number) for number, habit in enumerate(habits)]
 
     def finish(self):
@@ -262,7 +267,7 @@ class Workload:
         return batch
 
     def _submit_during_load(self, random: Random) -> Batch:
-        usual = [dataset for dataset in self.datasets if dataset.name not in ("band", "path")]
+        usual = [dataset for dataset in self.datasets if dataset.name not in ("band", "path", "ledger")]
         early = EarlyBatch(self, random, random.choice([*usual, self.dataset("padded")]))
         early.run()
         early.remove_snapshot()
@@ -310,6 +315,10 @@ class Workload:
         batch = self.see_through(self.draft("band", jobs, ["--groups", random.choice([3, 5])]), random)
         self._stopping.wait(2)
         return batch
+
+    def _investigate(self, random: Random) -> Batch:
+        batch = self.draft("ledger", next(self._investigations), self.draw_flags(random))
+        return self.see_through(batch, random)
 
     def _share_with_companions(self, random: Random) -> Batch | None:
         """Two jobs must end beside companions that fail, are cancelled and lose their input, or never end."""

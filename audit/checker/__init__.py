@@ -13,6 +13,7 @@ from .history import History
 
 PROMISES = [
     answers.answers_are_right_and_whole,
+    answers.communities_can_be_found_again,
     answers.an_export_is_right_and_whole,
     answers.downloads_are_whole_or_absent,
     answers.nothing_stale_is_passed_off_as_new,

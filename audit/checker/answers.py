@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -25,6 +26,21 @@ def answers_are_right_and_whole(history: History):
         else:
             yield f"a download left a stray file, {download.job}"
     yield from _compare(history, tables)
+
+
+def communities_can_be_found_again(history: History) -> Iterator[str]:
+    """The reference accepts many answers of `leiden`, but one question on one snapshot must always get the same."""
+    first: dict[tuple[str, str], tuple[str, str]] = {}
+    for download in history.downloads:
+        if history.asked.get(download.job, {}).get("algorithm") == "leiden":
+            question = (history.dataset_asked(download.job), _question(history, download.job))
+            job, digest = first.setdefault(question, (download.job, download.digest))
+            if digest != download.digest:
+                yield f"{download.job} asked what {job} did, and got other communities"
+
+
+def _question(history: History, job: str) -> str:
+    return json.dumps(history.asked[job] | {"name": None, "user": None}, sort_keys=True)
 
 
 def an_export_is_right_and_whole(history: History):
@@ -54,7 +70,7 @@ class Table:
 def _compare(history: History, tables: list[Table]):
     distinct: dict = defaultdict(dict)
     for table in tables:
-        question = json.dumps(history.asked[table.job] | {"name": None, "user": None}, sort_keys=True)
+        question = _question(history, table.job)
         distinct[history.dataset_asked(table.job)].setdefault((question, table.files), table)
     cores = len(os.sched_getaffinity(0))
     for dataset, by_digest in distinct.items():

@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm, money_storm,
-    night_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm, sparse_storm,
-    storm, structure_storm, window_storm,
+    Tally, analysis_storm, community_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
+    money_storm, night_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm,
+    sparse_storm, storm, structure_storm, window_storm,
 };
 use rayon::prelude::*;
 
@@ -40,6 +40,9 @@ struct Args {
     /// Runs jobs that read weights and times.
     #[arg(long)]
     money: bool,
+    /// Run `leiden` on a graph that is too large to copy to every node
+    #[arg(long)]
+    communities: bool,
     /// Gives the graph edge columns, and the jobs filters on those.
     #[arg(long)]
     windows: bool,
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         uses,
         analysis,
         money,
+        communities,
         windows,
         restless,
         sick,
@@ -96,6 +100,7 @@ fn main() -> ExitCode {
         _ if analysis => analysis_storm,
         _ if windows => window_storm,
         _ if money => money_storm,
+        _ if communities => community_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
         _ if sick => sick_storm,

@@ -25,17 +25,20 @@ pub struct Oracle {
     results: BTreeMap<JobId, Vec<[Bytes; 2]>>,
     /// The same blobs by id, to be looked for on the disks.
     blobs: BTreeMap<BlobId, Bytes>,
+    /// The first answer to each job of `leiden`, by its text. The reference would accept others too.
+    communities: BTreeMap<String, Vec<[Bytes; 2]>>,
 }
 
 impl Oracle {
     pub fn new(graph: Graph, jobs: &[Job]) -> Self {
         let usable = jobs.iter().map(|job| (job.name.clone(), job.clone())).collect();
-        Self { graph, usable, results: BTreeMap::new(), blobs: BTreeMap::new() }
+        Self { graph, usable, results: BTreeMap::new(), blobs: BTreeMap::new(), communities: BTreeMap::new() }
     }
 
     /// The results that are first read from now on are of this graph.
     pub fn go_on_with(&mut self, graph: Graph) {
         self.graph = graph;
+        self.communities.clear();
     }
 
     pub fn acknowledged(&self) -> Vec<JobId> {
@@ -63,6 +66,11 @@ impl Oracle {
         }
         ensure!(rows.len() as u64 == manifest.rows, "the manifest miscounts the rows");
         self.solve(job)?.check(rows)?;
+        if job.algorithm == "leiden" {
+            let question = serde_json::to_string(&Job { name: String::new(), ..job.clone() })?;
+            let first = self.communities.entry(question).or_insert_with(|| parts.clone());
+            ensure!(*first == parts, "the same job has found other communities before");
+        }
         self.results.insert(id, parts);
         Ok(())
     }

@@ -69,6 +69,13 @@ pub fn window_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| Spec { amounts: true, ..spec }, crate::windows::pools, setting)
 }
 
+/// As [`grouped_storm`], on a graph that is too large for `leiden` to copy to every node.
+pub fn community_storm(seed: u64) -> Result<Tally> {
+    let enlarge =
+        |spec| Spec { model: Model::Payments, edges: 40_000, vertices: Some(40_000), amounts: true, ..spec };
+    storm_on(seed, enlarge, crate::windows::community_pools, Setting::Groups)
+}
+
 /// As [`grouped_storm`], under leaders that split jobs, take lanes back and move passes at random. Some batches have a job
 /// that never ends, which the others must not wait for.
 pub fn restless_storm(seed: u64) -> Result<Tally> {

@@ -46,3 +46,16 @@ pub(crate) fn pools(_: &Spec) -> Result<Vec<Vec<Job>>> {
     let pools = [masked.clone(), masked, derived, valued];
     pools.into_iter().map(|jobs| jobs.into_iter().flat_map(with_filters).collect()).collect()
 }
+
+/// `leiden` with and without weights, so often that each is repeated, and two other jobs that read every row.
+pub(crate) fn community_pools(_: &Spec) -> Result<Vec<Vec<Job>>> {
+    let plain = json!({"name": "", "algorithm": "leiden"});
+    let jobs = [
+        plain.clone(),
+        plain,
+        json!({"name": "", "algorithm": "leiden", "weight": "amount", "where": "risk > 0.02", "seed": 1}),
+        json!({"name": "", "algorithm": "aggregate", "values": {"paid": "sum(amount * other.risk)"}}),
+        json!({"name": "", "algorithm": "cycles", "max_length": 4, "time": "ts", "window": 864_000}),
+    ];
+    Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
+}

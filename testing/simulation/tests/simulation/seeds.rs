@@ -1,6 +1,7 @@
 //! The promises, in simulation. A seed that fails here replays with `--replay`.
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::time::Duration;
 
 use phantom_simulation::{
@@ -20,13 +21,26 @@ use phantom_simulation::{
 };
 use rayon::prelude::*;
 
+/// Runs a scenario with each of some seeds. `flag` is what a replay needs beside the seed.
+fn outcomes<T: Send>(seeds: Range<u64>, flag: &str, scenario: fn(u64) -> anyhow::Result<T>) -> Vec<T> {
+    let run = |seed| scenario(seed).unwrap_or_else(|error| panic!("seed {seed} {flag}: {error:#}"));
+    seeds.into_par_iter().map(run).collect()
+}
+
+fn tally_of(seeds: Range<u64>, flag: &str, scenario: fn(u64) -> anyhow::Result<Tally>) -> Tally {
+    outcomes(seeds, flag, scenario).into_iter().fold(Tally::default(), Tally::merge)
+}
+
+fn assert_resumed(tally: &Tally, algorithms: &[&str]) {
+    for algorithm in algorithms {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{algorithm}: {tally}");
+    }
+}
+
 #[test]
 fn every_promise_holds_through_storms_of_faults() {
-    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["bfs", "cc", "kcore", "pagerank", "betweenness", "communities"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..300, "", storm);
+    assert_resumed(&tally, &["bfs", "cc", "kcore", "pagerank", "betweenness", "communities"]);
     assert!(tally.get("frames of work replayed") > 0, "{tally}");
     assert!(tally.get("nodes drained") > 0, "{tally}");
 }
@@ -43,9 +57,7 @@ fn a_dead_copy_that_has_rotted_does_not_hide_the_live_one_after_a_restart() {
 
 #[test]
 fn no_wrong_clock_shortens_the_life_of_a_result() {
-    (0..8)
-        .into_par_iter()
-        .for_each(|seed| wrong_clocks(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")));
+    outcomes(0..8, "", wrong_clocks);
 }
 
 #[test]
@@ -64,16 +76,12 @@ fn a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too() {
 
 #[test]
 fn every_batch_survives_a_store_that_keeps_going_back_as_its_leaders_and_a_disk_are_lost() {
-    (0..60).into_par_iter().for_each(|seed| {
-        store_keeps_forgetting(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
-    });
+    outcomes(0..60, "", store_keeps_forgetting);
 }
 
 #[test]
 fn a_cluster_that_has_recovered_from_an_old_store_recovers_again_when_the_newer_one_returns() {
-    let run =
-        |seed| store_goes_back_and_returns(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    (0..24).into_par_iter().for_each(run);
+    outcomes(0..24, "", store_goes_back_and_returns);
 }
 
 #[test]
@@ -85,8 +93,7 @@ fn keepers_that_were_let_in_before_the_loss_was_noticed_still_give_the_write_bac
 
 #[test]
 fn every_batch_survives_a_store_that_returns_to_any_state_that_it_has_had() {
-    let run = |seed| store_wanders(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    (0..300).into_par_iter().for_each(run);
+    outcomes(0..300, "", store_wanders);
 }
 
 #[test]
@@ -288,37 +295,29 @@ fn when_every_machine_is_slow_none_is_named() {
 
 #[test]
 fn every_promise_holds_when_vertices_are_placed_by_community() {
-    let run = |seed| sparse_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --sparse: {error:#}"));
-    let tally = (0..40).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    let tally = tally_of(0..40, "--sparse", sparse_storm);
     assert!(tally.get("graphs placed by community") >= 10, "{tally}");
 }
 
 #[test]
 fn every_promise_holds_while_groups_are_formed_lost_and_dissolved() {
-    let run = |seed| grouped_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --groups: {error:#}"));
-    let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    let tally = tally_of(0..150, "--groups", grouped_storm);
     assert!(tally.get("batches that ran in several groups") > 150, "{tally}");
     assert!(tally.get("resumed from a checkpoint: pagerank") > 0, "{tally}");
 }
 
 #[test]
 fn every_promise_holds_for_the_jobs_that_the_standard_night_does_not_have() {
-    let run =
-        |seed| structure_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --structure: {error:#}"));
-    let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["scc", "triangles", "cycles", "pagerank", "bfs"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..300, "--structure", structure_storm);
+    assert_resumed(&tally, &["scc", "triangles", "cycles", "pagerank", "bfs"]);
 }
 
 #[test]
 fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() {
-    let run = |seed| cramped_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --cramped: {error:#}"));
     // Only a batch or two of some algorithms resume in a hundred seeds, so more are run until every algorithm has.
     let mut tally = Tally::default();
     for first in (0..600).step_by(100) {
-        tally =
-            tally.merge((first..first + 100).into_par_iter().map(run).reduce(Tally::default, Tally::merge));
+        tally = tally.merge(tally_of(first..first + 100, "--cramped", cramped_storm));
         let has_resumed = |algorithm| tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0;
         if ["bfs", "cc", "kcore", "pagerank", "betweenness"].into_iter().all(has_resumed) {
             return;
@@ -329,11 +328,8 @@ fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() 
 
 #[test]
 fn no_job_loses_its_checkpoint_with_a_machine_although_its_pass_had_filled_the_memory() {
-    let run = |seed| loss_when_cramped(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    let tally = (0..40).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["bfs", "cc", "kcore", "pagerank", "betweenness"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..40, "", loss_when_cramped);
+    assert_resumed(&tally, &["bfs", "cc", "kcore", "pagerank", "betweenness"]);
 }
 
 #[test]
@@ -384,41 +380,33 @@ fn crash_at_every_step(groups: Option<NonZeroU32>) -> Vec<u64> {
 
 #[test]
 fn every_promise_holds_for_jobs_that_use_each_others_results() {
-    let run = |seed| dependent_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --uses: {error:#}"));
-    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["pagerank", "betweenness"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..100, "--uses", dependent_storm);
+    assert_resumed(&tally, &["pagerank", "betweenness"]);
 }
 
 #[test]
 fn every_promise_holds_for_aggregates_and_the_other_questions_of_an_investigation() {
-    let storm = phantom_simulation::analysis_storm;
-    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --analysis: {error:#}"));
-    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["summary", "pagerank", "cycles"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..100, "--analysis", phantom_simulation::analysis_storm);
+    assert_resumed(&tally, &["summary", "pagerank", "cycles"]);
 }
 
 #[test]
 fn every_promise_holds_for_jobs_that_read_weights_and_times() {
-    let storm = phantom_simulation::money_storm;
-    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --money: {error:#}"));
-    let tally = (0..60).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["sssp", "leiden", "temporal_reach", "cycles"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..60, "--money", phantom_simulation::money_storm);
+    assert_resumed(&tally, &["sssp", "leiden", "temporal_reach", "cycles"]);
 }
 
 #[test]
 fn every_promise_holds_for_jobs_that_filter_the_edges_by_their_columns() {
-    let storm = phantom_simulation::window_storm;
-    let run = |seed| storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --windows: {error:#}"));
-    let tally = (0..90).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["pagerank", "kcore", "bfs", "betweenness"] {
-        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
-    }
+    let tally = tally_of(0..90, "--windows", phantom_simulation::window_storm);
+    assert_resumed(&tally, &["pagerank", "kcore", "bfs", "betweenness"]);
+}
+
+#[test]
+fn leiden_finds_the_same_communities_in_any_group_and_through_any_fault() {
+    let tally = tally_of(0..10, "--communities", phantom_simulation::community_storm);
+    assert_resumed(&tally, &["leiden"]);
+    assert!(tally.get("answers checked: leiden") > 30, "too few were repeated: {tally}");
 }
 
 /// An aggregate is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
@@ -437,9 +425,7 @@ fn a_search_from_another_jobs_result_resumes_from_its_checkpoints() {
 
 #[test]
 fn every_promise_holds_while_jobs_are_split_and_passes_are_moved() {
-    let run =
-        |seed| restless_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --restless: {error:#}"));
-    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    let tally = tally_of(0..100, "--restless", restless_storm);
     for event in [
         "answers checked that were added up from pieces",
         "pieces resumed from a checkpoint",
@@ -460,8 +446,7 @@ fn the_power_may_fail_at_every_step_of_committing_pieces_and_their_sums() {
 
 #[test]
 fn nights_that_share_their_rows_and_their_vertex_tables_survive_storms_and_each_others_removal() {
-    let run = |seed| night_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --nights: {error:#}"));
-    let tally = (0..60).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    let tally = tally_of(0..60, "--nights", night_storm);
     for event in ["nights that carried rows over", "nights whose last night was removed while they loaded"] {
         assert!(tally.get(event) >= 20, "{tally}");
     }
@@ -469,9 +454,7 @@ fn nights_that_share_their_rows_and_their_vertex_tables_survive_storms_and_each_
 
 #[test]
 fn a_host_may_fail_at_any_moment_of_a_load_that_a_batch_has_been_submitted_to() {
-    let run =
-        |seed| crash_during_load(seed).unwrap_or_else(|error| panic!("seed {seed}, --loading: {error:#}"));
-    let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    let tally = tally_of(0..150, "--loading", crash_during_load);
     for event in ["crashes between the start of a job and the end of its load", "graphs placed by community"]
     {
         assert!(tally.get(event) >= 20, "{tally}");
