@@ -23,6 +23,9 @@ lets any one file be dropped after it has been deleted. A generated graph has no
 `day >= …` is other text each night. A reader notes the least and the greatest value of each column that the filter names, over all rows of a file, and a folder gives its own. The filter is
 simplified for those extents, and what is left is hashed. Inside the window that is `true` on both nights. Parquet's statistics would have saved the measuring, but text has none, and they can be wrong.
 
+That alone let `--like` accept a load that a fresh one refuses. `day = 1 OR risk > 5` is `true` for that day, but a fresh load decodes `risk` and may find a bad value.
+So a column that the filter no longer depends on still counts, unless its folder gives it or last night measured it as the same kind.
+
 ## Carried rows are one more section
 
 The first thought was to merge old blocks straight into new ones. But then a placement that has decayed, or a snapshot that was never placed, or another number of shards, would each have meant reading all files. So

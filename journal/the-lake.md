@@ -31,7 +31,7 @@ for their table, and one for each column that several tables have.
 
 - Equality deletes are refused. Iceberg's vectors in Puffin files, its default values and Delta's inline vectors are written but untested, since neither Python library writes them.
 - Tests of Delta's vectors and column mapping, and of Iceberg's deletes by position, add those to the libraries' tables by hand.
-- No catalogue is asked. Metadata that a failed commit left with the highest number, with no rival, is taken as current.
+- [One kind of failed commit](iceberg-commits.md#what-cannot-be-decided) cannot be told from a real one.
 - All of a table's folder is listed, even if the filter keeps one day.
 - With `--like`, a spec's table is read again whenever its `where` changes.
 - The later tables' values of one column in one shard must fit in memory while they are joined.

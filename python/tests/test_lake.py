@@ -24,7 +24,7 @@ from pyroaring import BitMap64
 
 import phantom
 
-pytestmark = pytest.mark.filterwarnings("ignore:The pyarrow engine")
+pytestmark = pytest.mark.filterwarnings("ignore:The pyarrow engine", "ignore:.*no catalogue was found")
 
 COUNTRIES = ["GB", "NULL", "a/b c%", None, "007"]
 

@@ -78,3 +78,24 @@ fn a_sliding_window_skips_its_old_days_through_the_loss_of_a_machine_and_of_the_
     }
     Ok(())
 }
+
+#[test]
+fn a_value_that_a_fresh_load_refuses_is_refused_in_a_file_that_has_not_changed() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    for (day, risk) in [(1, "unknown"), (2, "7")] {
+        std::fs::create_dir_all(fixture.path(&format!("payments/day={day}")))?;
+        fixture.write(&format!("payments/day={day}/0.csv"), format!("src,dst,risk\n{day},9,{risk}\n"))?;
+    }
+    let load = |words: &str, filter: &str| {
+        fixture
+            .command(&format!("load {words} --edge-where"))
+            .arg(filter)
+            .path("--edges", fixture.path("payments"))
+    };
+    load("monday", "day = 1").succeed()?;
+    for like in ["", "--like monday"] {
+        let outcome = load(&format!("tuesday --type risk=integer {like}"), "day = 1 OR risk > 5").succeed();
+        assert!(outcome.is_err_and(|error| format!("{error:#}").contains("unknown")), "{like}");
+    }
+    Ok(())
+}

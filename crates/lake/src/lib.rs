@@ -29,6 +29,8 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The Parquet files that have its rows.
     pub files: Vec<DataFile>,
+    /// What its user should know of how the version was chosen.
+    pub warning: Option<String>,
 }
 
 /// One column of a table.
@@ -132,7 +134,7 @@ impl Log {
         let mut table = table.map_err(|reason| {
             let reason = reason.to_string();
             storage.failure().unwrap_or_else(|| {
-                Error::at(path, format!("this {self:?} table cannot be read: {reason:.1000}"))
+                Error::at(path, format!("this {self:?} table cannot be read: {reason:.2000}"))
             })
         })?;
         table.files.sort_by(|a, b| a.path.cmp(&b.path));

@@ -72,6 +72,14 @@ impl Storage {
             .map(|(_, file)| file)
     }
 
+    /// The files directly in any `folder` whose names are `wanted`, as far as they may be read.
+    pub(crate) fn files_in(&self, folder: &str, wanted: impl Fn(&str) -> bool) -> Vec<File> {
+        let children = phantom_store::of(folder).children(folder, &self.walk()).unwrap_or_default();
+        let paths =
+            children.iter().filter(|(name, _)| wanted(name)).map(|(name, _)| Path::new(folder).join(name));
+        paths.filter(|path| path.is_file()).filter_map(|path| self.find(path.to_str()?).ok()).collect()
+    }
+
     pub(crate) fn read(&self, path: &str) -> Result<Bytes, Error> {
         let read = |file: File| match file.len {
             ..=LARGEST_WHOLE => file.head(file.len),

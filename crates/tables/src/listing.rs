@@ -59,6 +59,7 @@ pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<Strin
         let count = listing.passed_over.len();
         format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
     }));
+    warnings.extend(listing.tables.iter().filter_map(LoggedTable::warning));
     Ok(Listed { files: listing.files, emptied: listing.emptied, tables: listing.tables })
 }
 

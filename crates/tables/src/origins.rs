@@ -61,7 +61,15 @@ impl Plan {
             });
             let left = filter.within(&table.fields, &BTreeMap::from_iter(extremes));
             let named = left.columns_in(&table.fields);
-            let fields = table.fields.iter().filter(|field| named.contains(&field.name));
+            // Reading refuses a bad value even where the filter does not depend on it, so such a column counts too.
+            let only_filtered = &table.fields[table.ids + table.edge_rows.columns..];
+            let may_be_refused = |field: &Field| {
+                let was_read_alike =
+                    measured.extremes(field).is_some() && !table.chosen.contains(&field.name);
+                only_filtered.contains(field) && origin.folders.extremes(field).is_none() && !was_read_alike
+            };
+            let fields =
+                table.fields.iter().filter(|field| named.contains(&field.name) || may_be_refused(field));
             Identity::of(&(left.signature(), table.how_read(fields)))
         };
         measured.map(selection).collect()

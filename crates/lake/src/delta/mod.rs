@@ -64,6 +64,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         version: Some(snapshot.version().try_into()?),
         columns: schema.fields().map(column).collect(),
         files,
+        warning: None,
     })
 }
 

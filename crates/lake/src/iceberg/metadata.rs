@@ -1,7 +1,8 @@
-//! Finds a table's current metadata without its catalogue: it is the file with the highest number.
+//! Reads a table's files of metadata. Each attempt to commit writes one, and `current` says which counts.
 
 use std::io::Read;
 
+use bytes::Bytes;
 use iceberg::spec::TableMetadata;
 
 use crate::storage::LARGEST_WHOLE;
@@ -14,28 +15,26 @@ pub fn is_metadata(name: &str) -> bool {
     name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz")
 }
 
-/// The metadata that `path` is, or the current one of the table there. It comes after the table's folder, if that is known.
-pub fn read<'p>(path: &'p str, storage: &Storage) -> Result<(Option<&'p str>, TableMetadata), Reason> {
-    let (root, file) = match is_metadata(path) {
-        true => {
-            (path.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix("/metadata")), path.to_owned())
-        }
-        false => (Some(path), current(&format!("{path}/metadata"), storage)?),
-    };
-    let mut bytes = storage.read(&file)?;
-    if file.ends_with(".gz") || file.ends_with(".gz.metadata.json") {
-        let mut plain = Vec::new();
-        flate2::read::GzDecoder::new(&bytes[..]).take(LARGEST_WHOLE).read_to_end(&mut plain)?;
-        bytes = plain.into();
-    }
+/// The last name in a path or a URL.
+pub fn name_of(location: &str) -> &str {
+    location.rsplit('/').next().unwrap_or_default()
+}
 
+/// The folder of the table that has this `file`, if it lies where that is known.
+pub fn table_of(file: &str) -> Option<&str> {
+    file.rsplit_once('/')?.0.strip_suffix("/metadata")
+}
+
+pub fn read(file: &str, storage: &Storage) -> Result<TableMetadata, Reason> {
     #[derive(serde::Deserialize)]
     #[serde(rename_all = "kebab-case")]
     struct Head {
         format_version: u64,
     }
-    match serde_json::from_slice(&bytes)? {
-        Head { format_version: ..=LATEST_FORMAT } => Ok((root, serde_json::from_slice(&bytes)?)),
+
+    let json = json_in(file, storage.read(file)?)?;
+    match serde_json::from_slice(&json)? {
+        Head { format_version: ..=LATEST_FORMAT } => Ok(serde_json::from_slice(&json)?),
         Head { format_version } => {
             Err(format!("it has format version {format_version}, and Phantom reads up to {LATEST_FORMAT}")
                 .into())
@@ -43,20 +42,12 @@ pub fn read<'p>(path: &'p str, storage: &Storage) -> Result<(Option<&'p str>, Ta
     }
 }
 
-/// Files are called `v3.metadata.json` or `00003-UUID.metadata.json`.
-fn current(folder: &str, storage: &Storage) -> Result<String, Reason> {
-    let number = |path: &str| {
-        path.rsplit('/').next()?.trim_start_matches('v').split(['-', '.']).next()?.parse::<u64>().ok()
-    };
-    let paths = storage.listed_in(folder).map(|file| &file.path).filter(|path| is_metadata(path));
-    let mut numbered = Vec::from_iter(paths.map(|path| (number(path), path)));
-    numbered.sort();
-    match numbered[..] {
-        // A commit that failed leaves a second file with the last number, and a table that was made anew one with the first.
-        [.., (a, _), (b, _)] if a == b => {}
-        [(Some(0), _), (Some(0), _), ..] | [(None, _), _, ..] | [] => {}
-        [.., (_, last)] => return Ok(last.clone()),
+/// The text of a `file` that has these `bytes`.
+pub fn json_in(file: &str, bytes: Bytes) -> Result<Bytes, Reason> {
+    if !file.ends_with(".gz") && !file.ends_with(".gz.metadata.json") {
+        return Ok(bytes);
     }
-    Err(format!("only its catalogue knows which file in {folder} is current; give that file's path instead")
-        .into())
+    let mut plain = Vec::new();
+    flate2::read::GzDecoder::new(&bytes[..]).take(LARGEST_WHOLE).read_to_end(&mut plain)?;
+    Ok(plain.into())
 }

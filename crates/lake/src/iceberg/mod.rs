@@ -2,7 +2,9 @@
 //!
 //! Rows may be deleted by position or by vector. Deletes by equality, encryption, and data in other formats than Parquet are refused.
 
+mod current;
 mod metadata;
+mod pointers;
 mod values;
 
 use std::collections::HashMap;
@@ -12,6 +14,7 @@ use iceberg::spec::{
     PrimitiveLiteral, Schema, Struct, TableMetadata, Transform,
 };
 
+use self::current::Current;
 pub use self::metadata::is_metadata;
 use self::values::{bounds_of, text_of, type_of};
 use crate::storage::path_of;
@@ -23,7 +26,12 @@ const FILE_PATH_ID: i32 = 2_147_483_546;
 const MANIFESTS_AT_ONCE: usize = 8;
 
 pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
-    let (root, metadata) = metadata::read(path, storage)?;
+    let current = match is_metadata(path) {
+        true => Current { path: path.to_owned(), is_confirmed: true },
+        false => current::find(path, version, storage)?,
+    };
+    let root = metadata::table_of(&current.path);
+    let metadata = metadata::read(&current.path, storage)?;
     let snapshot = match version {
         Some(id) => {
             Some(metadata.snapshot_by_id(id).ok_or_else(|| format!("it has no snapshot with the id {id}"))?)
@@ -54,6 +62,13 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         version: snapshot.map(|snapshot| snapshot.snapshot_id()),
         columns: schema.as_struct().fields().iter().map(column).collect(),
         files: snapshot.map(|snapshot| log.files(snapshot)).transpose()?.unwrap_or_default(),
+        warning: (!current.is_confirmed).then(|| {
+            format!(
+                "{path:.200} was read at its newest metadata, {:.100}, and no catalogue was found to confirm that; to be sure, \
+                 give the path that its catalogue has",
+                metadata::name_of(&current.path)
+            )
+        }),
     })
 }
 

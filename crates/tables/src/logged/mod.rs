@@ -49,6 +49,10 @@ impl LoggedTable {
         self.table.version
     }
 
+    pub fn warning(&self) -> Option<String> {
+        self.table.warning.clone()
+    }
+
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.table.columns.iter().map(|column| &column.name)
     }

@@ -1,0 +1,201 @@
+//! Decides which file of metadata is a table's current one.
+//!
+//! A writer writes its file first, and commits it by having a catalogue point to it. So a folder also holds the files of writers
+//! that failed or lost a race, and of tables that were dropped. This is the evidence:
+//!
+//! - Each file lists those that it was built on, and those were committed. What no file lists is a *head*.
+//! - A writer that knows that it has failed removes its list of manifests, and one that crashes may leave half a file.
+//! - A [`Pointer`] names a file that was committed.
+//!
+//! If that leaves more than one answer, the user has to choose. A single sound head with no pointer is taken, because it is
+//! all that an ordinary table has. `journal/iceberg-commits.md` has the cases.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+
+use super::metadata::{is_metadata, json_in, name_of};
+use super::pointers::{self, Pointer};
+use crate::{Reason, Storage};
+
+const MOST_NAMED: usize = 4;
+
+/// The file to read.
+pub struct Current {
+    pub path: String,
+    /// Whether something shows that it was committed, or the user chose it.
+    pub is_confirmed: bool,
+}
+
+/// The current metadata of the `table`. If a `snapshot` is wanted, any file will do that agrees with the others on that.
+pub fn find(table: &str, snapshot: Option<i64>, storage: &Storage) -> Result<Current, Reason> {
+    let folder = format!("{table}/metadata");
+    let current = |name: &str, is_confirmed| Current { path: format!("{folder}/{name}"), is_confirmed };
+    let listed = BTreeSet::from_iter(storage.listed_in(&folder).map(|file| name_of(&file.path)));
+    let mut names = Vec::from_iter(listed.iter().copied().filter(|name| is_metadata(name)));
+    if let Some(name) = last_renamed(&names) {
+        return Ok(current(name, true));
+    }
+    let pointers = pointers::find(&folder, &names, storage)?;
+    names.extend(pointers.iter().map(|pointer| pointer.name.as_str()));
+    names.sort_by_key(|&name| (number_of(name), name));
+    names.dedup();
+
+    let mut built_on = BTreeSet::new();
+    let mut candidates = Vec::new();
+    for name in names.into_iter().rev() {
+        let pointer = pointers.iter().find(|pointer| pointer.name == name);
+        if pointer.is_some() || !built_on.contains(name) {
+            let path = format!("{folder}/{name}");
+            let json = json_in(&path, storage.read(&path)?);
+            let outline = json.ok().and_then(|json| serde_json::from_slice(&json).ok());
+            let candidate = Candidate::new(name, pointer, outline, snapshot, &listed);
+            // The last file before a failed attempt may still be current.
+            built_on.extend(candidate.built_on.iter().rev().skip(usize::from(!candidate.is_sound)).cloned());
+            if !candidates.iter().any(|other: &Candidate| other.rules_out(&candidate)) {
+                candidates.retain(|other| !candidate.rules_out(other));
+                candidates.push(candidate);
+            }
+        }
+    }
+
+    let mut with_snapshot = candidates.iter().filter(|it| it.is_sound && it.wanted_list.is_some());
+    match (&candidates[..], with_snapshot.next()) {
+        (_, Some(first)) if with_snapshot.all(|other| other.wanted_list == first.wanted_list) => {
+            Ok(current(first.name, true))
+        }
+        ([only], _) => Ok(current(only.name, only.pointer.is_some())),
+        _ => Err(doubt(&folder, &candidates).into()),
+    }
+}
+
+/// Without a catalogue, a writer commits by renaming its draft, which has no number, to `v3.metadata.json`.
+fn last_renamed<'n>(names: &[&'n str]) -> Option<&'n str> {
+    let numbered = names.iter().copied().filter(|name| number_of(name).is_some());
+    let is_renamed = |name: &str| name.starts_with('v') && !name.contains('-');
+    numbered.clone().max_by_key(|name| number_of(name)).filter(|_| numbered.clone().all(is_renamed))
+}
+
+/// Files are called `v3.metadata.json` or `00003-UUID.metadata.json`. A bare UUID may begin with digits too.
+fn number_of(name: &str) -> Option<u64> {
+    let stem = name.split('.').next()?;
+    let is_uuid = stem.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    stem.trim_start_matches('v').split('-').next()?.parse().ok().filter(|_| !is_uuid)
+}
+
+/// What tells one attempt to commit from another.
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Outline {
+    table_uuid: Option<String>,
+    location: String,
+    last_updated_ms: i64,
+    current_snapshot_id: Option<i64>,
+    snapshots: Option<Vec<Snapshot>>,
+    metadata_log: Option<Vec<Logged>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Snapshot {
+    snapshot_id: i64,
+    manifest_list: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Logged {
+    metadata_file: String,
+}
+
+/// A head, or a file that something points to.
+struct Candidate<'a> {
+    name: &'a str,
+    pointer: Option<&'a Pointer>,
+    table: Option<String>,
+    written_at: i64,
+    /// The names of the last files before it, oldest first.
+    built_on: Vec<String>,
+    /// Whether it is whole, and so is not known to lack its list of manifests.
+    is_sound: bool,
+    has_rows: bool,
+    /// The list of manifests of the snapshot that the user has asked for.
+    wanted_list: Option<String>,
+}
+
+impl<'a> Candidate<'a> {
+    /// It has no `outline` if it is damaged. These names are `listed` in its folder.
+    fn new(
+        name: &'a str,
+        pointer: Option<&'a Pointer>,
+        outline: Option<Outline>,
+        wanted: Option<i64>,
+        listed: &BTreeSet<&str>,
+    ) -> Self {
+        let is_whole = outline.is_some();
+        let outline = outline.unwrap_or_default();
+        let snapshots = outline.snapshots.unwrap_or_default();
+        let list_of = |id| snapshots.iter().find(|it| Some(it.snapshot_id) == id)?.manifest_list.as_deref();
+        let own_folder = format!("{}/metadata/", outline.location.trim_end_matches('/'));
+        let list = list_of(outline.current_snapshot_id).and_then(|list| list.strip_prefix(&own_folder));
+        let log = outline.metadata_log.iter().flatten();
+        Self {
+            name,
+            pointer,
+            table: outline.table_uuid,
+            written_at: outline.last_updated_ms,
+            built_on: log.map(|logged| name_of(&logged.metadata_file).to_owned()).collect(),
+            is_sound: is_whole && list.is_none_or(|list| list.contains('/') || listed.contains(list)),
+            has_rows: !snapshots.is_empty(),
+            wanted_list: list_of(wanted).map(str::to_owned),
+        }
+    }
+
+    /// Whether it shows that an `other` is not current.
+    fn rules_out(&self, other: &Self) -> bool {
+        let is_same_table = self.table == other.table || other.table.is_none();
+        let is_later = self.written_at >= other.written_at;
+        let by_number = number_of(self.name).cmp(&number_of(other.name));
+        // Each attempt to create a table that exists already leaves a first file.
+        let is_bare_creation = other.built_on.is_empty() && !other.has_rows && !is_same_table;
+        match (self.pointer, other.pointer) {
+            (None, Some(_)) => false,
+            (Some(_), Some(_)) => is_same_table && by_number.is_gt() && is_later,
+            // What follows a pointer's file may have been committed to another catalogue.
+            (Some(_), None) if is_same_table => {
+                !other.is_sound || by_number.is_ge() || self.has_forked(other)
+            }
+            (Some(_), None) => !other.is_sound || is_bare_creation || is_later,
+            (None, None) if !self.is_sound => false,
+            (None, None) if !is_same_table => is_bare_creation && is_later && !self.built_on.is_empty(),
+            (None, None) if other.is_sound => by_number.is_gt() && is_later,
+            (None, None) => by_number.is_ge(),
+        }
+    }
+
+    /// Whether it was written after an `other` that was not built on it, as when a catalogue has been set back.
+    fn has_forked(&self, other: &Self) -> bool {
+        self.written_at > other.written_at && !other.built_on.iter().any(|name| name == self.name)
+    }
+}
+
+/// Says why none of the `candidates` is taken, and what to give in place of the table's folder.
+fn doubt(folder: &str, candidates: &[Candidate]) -> String {
+    let tables = BTreeSet::from_iter(candidates.iter().filter_map(|it| it.table.as_ref()));
+    let cause = match tables.len() {
+        ..=1 => "a writer failed, lost a race or has yet to commit",
+        _ => "the table was created more than once in this folder",
+    };
+    let describe = |it: &Candidate| match (it.pointer, it.is_sound) {
+        (Some(pointer), _) => format!("{}, which {} names", it.name, pointer.source),
+        (None, true) => it.name.to_owned(),
+        (None, false) => format!("{}, which is damaged or lacks its list of manifests", it.name),
+    };
+    let mut candidates = Vec::from_iter(candidates);
+    candidates.sort_by_key(|it| (it.pointer.is_none(), !it.is_sound));
+    let choices = Vec::from_iter(candidates.into_iter().take(MOST_NAMED).map(describe)).join("; or ");
+    format!(
+        "{cause}, so only its catalogue knows which metadata is current. Give that file's path, {folder}/NAME, in place of the \
+         table's (in pyiceberg, `table.metadata_location`). NAME may be {choices}"
+    )
+}

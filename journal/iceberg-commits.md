@@ -1,0 +1,48 @@
+# Which of an Iceberg table's files of metadata is current
+
+## The problem
+
+A writer writes `00007-UUID.metadata.json`, and then commits it by changing a row of the catalogue. Phantom took the file with the highest number, so it
+loaded rows that were never committed. But users give a table's folder, and an ordinary table has nothing there that names its current file.
+
+## What pyiceberg 0.12 leaves
+
+Each case is in `python/tests/test_iceberg_commits.py`, with real writers on SQLite that are interrupted between the two steps.
+
+| what happened | the folder has | ed4ce26a | now, by the folder alone | now, with the catalogue near |
+|---|---|---|---|---|
+| A writer died before its commit | exactly what a commit leaves | **wrong** | **wrong, with a warning** | refused |
+| and another then committed | two sound files of one number | refused | refused | right |
+| and a third after that | a log that names the winner | right | right | right |
+| A commit was rejected | a last file without its list of manifests | an obscure error | refused | right |
+| A writer died within its file | half a file | an obscure error | refused | right |
+| A writer lost a race and tried again | a log that names the winner | right | right | right |
+| A writer lost a race and gave up | two files of one number, of which one has its list | refused | right | right |
+| Rollbacks, branches, staged snapshots | ordinary commits | right | right | right |
+| `create_table_if_not_exists` | one more file numbered 0, each time | refused for good | right after the next commit | right |
+| Dropped and created again | two table ids | **wrong** if old metadata is deleted | refused | right |
+| Registered at an earlier file, and written to | a newer file with a lower number | **wrong** | refused | right |
+| A writer without a catalogue died | a draft named by a UUID | **wrong** if that begins with eight digits | right | |
+
+## Options
+
+| | why not, or why |
+|---|---|
+| Refuse every folder that nothing confirms | It is the only way never to be wrong, and it refuses every ordinary table whose catalogue is a service |
+| Take the last file that another was built on | Always committed, and always one commit old |
+| Go by the files' times | A commit changes nothing in the folder |
+| A flag that names a catalogue | The cluster would need clients and credentials for REST, Glue, Hive and each SQL server. The metadata's path says the same, and every catalogue's own client prints it |
+| **Weigh the folder, its version hint and any SQLite catalogue near it, and refuse what stays in doubt** | pyiceberg's own guide keeps its catalogue in the warehouse |
+
+A catalogue that was merely found is not believed against a sound later file. The first design did believe it, which loads the right rows after a crash. But a nightly
+backup of the catalogue in the warehouse looks the same, and would have given yesterday's table every night. So a pointer proves a commit, and never the lack of one.
+
+A missing list of manifests alone does not make the earlier file current either, since a table that is half copied looks like that.
+
+Each file names up to a hundred before it, so about one in a hundred is read, and every file that failed.
+
+## What cannot be decided
+
+The last writer died, or has yet to commit, after writing a whole file; nothing has been committed since; and there is no hint, and no SQLite catalogue on the same disk within four
+folders above the table that the user may read. That folder equals a committed one byte for byte. It is loaded with a warning, and the metadata's path avoids the question.
+The same holds if such a catalogue was set back or has dropped the table, or if the table's metadata has moved to another folder.
