@@ -42,6 +42,7 @@ def add_arguments(parser):
     add("--groups", help="for `submit`")
 
     add("--nodes", type=int, help="in all [default: one on each machine]")
+    add("--racks", type=int, help="deal the machines to this many racks, in runs [default: no labels]")
     add("--threads", help="of each node")
     add("--memory", help="of each node; leave the checker 3 GiB and 8 bytes for each vertex of its slice")
     add("--slices", type=int, default=16, help="how many machines share the check of one result")

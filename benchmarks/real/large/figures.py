@@ -129,6 +129,9 @@ class Figures:
             "all that machines sent: the night, the load, after it",
             ", ".join(map(gb, self.by_phase("sent"))),
         )
+        _, in_load, after = (sent / self.record["machines"] / 1e6 for sent in self.by_phase("sent"))
+        rates = in_load / max(self.loaded - self.start, 1), after / max(self.end - self.loaded, 1)
+        yield "a machine's mean MB/s: the load, after it", ", ".join(f"{rate:.0f}" for rate in rates)
         parts = self.heard["checkpoint"]
         count = len({(part["run"], part["superstep"]) for part in parts})
         yield "checkpoints, and one copy of them", f"{count}, {gb(total(parts, 'bytes'))}"

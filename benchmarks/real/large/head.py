@@ -28,7 +28,8 @@ class Head:
         self.heard = defaultdict(list)
         self.latest_samples = {}
         self.record = {"machines": plan.machines, "nodes": plan.nodes, "slices": plan.slices}
-        self.record |= {"jobs": {}, "reports": {}, "removed": [], "progress": [], "errors": []}
+        self.record |= {"jobs": {}, "reports": {}, "removed": [], "progress": []}
+        self.record |= {"errors": [], "unanswered": []}
 
     def start(self):
         """The other machines wait for the port to open, so the head's coordinator is the one that leads."""
@@ -83,9 +84,7 @@ class Head:
                 self.pause()
             except RuntimeError as error:
                 record["errors"].append(str(error))
-            record["jobs"] |= {job["name"]: {**job, "spec": None} for job in self.client.ask("jobs")}
-            self.note_progress()
-            self.make_room()
+            self.look_at_the_night()
         record["checked_at"] = time.time()
         if "graph" not in record:
             return
@@ -99,6 +98,16 @@ class Head:
         record["failures"] = {node["id"]: node["failures"] for node in self.client.ask("status")["nodes"]}
         # A last sample from every machine.
         time.sleep(2 * POLL_SECONDS)
+
+    def look_at_the_night(self) -> None:
+        """A night goes on while no leader answers, so that is recorded and does not end it."""
+        try:
+            self.record["jobs"] |= {job["name"]: {**job, "spec": None} for job in self.client.ask("jobs")}
+            self.note_progress()
+            self.make_room()
+        except (RuntimeError, subprocess.TimeoutExpired) as error:
+            self.record["unanswered"].append({"time": time.time(), "error": str(error)})
+            print(f"no answer: {error}", flush=True)
 
     def load(self):
         try:

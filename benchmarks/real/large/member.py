@@ -113,7 +113,8 @@ class Member:
 
     def start_node(self, number):
         join = self.plan.listed(self.plan.node_ports)
-        settings = flags(join=join, threads=self.args.threads, memory=self.args.memory)
+        rack = self.plan.rack_of(self.rank)
+        settings = flags(join=join, rack=rack, threads=self.args.threads, memory=self.args.memory)
         return self.start_phantom("node", f"node-{number}", settings)
 
     def join_head(self):

@@ -40,6 +40,9 @@ class Plan:
     def nodes_on(self, rank):
         return len(range(rank, self.nodes, self.machines))
 
+    def rack_of(self, rank: int) -> str | None:
+        return f"rack-{rank * self.args.racks // self.machines:02}" if self.args.racks else None
+
     def graph_flags(self):
         args = self.args
         return flags(
