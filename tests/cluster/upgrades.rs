@@ -19,6 +19,7 @@ mod build;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// A fixture is named after its version of each of these, such as `node1-shard1-output1-catalogue1-local1`.
+/// A further one of the same versions has a word after that.
 const FORMATS: [(&str, Format); 5] = [
     ("node", NODE_FOLDER),
     ("shard", SHARD),
@@ -29,6 +30,11 @@ const FORMATS: [(&str, Format); 5] = [
 
 fn current_name() -> String {
     FORMATS.map(|(word, format)| format!("{word}{}", format.current)).join("-")
+}
+
+fn fixture_names() -> Result<BTreeSet<String>> {
+    let name_of = |file: &PathBuf| Some(file.file_name()?.to_str()?.strip_suffix(".tar.gz")?.to_owned());
+    Ok(files_under(Path::new(FIXTURES))?.iter().filter_map(name_of).collect())
 }
 
 fn is_readable(name: &str) -> bool {
@@ -88,9 +94,14 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
             let text = |column: &str| row[column].as_str().unwrap_or_default().to_owned();
             format!("{},{},{},{},{}", row["src"], row["dst"], row["amount"], text("ts"), text("kind"))
         };
-        let stored: Vec<Json> = cluster.command("edges payments --at 0").json()?;
         let expected = BTreeSet::from_iter(payments.lines().skip(1).map(str::to_owned));
-        ensure!(stored.len() == expected.len() && BTreeSet::from_iter(stored.iter().map(line)) == expected);
+        let graphs: Vec<Json> = cluster.command("graphs").json()?;
+        let names = graphs.iter().filter_map(|graph| graph["name"].as_str());
+        for name in names.filter(|name| name.ends_with("window")).chain(["payments"]) {
+            let stored: Vec<Json> = cluster.command(&format!("edges {name} --at 0")).json()?;
+            let lines = BTreeSet::from_iter(stored.iter().map(line));
+            ensure!(stored.len() == expected.len() && lines == expected, "{name} has other rows");
+        }
     }
     Ok(())
 }
@@ -148,11 +159,9 @@ fn check_opens(root: &Path) -> Result<()> {
 
 #[test]
 fn every_stored_fixture_is_opened_or_refused_untouched() -> Result<()> {
-    let files = files_under(Path::new(FIXTURES))?;
-    let names: Vec<_> =
-        files.iter().filter_map(|file| file.file_name()?.to_str()?.strip_suffix(".tar.gz")).collect();
-    ensure!(names.contains(&"node1-shard1-output1-catalogue1-local1"), "a fixture must never be removed");
-    for name in names {
+    let names = fixture_names()?;
+    ensure!(names.contains("node1-shard1-output1-catalogue1-local1"), "a fixture must never be removed");
+    for name in &names {
         let root = unpack(Path::new(FIXTURES), name)?;
         let cluster = root.path().join("cluster");
         let outcome = if is_readable(name) {
@@ -190,7 +199,11 @@ fn record_fields(root: &Path) -> Result<BTreeSet<String>> {
 /// new version, which that build refuses.
 #[test]
 fn the_current_versions_have_a_fixture_with_every_field_that_the_catalogue_stores() -> Result<()> {
-    let stored = unpack(Path::new(FIXTURES), &current_name())?;
+    let fields_of = |name: &str| record_fields(unpack(Path::new(FIXTURES), name)?.path());
+    let mut stored = fields_of(&current_name())?;
+    for further in fixture_names()?.iter().filter(|name| name.starts_with(&format!("{}-", current_name()))) {
+        stored.extend(fields_of(further)?);
+    }
     let scratch = TempDir::new()?;
     // The script writes beside itself.
     let script = scratch.path().join("add.py");
@@ -198,7 +211,7 @@ fn the_current_versions_have_a_fixture_with_every_field_that_the_catalogue_store
     Command::new("python3", "").arg(script).arg(BINARY).arg("fresh").succeed()?;
     let fresh = unpack(scratch.path(), "fresh")?;
 
-    let new_fields = &record_fields(fresh.path())? - &record_fields(stored.path())?;
+    let new_fields = &record_fields(fresh.path())? - &stored;
     ensure!(
         new_fields.is_empty(),
         "the catalogue now stores {new_fields:?}; raise version::CATALOGUE and add a fixture (docs/formats.md)"
