@@ -1,4 +1,4 @@
-"""Whatever pyiceberg's writers leave in a table's folder, a load gives the committed rows or says what to give instead."""
+"""Whatever Iceberg's writers leave behind, a load gives the committed rows or says what to give."""
 
 import contextlib
 import shutil
