@@ -48,6 +48,7 @@ FAMILIES: dict[str, Callable[[], igraph.Graph]] = {
     "lfr": lambda: lfr(10_000, 0.3),
     "blurred-lfr": lambda: lfr(8000, 0.6),
     "power-law": lambda: igraph.Graph.Static_Power_Law(15_000, 60_000, 2.2),
+    "random": lambda: igraph.Graph.Erdos_Renyi(15_000, m=60_000),
     "tree": lambda: igraph.Graph.Barabasi(30_000, 1),
     "grid": lambda: igraph.Graph.Lattice([150, 150], circular=False),
     "fragments": fragments,
@@ -92,6 +93,16 @@ def by_smallest_id(membership: list[int]) -> list[int]:
 SOURCE = "--edges edges.parquet --vertices vertices.parquet"
 
 
+def solve_and_verify(binary: Path, cluster: str, folder: Path, name: str, source: str) -> None:
+    for words in [
+        f"load {name} {source} {cluster}",
+        f"submit {name} jobs.jsonl --groups 1 --wait --out results {cluster}",
+        f"verify jobs.jsonl {source} --results results",
+    ]:
+        done = run(binary, folder, words)
+        assert done.returncode == 0, done.stdout + done.stderr
+
+
 @pytest.mark.parametrize("family", FAMILIES)
 def test_communities_are_connected_and_as_good_as_igraphs(
     binary: Path, cluster: str, tmp_path: Path, family: str
@@ -99,13 +110,7 @@ def test_communities_are_connected_and_as_good_as_igraphs(
     resolutions = {"usual": 1, "coarse": 0.4, "fine": 3}
     jobs = [{"name": name, "algorithm": "leiden", "resolution": it} for name, it in resolutions.items()]
     graph = write(tmp_path, family, jobs)
-    for words in [
-        f"load {family} {SOURCE} {cluster}",
-        f"submit {family} jobs.jsonl --groups 1 --wait --out results {cluster}",
-        f"verify jobs.jsonl {SOURCE} --results results",
-    ]:
-        done = run(binary, tmp_path, words)
-        assert done.returncode == 0, done.stdout + done.stderr
+    solve_and_verify(binary, cluster, tmp_path, family, SOURCE)
 
     for name, resolution in resolutions.items():
         labels = pq.read_table(tmp_path / "results" / name).sort_by("id")["community"].to_pylist()
@@ -127,13 +132,7 @@ def test_weighted_communities_are_as_good_as_igraphs(
     src, dst = zip(*graph.get_edgelist(), strict=True)
     rows = pa.table({"src": src + dst, "dst": dst + src, "amount": ways[0] + ways[1]})
     pq.write_table(rows, tmp_path / "edges.parquet")
-    for words in [
-        f"load weighted-{family} {SOURCE} --edge-columns amount {cluster}",
-        f"submit weighted-{family} jobs.jsonl --groups 1 --wait --out results {cluster}",
-        f"verify jobs.jsonl {SOURCE} --edge-columns amount --results results",
-    ]:
-        done = run(binary, tmp_path, words)
-        assert done.returncode == 0, done.stdout + done.stderr
+    solve_and_verify(binary, cluster, tmp_path, f"weighted-{family}", f"{SOURCE} --edge-columns amount")
 
     labels = pq.read_table(tmp_path / "results" / "job").sort_by("id")["community"].to_pylist()
     weights = [there + back for there, back in zip(*ways, strict=True)]

@@ -35,6 +35,6 @@ impl Algorithm for Triangles {
     }
 
     fn sweeps(&self, _: usize) -> f64 {
-        200.0
+        80.0
     }
 }

@@ -112,7 +112,7 @@ impl Algorithm for Leiden {
     }
 
     fn sweeps(&self, _: usize) -> f64 {
-        1000.0
+        300.0
     }
 }
 

@@ -11,7 +11,7 @@ use phantom_engine::{Appeal, Chooser, Coarsening, Level, Name, Outbox, Result, S
 
 /// How many turns the blocks of a level share. On a replicated one a turn takes no barrier.
 const TURNS: usize = 8;
-const REPLICATED_TURNS: usize = 512;
+const REPLICATED_TURNS: usize = 128;
 
 /// Blocks that move together can undo each other's gains for ever, so a phase has at most so many sweeps.
 const MOST_SWEEPS: u64 = 32;

@@ -20,12 +20,18 @@ async fn answer(rig: &Rig, job: &[Job], resume: Option<&Checkpoint>) -> BTreeMap
 }
 
 async fn is_right_and_the_same_on_every_layout(edges: &[(i64, i64)], filter: Option<&str>) {
-    let job = pass([json!({"algorithm": "leiden", "seed": 5, "where": filter})]);
-    let first = Rig::new(edges, SHAPES[0]);
-    first.check(&job, Cadence::Adaptive, None).await;
-    let expected = answer(&first, &job, None).await;
-    for &shape in &SHAPES[1..] {
-        assert!(answer(&Rig::new(edges, shape), &job, None).await == expected, "it differs on {shape:?}");
+    for weight in [None, Some("amount")] {
+        let job = pass([json!({"algorithm": "leiden", "seed": 5, "where": filter, "weight": weight})]);
+        let rig = if weight.is_some() { Rig::with_payments } else { Rig::new };
+        let first = rig(edges, SHAPES[0]);
+        first.check(&job, Cadence::Adaptive, None).await;
+        let expected = answer(&first, &job, None).await;
+        for &shape in &SHAPES[1..] {
+            assert!(
+                answer(&rig(edges, shape), &job, None).await == expected,
+                "{weight:?} differs on {shape:?}"
+            );
+        }
     }
 }
 

@@ -40,5 +40,6 @@ sound! {
     shortest_paths_are_sound: {"algorithm": "betweenness", "samples": 2} Stored,
     shortest_paths_with_streamed_copies_are_sound: {"algorithm": "betweenness", "samples": 2} Streamed,
     an_edge_map_is_sound: {"algorithm": "scc"} Stored,
+    lists_of_neighbours_are_sound: {"algorithm": "triangles"} Stored,
     a_sparse_push_is_sound: {"algorithm": "communities", "iterations": 2} Stored,
 }

@@ -41,6 +41,12 @@ impl Names {
         Self { starts: vec![0, len], rank: 0, first: 0, len }
     }
 
+    /// The same names, once the first node has all of them.
+    pub fn on_first_rank(&self) -> Self {
+        let lengths = (0..self.nodes()).map(|rank| if rank == 0 { self.total() as u64 } else { 0 });
+        Self::new(lengths, self.rank).expect("they are no more than before")
+    }
+
     pub fn is_whole(&self) -> bool {
         self.nodes() == 1
     }

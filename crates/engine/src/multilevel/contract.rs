@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use super::coarsening::Coarsening;
 use super::level::{Head, Level};
+use super::replicate::{Share, concatenate};
 use crate::adjacency::{Name, Names};
 use crate::error::Result;
 use crate::merge::{Min, Sum};
@@ -39,7 +40,12 @@ impl Coarsening<'_> {
         let (rows, arrays) = self.merge_rows(level, &successors, &names).await?;
         drop(successors);
         if level.is_small() && !level.is_replicated {
-            return self.replicate(&names, &heads, &rows, &arrays, &groups).await;
+            let mut share = Share::default();
+            heads.into_iter().zip(rows).for_each(|(head, row)| share.add(head, row.of(&arrays), Name));
+            let mut whole =
+                share.join(&mut self.talk, &names, names.nodes()).await?.expect("every node gets it");
+            whole.is_replicated = true;
+            return Ok((whole, concatenate(&mut self.talk, &names, names.nodes(), groups).await?));
         }
         let mut next = Level::of_names(&mut self.talk, names, heads, rows, arrays).await?;
         next.is_replicated = level.is_replicated;

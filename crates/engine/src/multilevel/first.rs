@@ -73,10 +73,7 @@ impl Graph {
             }
             arrays.push(links);
         }
-        let heads = heads(talk, &context, |master| {
-            let Span { array, len, start } = rows[master];
-            arrays[array as usize].slice(start..start + len as usize).weight_to(|_| true)
-        });
+        let heads = heads(talk, &context, |master| rows[master].of(&arrays).weight_to(|_| true));
         Level::of_names(talk, names, heads, rows, arrays).await
     }
 

@@ -34,6 +34,13 @@ pub(super) struct Span {
     pub start: usize,
 }
 
+impl Span {
+    #[inline(always)]
+    pub fn of(self, arrays: &[LinkArray]) -> Links<'_> {
+        arrays[self.array as usize].slice(self.start..self.start + self.len as usize)
+    }
+}
+
 /// The links of many rows. A *link* is all the edges from one block to another.
 #[derive(Default)]
 pub(super) struct LinkArray {
@@ -212,8 +219,7 @@ impl Level {
     /// A block's links, in any order.
     #[inline(always)]
     pub fn links(&self, index: usize) -> Links<'_> {
-        let Span { array, len, start } = self.rows[index];
-        self.arrays[array as usize].slice(start..start + len as usize)
+        self.rows[index].of(&self.arrays)
     }
 
     /// A block's links, or for a hub only those that weigh more than the rest. They are few enough for a value to be

@@ -40,11 +40,12 @@ impl Lineage {
     }
 
     /// The last leader of each block of the first level, once a level has been noted to have no successors.
-    pub async fn leaders(mut self, talk: &mut Talk<'_>) -> Result<impl Fn(usize) -> Address + use<>> {
+    pub async fn leaders(mut self, talk: &mut Talk<'_>) -> Result<Vec<Address>> {
         while self.0.len() > 1 {
             self.join_last_two(talk).await?;
         }
-        Ok(move |index: usize| self.0[0].1[index].leader)
+        let (_, fates) = &self.0[0];
+        Ok(talk.map(fates.len(), |index| fates[index].leader))
     }
 
     async fn join_last_two(&mut self, talk: &mut Talk<'_>) -> Result<()> {

@@ -21,16 +21,17 @@ mod sums;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::Address;
+use phantom_layout::{Address, Census};
 
 pub use self::choose::{Appeal, Chooser};
 pub use self::coarsening::Coarsening;
 pub use self::level::{Level, Links};
+use self::replicate::{Share, concatenate};
 use crate::adjacency::{Name, Talk, as_atomics};
 use crate::error::Result;
 use crate::footprint::Cost;
 use crate::graph::Graph;
-use crate::merge::{Merge, Sum};
+use crate::merge::{Merge, Or, Sum};
 use crate::meter::Charge;
 use crate::state::Field;
 
@@ -54,20 +55,33 @@ pub trait Multilevel: Sync {
 /// The memory of some [multilevel](Graph::multilevel) supersteps, and the first level, which the first of them to run makes.
 pub struct Hierarchy {
     has_values: bool,
-    first: Option<Level>,
+    first: Option<First>,
     _charge: Charge,
 }
 
+struct First {
+    /// Those of the masters.
+    names: Names,
+    /// If that is so the first node has the whole level and does all the work, with no barrier. The others have none.
+    is_gathered: bool,
+    level: Option<Level>,
+}
+
+/// A first level of more links is worth its barriers.
+const MOST_GATHERED: u64 = 1 << 22;
+
 /// The first level, two more that have merged next to nothing, and what a contraction holds between them. Ghosts that no message slot
 /// accounts for are at a hub, and have the room that is set aside for a checkpoint of all this.
-const COST: Cost = Cost {
-    vertex_bits: 8 * BYTES_A_VERTEX,
-    unsaved_bits: 8 * BYTES_A_VERTEX,
-    slot_bits: 8 * 2 * 24,
-    edge_end_bytes: 32,
-    node_bytes: replicate::BYTES,
-    ..Cost::NOTHING
-};
+fn cost(has_values: bool) -> Cost {
+    Cost {
+        vertex_bits: 8 * BYTES_A_VERTEX,
+        unsaved_bits: 8 * BYTES_A_VERTEX,
+        slot_bits: 8 * 2 * 24,
+        edge_end_bytes: if has_values { 40 } else { 32 },
+        node_bytes: replicate::BYTES,
+        ..Cost::NOTHING
+    }
+}
 const BYTES_A_VERTEX: u64 = 176;
 
 impl Graph {
@@ -76,8 +90,7 @@ impl Graph {
     /// If the job `has_values`, only the edges that pass count. If those are sums of weights, two vertices are joined with a weight
     /// in proportion to that of their edges both ways.
     pub fn hierarchy(&mut self, has_values: bool) -> Hierarchy {
-        let weights = Cost { edge_end_bytes: size_of::<u64>() as u64, ..Cost::NOTHING };
-        Hierarchy { has_values, first: None, _charge: self.meter.charge(COST + weights * has_values.into()) }
+        Hierarchy { has_values, first: None, _charge: self.meter.charge(cost(has_values)) }
     }
 
     /// Runs a program on the levels, in one superstep.
@@ -95,14 +108,14 @@ impl Graph {
         }
         let first = match &mut hierarchy.first {
             Some(first) => &*first,
-            none if hierarchy.has_values => none.insert(self.weighted_level().await?),
-            none => none.insert(self.plain_level().await?),
+            none => none.insert(self.first_level(hierarchy.has_values).await?),
         };
+        let names = &first.names;
         let vertices = self.vertices();
         let context = self.engine.context.clone();
-        let mut groups = self.talk(&context).map(first.blocks(), |index| first.name(index));
+        let mut groups = self.talk(&context).map(names.len(), |index| names.name(index));
         let shared = as_atomics(bytemuck::cast_slice_mut(&mut groups));
-        let name = |address| first.names.name_at(&context.layout.numbering, address);
+        let name = |address| names.name_at(&context.layout.numbering, address);
         self.vertex_map(&vertices, |v| shared[v.master].store(name(leaders.get(v)).0, Relaxed));
 
         let mut coarsening = Coarsening {
@@ -110,13 +123,51 @@ impl Graph {
             lineage: Default::default(),
             idle_sums: Default::default(),
         };
-        let outcome = program.run(&mut coarsening, first, groups).await?;
-        let last_leader = coarsening.lineage.leaders(&mut coarsening.talk).await?;
-        self.vertex_map(&vertices, |v| leaders.set(v, last_leader(v.master)));
+        if first.is_gathered {
+            groups = concatenate(&mut coarsening.talk, names, 1, groups).await?;
+        }
+        let mut outcome = P::Outcome::NOTHING;
+        let mut last = Vec::new();
+        if let Some(level) = &first.level {
+            outcome = program.run(&mut coarsening, level, groups).await?;
+            last = coarsening.lineage.leaders(&mut coarsening.talk).await?;
+        }
+        let mut talk = coarsening.talk;
+        if first.is_gathered {
+            outcome = talk.merge(names, outcome).await?;
+            let mut own = talk.map(names.len(), |index| Address(names.name(index).0.into()));
+            talk.read(&names.on_first_rank(), &mut own, |Address(name)| Name(name as u32), |it| last[it])
+                .await?;
+            last = own;
+        }
+        self.vertex_map(&vertices, |v| leaders.set(v, last[v.master]));
 
         let tally = self.engine.tally(Sum(0u32));
         let total = self.engine.channel.exchange(&crate::channel::Silence, &[tally]).await?;
         Ok(self.engine.end(total[0].with(outcome)))
+    }
+
+    /// A filter often leaves so few edges that one node has room for them all. Where the blocks are changes no answer.
+    async fn first_level(&mut self, has_values: bool) -> Result<First> {
+        let level = if has_values { self.weighted_level().await? } else { self.plain_level().await? };
+        let names = level.names.clone();
+        let bytes = |vertices, edge_ends| {
+            cost(has_values).on(&Census { vertices, edge_ends, ..Census::default() }, self.engine.copies)
+        };
+        let Census { vertices, edge_ends, .. } = self.budget.census;
+        let fits = bytes(names.total() as u64, level.links) <= bytes(vertices, edge_ends) + replicate::BYTES;
+        let context = self.engine.context.clone();
+        let talk = &mut self.talk(&context);
+        let wants_it = names.rank() == 0 && !names.is_whole() && fits && level.links <= MOST_GATHERED;
+        if talk.merge(&names, Or(u8::from(wants_it))).await? == Or(0) {
+            return Ok(First { names, is_gathered: false, level: Some(level) });
+        }
+        let mut share = Share::default();
+        for (index, &head) in level.heads.iter().enumerate() {
+            share.add(head, level.links(index), |place| level.name(place as usize));
+        }
+        drop(level);
+        Ok(First { level: share.join(talk, &names, 1).await?, names, is_gathered: true })
     }
 
     fn talk<'a>(&'a mut self, context: &'a crate::vertex::Context) -> Talk<'a> {

@@ -1,10 +1,9 @@
-//! Giving every node the whole of a small level.
+//! Putting all of a level in one place: a small one on every node, or the first on a node that has room for it.
 
 use bytemuck::{Pod, Zeroable};
 
-use super::coarsening::Coarsening;
-use super::level::{Head, Level, LinkArray, Span};
-use crate::adjacency::{Name, Names, Packer, Parcel};
+use super::level::{Head, Level, LinkArray, Links, Span};
+use crate::adjacency::{Name, Names, Packer, Parcel, Talk};
 use crate::error::Result;
 
 /// The memory that is set aside on each node for a replicated level and its successors.
@@ -26,57 +25,58 @@ impl Level {
 #[repr(C)]
 struct Record {
     head: Head,
-    group: Name,
-    links: u32,
+    links: u64,
 }
 
-impl Coarsening<'_> {
-    /// Makes one level of every node's blocks, whose links lead to names, and gives all their groups.
-    pub(super) async fn replicate(
-        &mut self,
-        names: &Names,
-        heads: &[Head],
-        rows: &[Span],
-        arrays: &[LinkArray],
-        groups: &[Name],
-    ) -> Result<(Level, Vec<Name>)> {
-        let mut records = Vec::new();
-        let mut links = LinkArray::default();
-        for ((&head, &group), span) in heads.iter().zip(groups).zip(rows) {
-            let row = arrays[span.array as usize].slice(span.start..span.start + span.len as usize);
-            records.push(Record { head, group, links: span.len });
-            links.to.extend(row.to);
-            links.weights.extend(row.weights);
-        }
-        let records = self.concatenate(names, records).await?;
-        links.to = self.concatenate(names, links.to).await?;
-        links.weights = self.concatenate(names, links.weights).await?;
+/// One node's blocks of a level.
+#[derive(Default)]
+pub(super) struct Share {
+    records: Vec<Record>,
+    links: LinkArray,
+}
 
+impl Share {
+    /// Adds the next block. `name` gives the name that a link leads to.
+    pub fn add(&mut self, head: Head, links: Links, name: impl Fn(u32) -> Name) {
+        self.records.push(Record { head, links: links.to.len() as u64 });
+        self.links.to.extend(links.to.iter().map(|&to| name(to).0));
+        self.links.weights.extend(links.weights);
+    }
+
+    /// Gives the first so many `ranks` one level of every node's blocks, with the same names. The others get none.
+    pub async fn join(self, talk: &mut Talk<'_>, names: &Names, ranks: usize) -> Result<Option<Level>> {
+        let records = concatenate(talk, names, ranks, self.records).await?;
+        let to = concatenate(talk, names, ranks, self.links.to).await?;
+        let weights = concatenate(talk, names, ranks, self.links.weights).await?;
+        if names.rank() >= ranks {
+            return Ok(None);
+        }
         let mut end = 0;
         let span = |record: &Record| {
             end += record.links as usize;
-            Span { array: 0, len: record.links, start: end - record.links as usize }
+            Span { array: 0, len: record.links as u32, start: end - record.links as usize }
         };
         let rows = records.iter().map(span).collect();
         let heads = records.iter().map(|record| record.head).collect();
-        let mut whole = Level::of_names(&mut self.talk, names.whole(), heads, rows, vec![links]).await?;
-        whole.is_replicated = true;
-        Ok((whole, records.iter().map(|record| record.group).collect()))
+        Level::of_names(talk, names.whole(), heads, rows, vec![LinkArray { to, weights }]).await.map(Some)
     }
+}
 
-    /// Every node's items, in the order of their ranks.
-    async fn concatenate<T: Pod>(&mut self, names: &Names, own: Vec<T>) -> Result<Vec<T>> {
-        if names.is_whole() {
-            return Ok(own);
-        }
-        let mut packer = Packer::new(0);
-        own.into_iter().zip(0..).for_each(|(item, position)| packer.add(0, position, item));
-        let to_all =
-            |it: Parcel| (0..names.nodes()).map(move |peer| Parcel { peer, bytes: it.bytes.clone() });
-        let parcels = packer.finish().into_iter().flat_map(to_all).collect();
-        let arrived = self.talk.post(names, parcels).await?;
-        let mut batches = Vec::from_iter(arrived.into_iter().map(|parcel| (parcel.peer, parcel.open::<T>())));
-        batches.sort_unstable_by_key(|(peer, batch)| (*peer, batch.slots[0]));
-        Ok(batches.into_iter().flat_map(|(_, batch)| batch.values).collect())
+/// Gives the first so many `ranks` every node's items, in the order of the nodes.
+pub(super) async fn concatenate<T: Pod>(
+    talk: &mut Talk<'_>,
+    names: &Names,
+    ranks: usize,
+    own: Vec<T>,
+) -> Result<Vec<T>> {
+    if names.is_whole() {
+        return Ok(own);
     }
+    let mut packer = Packer::new(0);
+    own.into_iter().zip(0..).for_each(|(item, position)| packer.add(0, position, item));
+    let to_each = |it: Parcel| (0..ranks).map(move |peer| Parcel { peer, bytes: it.bytes.clone() });
+    let arrived = talk.post(names, packer.finish().into_iter().flat_map(to_each).collect()).await?;
+    let mut batches = Vec::from_iter(arrived.into_iter().map(|parcel| (parcel.peer, parcel.open::<T>())));
+    batches.sort_unstable_by_key(|(peer, batch)| (*peer, batch.slots[0]));
+    Ok(batches.into_iter().flat_map(|(_, batch)| batch.values).collect())
 }

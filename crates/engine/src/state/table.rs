@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::marker::PhantomData;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -107,19 +106,6 @@ impl<T: Pod> Row<'_, T> {
         let items: &mut [Unaligned<T>] =
             unsafe { std::slice::from_raw_parts_mut(bytes.as_ptr().cast_mut().cast(), self.len as usize) };
         items.sort_unstable_by_key(|item| item.0);
-    }
-
-    /// The first of some columns whose item is not `is_before`, by binary search. Those that are must come first.
-    #[inline]
-    pub fn partition_point(&self, columns: Range<u32>, is_before: impl Fn(T) -> bool) -> u32 {
-        let mut first = columns.start;
-        let mut len = columns.len() as u32;
-        while len > 0 {
-            let half = len / 2;
-            first += u32::from(is_before(self.get(first + half))) * (len - half);
-            len = half;
-        }
-        first
     }
 }
 
