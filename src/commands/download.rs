@@ -6,11 +6,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use phantom_api::{Blob, JobId, JobStatus, RowsRequest};
+use phantom_api::{Blob, ErrorKind, JobId, JobStatus, RowsRequest};
 use phantom_client::Client;
-use phantom_client::results::{Destination, Fetch, Resuming};
+use phantom_client::results::{Destination, Fetch, Resuming, label};
 use phantom_publish::output::{self, Origin};
-use serde_json::json;
 
 /// Parses the folder that a command writes to.
 pub fn destination(text: &str) -> Result<PathBuf> {
@@ -26,18 +25,11 @@ pub fn local_destination(text: &str) -> Result<PathBuf> {
     Ok(text.into())
 }
 
-/// The text that tells a download from any other, and is stored with it.
-/// Two clusters may give the same id, so the time of submission is part of it. Every download of the same rows
-/// has the same bytes, so nothing of the command may be.
-pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
-    let JobStatus { id, name, graph, submitted_at, .. } = job;
-    let RowsRequest { top, ids, path_to, with, user: _ } = rows;
-    let mut label = json!({ "job": id, "name": name, "graph": graph, "submitted_at": submitted_at, "with": with, "top": top });
-    if ids.is_some() || path_to.is_some() {
-        label["ids"] = json!(ids);
-        label["path_to"] = json!(path_to);
-    }
-    label.to_string()
+/// The label of some `rows` of a job. Called after they were asked for, it shows that they are this job's.
+pub async fn checked_label(client: &Client, job: &JobStatus, rows: &RowsRequest) -> Result<String> {
+    let removed =
+        || ErrorKind::NotFound.because(format!("there is no job {}: it has just been removed", job.id));
+    Ok(label(&client.check_identity(job).await?.ok_or_else(removed)?, rows))
 }
 
 /// Makes a call on the folder `out` that blocks.
@@ -56,15 +48,10 @@ pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<>
 }
 
 /// Writes a job's result to `out`, whole or not at all, in the place of an earlier one. Returns its number of rows.
-pub async fn download(
-    client: &Client,
-    job: &JobStatus,
-    with: &[String],
-    out: &Path,
-    label: &str,
-) -> Result<u64> {
+pub async fn download(client: &Client, job: &JobStatus, with: &[String], out: &Path) -> Result<u64> {
     let manifest = client.manifest(job.id, with).await?;
-    client.check_identity(job).await?;
+    let label =
+        &checked_label(client, job, &RowsRequest { with: with.to_vec(), ..Default::default() }).await?;
     let destination = Destination { folder: out, label };
     phantom_client::results::download(&manifest, with, &blobs_of(client, job.id, with), destination).await?;
     Ok(manifest.rows)

@@ -17,6 +17,7 @@ pub mod generate;
 pub mod grants;
 mod job_folders;
 pub mod jobs;
+pub mod listings;
 pub mod load;
 pub mod quota;
 pub mod report;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use phantom_api::{ErrorKind, JobId, MAX_ROWS, RowsRequest};
+use phantom_api::{BatchId, ErrorKind, JobId, MAX_ROWS, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
@@ -12,15 +12,18 @@ use phantom_publish::output::{self, Shape};
 use serde_json::json;
 
 use super::batch_file::has_no_result;
-use super::download::{blobs_of, destination, download, in_folder, is_of_another, label};
+use super::download::{blobs_of, checked_label, destination, download, in_folder, is_of_another};
 use crate::console::{Console, table};
 use crate::units::count;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("wanted").required(true).multiple(true))]
 pub struct Args {
-    /// The job's id, as `jobs` shows it
-    id: JobId,
+    /// The job's id, as `jobs` shows it, or with --batch its name
+    id: String,
+    /// The batch that the job is in
+    #[arg(long, value_name = "ID")]
+    batch: Option<BatchId>,
     /// The folder, or s3://BUCKET/PREFIX, to write Parquet to; without it, the chosen rows are printed
     #[arg(long, value_name = "DIR", group = "wanted", value_parser = destination)]
     out: Option<PathBuf>,
@@ -43,7 +46,8 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let Self { id, out, top, ids, whole_ids, path_to, with } = self;
+        let Self { id, batch, out, top, ids, whole_ids, path_to, with } = self;
+        let id = find(client, &id, batch).await?;
         let ids: Vec<_> = ids.into_iter().chain(whole_ids).map(Into::into).collect();
         let request = RowsRequest {
             user: None,
@@ -60,7 +64,6 @@ impl Args {
             return Ok(());
         };
         let job = client.job(id).await?;
-        let label = label(&job, &request);
         let is_whole = matches!(request, RowsRequest { top: None, ids: None, path_to: None, .. });
         // An earlier table stays until its replacement is whole, unless there will be none.
         if has_no_result(&job) {
@@ -71,10 +74,10 @@ impl Args {
             in_folder(out, move |folder| output::check(folder, shape)).await?;
         }
         let rows = if is_whole {
-            download(client, &job, &request.with, out, &label).await?
+            download(client, &job, &request.with, out).await?
         } else {
             let chosen = chosen_rows(client, id, &request).await?;
-            client.check_identity(&job).await?;
+            let label = checked_label(client, &job, &request).await?;
             let rows = chosen.columns[0].len() as u64;
             chosen.save(Destination { folder: out, label: &label }).await?;
             rows
@@ -83,6 +86,21 @@ impl Args {
         console.answer(&json!({ "id": id, "rows": rows, "out": out }), text);
         Ok(())
     }
+}
+
+/// The job that is `meant`. A name may be a number, and then comes before the job with that id.
+async fn find(client: &Client, meant: &str, batch: Option<BatchId>) -> phantom_api::Result<JobId> {
+    let Some(batch) = batch else {
+        let reason =
+            format!("{meant:?} is no job's number, as `phantom jobs` shows it; a name needs --batch");
+        return meant.parse().map_err(|_| ErrorKind::Invalid.because(reason));
+    };
+    let jobs = client.batch(batch).await?.jobs;
+    let named = jobs.iter().find(|job| job.name == meant);
+    let found = named.or_else(|| jobs.iter().find(|job| meant.parse() == Ok(job.id)));
+    found
+        .map(|job| job.id)
+        .ok_or_else(|| ErrorKind::NotFound.because(format!("batch {batch} has no job {meant:?}")))
 }
 
 /// The nodes pick the rows, unless they are leading rows that are too many or too wide for one answer.

@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::batch_file::{BatchFile, has_no_result};
-use super::download::{destination, download, label};
+use super::download::{destination, download};
 use super::job_folders::{FOLDERS_AT_ONCE, JobFolders, is_superseded_by};
 use crate::console::Console;
 
@@ -213,9 +213,8 @@ async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()
     let id = job.id;
     let own_job = job.clone();
     let folder = out.join(&job.name);
-    let label = label(job, &Default::default());
     let runtime = Handle::current();
-    let thread = spawn_blocking(move || runtime.block_on(download(&client, &own_job, &[], &folder, &label)));
+    let thread = spawn_blocking(move || runtime.block_on(download(&client, &own_job, &[], &folder)));
     let outcome = thread.await.expect("a download does not panic");
     outcome.map(drop).with_context(|| format!("cannot download {:?}; try `phantom result {id}`", job.name))
 }

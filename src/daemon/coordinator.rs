@@ -18,7 +18,7 @@ use tracing::warn;
 
 use super::catalogue::{EtcdFlags, open_embedded, refuse_passwords};
 use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host, late_mount};
-use crate::credentials::{self, TOKEN};
+use crate::credentials::{self, AUTHORITY, TOKEN};
 use crate::files::replace_durably;
 
 const API_THREADS: usize = 4;
@@ -148,10 +148,15 @@ impl Args {
         super::termination::first(coordinator.clone().hand_over()).context("cannot listen for signals")?;
         let service = Arc::new(coordinator);
         let roots = Roots(self.policy.load_roots);
+        let authority = client_tls
+            .as_ref()
+            .map(|_| credentials::load(&self.common.credentials, AUTHORITY))
+            .transpose()?;
         let server = Server {
             service: service.clone(),
             operator_token,
             signer,
+            nodes: phantom_client::Nodes::trusting(authority.as_deref().map(str::as_bytes))?,
             roots,
             export_roots: Roots(self.policy.export_roots),
             delegates: service.delegates(),

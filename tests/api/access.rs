@@ -20,6 +20,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
         }
         "/v1/exports" => json!({"key": "k", "jobs": [id], "to": site.path("exports/bob")}),
         "/v1/jobs/{id}/rows" => json!({"top": 1}),
+        "/v1/jobs/{id}/trace" => json!({"key": "k", "to": 1}),
         "/v1/nodes/losses" | "/v1/nodes/give-up" => json!({"names": []}),
         "/v1/graphs/{name}/edges" => json!({"at": [1]}),
         "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
@@ -62,7 +63,9 @@ fn every_route_keeps_one_user_from_what_is_anothers() -> Result<()> {
         "GET /v1/status",
         "GET /v1/graphs",
         "GET /v1/jobs",
+        "GET /v1/batches",
         "GET /v1/loads",
+        "GET /v1/loads/failed",
         "GET /v1/quotas",
         "POST /v1/estimate",
         "POST /v1/graphs/{name}/edges",

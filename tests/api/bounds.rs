@@ -9,8 +9,8 @@ use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use phantom_api::{
-    MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_EXPORT_COLUMNS, MAX_JOB_BYTES, MAX_LOAD_REQUEST_BYTES, MAX_ROWS,
-    MAX_ROWS_REQUEST_BYTES,
+    MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_DOWNLOAD_VALUES, MAX_EXPORT_COLUMNS, MAX_JOB_BYTES,
+    MAX_LOAD_REQUEST_BYTES, MAX_ROWS, MAX_ROWS_REQUEST_BYTES,
 };
 use phantom_format::jobs::MAX_USES;
 use serde_json::{Value, json};
@@ -161,9 +161,29 @@ fn drive_the_longest_jobs(driver: &mut Driver, columns: &[String]) -> Result<Val
     Ok(done)
 }
 
+/// The ring of the longest job, and a result with nearly the most values that may be downloaded.
+fn drive_a_trace_and_a_download(driver: &mut Driver) -> Result<()> {
+    let edges = driver.site.path("star.csv");
+    let rays = (2..MAX_DOWNLOAD_VALUES / 33).map(|id| format!("{VERTEX},{id}\n"));
+    fs::write(&edges, format!("2,{VERTEX}\n{}", String::from_iter(rays)))?;
+    let load = json!({"key": "star", "name": "star", "source": {"files": {"edges": edges}}});
+    driver.drive_until_done("POST /v1/graphs", load)?;
+    let sources = vec![VERTEX; (MAX_JOB_BYTES - 1000) / 20];
+    let values =
+        Value::from_iter((0..32).map(|number| (format!("v{number}"), format!("sum(self.id / {number}.7)"))));
+    let jobs = json!([
+        {"name": "ring", "algorithm": "cycles", "max_length": 2, "sources": sources},
+        {"name": "wide", "algorithm": "aggregate", "direction": "in", "values": values},
+    ]);
+    let jobs = driver.site.run(&driver.site.operator, "star", jobs)?["jobs"].take();
+    driver.drive("POST /v1/jobs/{id}/trace?wait=60", &jobs[0]["id"], json!({"key": "k", "to": VERTEX}))?;
+    driver.ask("GET /v1/jobs/{id}/download", &jobs[1]["id"]).map(drop)
+}
+
 fn list(driver: &mut Driver, batch: &Value) -> Result<()> {
     driver.ask("GET /v1/batches/{id}", &batch["id"])?;
     driver.ask("GET /v1/batches/{id}/report", &batch["id"])?;
+    driver.ask("GET /v1/batches", "")?;
     driver.ask("GET /v1/jobs", "").map(drop)
 }
 
@@ -207,6 +227,7 @@ fn drive_the_rest(driver: &mut Driver) -> Result<()> {
     driver.drive("POST /v1/graphs", "", json!({"key": "huge", "name": name, "source": source}))?;
     driver.ask("GET /v1/loads", "")?;
     driver.ask("POST /v1/loads/{name}/cancel", &name)?;
+    driver.ask("GET /v1/loads/failed", "")?;
     driver.ask("POST /v1/tokens/{user}", &name)?;
     driver.drive("POST /v1/quotas", "", json!({"user": name, "limits": {"kept_jobs": u64::MAX}}))?;
     let pattern = "*n".repeat(128);
@@ -236,6 +257,7 @@ fn every_route_keeps_to_its_declared_bound_at_its_largest_legal_input() -> Resul
     let done = drive_the_longest_jobs(driver, &columns)?;
     drive_a_full_batch_of_failures(driver, &done, &columns)?;
     drive_a_full_batch_that_waits(driver, &done)?;
+    drive_a_trace_and_a_download(driver)?;
     drive_the_rest(driver)?;
 
     ensure!(driver.heaviest_event()? > 0, "the log no longer shows the work under the lock");

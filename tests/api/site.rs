@@ -70,6 +70,14 @@ impl Site {
         send(&self.url, token, method, path, body)
     }
 
+    /// Submits some `jobs` with this token, and returns their batch once it has ended.
+    pub fn run(&self, token: &str, graph: &str, jobs: Value) -> Result<Value> {
+        let submission =
+            serde_json::json!({"key": phantom_client::fresh_key(), "graph": graph, "jobs": jobs});
+        let batch = self.send(Some(token), "POST", "/v1/batches", &submission.to_string())?.json()?;
+        self.send(Some(token), "GET", &format!("/v1/batches/{}?wait=60", batch["id"]), "")?.json()
+    }
+
     /// The served description, which the server's own tests compare with `docs/openapi.json`.
     pub fn openapi(&self) -> Result<Value> {
         self.send(None, "GET", "/openapi.json", "")?.json()

@@ -181,6 +181,27 @@ pub struct LoadStatus {
     pub submitted_at: u64,
 }
 
+/// A load that failed, was refused or was cancelled. Only one that came with an `Idempotency-Key` is remembered.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FailedLoad {
+    /// Who asked for it, unless the operator did.
+    pub user: Option<String>,
+    /// How long ago it ended, not counting time in which the cluster had no leader.
+    pub age_seconds: u64,
+    /// What its client was told.
+    pub error: String,
+}
+
+/// Which snapshot a result was computed on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Provenance {
+    /// As in [`Graph`].
+    pub loaded_at: Option<u64>,
+    /// As in [`Graph`]. Whoever asks, it is null if the result is that of a user with a token or a grant who did not load the snapshot.
+    #[schema(value_type = Option<Object>)]
+    pub source: Option<serde_json::Value>,
+}
+
 /// A snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Graph {

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use crate::Provenance;
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
@@ -198,4 +200,7 @@ pub struct JobStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub spec: Option<Arc<RawValue>>,
+    /// Where its snapshot came from, once it is done. No listing has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<Provenance>,
 }

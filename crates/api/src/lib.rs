@@ -4,6 +4,7 @@
 //! This crate knows nothing of HTTP, nor of how anything is done. Times are milliseconds since 1970.
 
 mod access;
+mod batches;
 mod cluster;
 mod commands;
 mod edges;
@@ -17,12 +18,14 @@ mod reports;
 mod results;
 mod rows;
 mod spec;
+mod traces;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use access::*;
 pub use async_trait::async_trait;
+pub use batches::*;
 use bytes::Bytes;
 pub use cluster::*;
 pub use commands::*;
@@ -37,6 +40,7 @@ pub use reports::*;
 pub use results::*;
 pub use rows::*;
 pub use spec::{EdgeTable, VertexTable};
+pub use traces::*;
 
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///
@@ -93,6 +97,9 @@ pub trait Service: Send + Sync {
     /// The loads that have not ended, oldest first.
     async fn loads(&self) -> Result<Vec<LoadStatus>>;
 
+    /// The loads of the last day that failed, were refused or were cancelled, the newest first: one user's, or everyone's.
+    async fn failed_loads(&self, user: Option<&str>) -> Result<Vec<FailedLoad>>;
+
     /// Ends the load of the snapshot with this name, and leaves nothing of it behind. If a user is given, it
     /// must be that user's.
     async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()>;
@@ -116,6 +123,21 @@ pub trait Service: Send + Sync {
     /// Waits as [`batch`](Self::batch) does, without listing the batch.
     async fn wait_for_batch(&self, id: BatchId, ended: usize, timeout: Duration) -> Result<()> {
         self.batch(id, ended, timeout).await.map(drop)
+    }
+
+    /// A bounded number of the batches of the jobs that follow `after`, oldest first. With a user, only their jobs count.
+    async fn batch_page(&self, user: Option<&str>, after: JobId) -> Result<BatchPage>;
+
+    /// All of those batches.
+    async fn batches(&self, user: Option<&str>, after: JobId) -> Result<Vec<BatchSummary>> {
+        let mut batches = Vec::new();
+        let mut next = Some(after);
+        while let Some(after) = next {
+            let page = self.batch_page(user, after).await?;
+            batches.extend(page.batches);
+            next = page.next;
+        }
+        Ok(batches)
     }
 
     /// A bounded number of the jobs that follow `after`, oldest first: one user's, or everyone's.
@@ -149,6 +171,9 @@ pub trait Service: Send + Sync {
 
     /// Where a done job's output is, together with the named vertex columns.
     async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest>;
+
+    /// The same with no vertex columns, in blobs that have only the result's own rows, however large its snapshot is.
+    async fn cut_manifest(&self, id: JobId) -> Result<Manifest>;
 
     /// A few rows of a done job's result. If they take more than [`MAX_ROWS_BYTES`] it is [`ErrorKind::Refused`].
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows>;

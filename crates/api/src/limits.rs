@@ -42,3 +42,15 @@ pub const MAX_ROWS_BYTES: usize = 4 << 20;
 
 /// The most bytes in the body of a request for rows.
 pub const MAX_ROWS_REQUEST_BYTES: usize = 1 << 20;
+
+/// The most values, ids included, in a result that the coordinator itself hands out as a file.
+pub const MAX_DOWNLOAD_VALUES: u64 = 4_000_000;
+
+/// The most bytes in that file, and in the blobs that it is made from.
+pub const MAX_DOWNLOAD_BYTES: usize = 64 << 20;
+
+/// The longest job that a result's footer quotes.
+pub const MAX_QUOTED_BYTES: usize = 64 << 10;
+
+/// The most failed loads that are listed.
+pub const MAX_FAILED_LOADS: usize = 1000;

@@ -44,6 +44,24 @@ pub struct Nodes {
     /// By holder, the turns to fetch from it.
     turns: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
     cache: Arc<Mutex<Cache>>,
+    allowance: Option<Arc<Mutex<Allowance>>>,
+}
+
+/// How many more bytes may be fetched. A blob counts once, however many holders are asked for it.
+struct Allowance {
+    bytes: u64,
+    counted: HashSet<String>,
+    refusal: Error,
+}
+
+impl Allowance {
+    fn spend(&mut self, name: &str, bytes: u64) -> Result<()> {
+        if !self.counted.contains(name) {
+            self.bytes = self.bytes.checked_sub(bytes).ok_or_else(|| self.refusal.clone())?;
+            self.counted.insert(name.to_owned());
+        }
+        Ok(())
+    }
 }
 
 /// Keeps a blob from the second time that it is fetched.
@@ -72,8 +90,20 @@ impl Cache {
 }
 
 impl Nodes {
-    pub fn new(http: reqwest::Client) -> Self {
-        Self { http, suspects: Arc::default(), turns: Arc::default(), cache: Arc::default() }
+    pub(crate) fn new(http: reqwest::Client) -> Self {
+        Self { http, suspects: Arc::default(), turns: Arc::default(), cache: Arc::default(), allowance: None }
+    }
+
+    /// For a process that gets its manifests without a [`Client`](crate::Client). The cluster's `authority` is in PEM.
+    pub fn trusting(authority: Option<&[u8]>) -> Result<Self> {
+        http::client(authority).map(Self::new)
+    }
+
+    /// The same nodes with an empty cache, for blobs of so many `bytes` in all. One that would pass that is not read, and
+    /// gives the `refusal`.
+    pub fn within(&self, bytes: u64, refusal: impl ToString) -> Self {
+        let allowance = Allowance { bytes, counted: HashSet::new(), refusal: Refused.because(refusal) };
+        Self { allowance: Some(Arc::new(allowance.into())), ..Self::new(self.http.clone()) }
     }
 
     /// The bytes of a blob, checked against their checksum.
@@ -161,6 +191,9 @@ impl Nodes {
             let response = http::send(request, ANSWER_TIMEOUT).await?;
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
+            if let Some(allowance) = self.allowance.as_ref().filter(|_| response.status().is_success()) {
+                allowance.lock().spend(name, response.content_length().unwrap_or(u64::MAX))?;
+            }
             // A large blob is read from the disk as it is sent, so any slice may take as long as the first.
             let bytes = http::read_counting(response, ANSWER_TIMEOUT, received).await?;
             if checksum != Some(phantom_runtime::checksum(&bytes)) {

@@ -103,6 +103,11 @@ impl Client {
         self.get("/v1/loads").await
     }
 
+    /// The caller's loads of the last day that ended badly, the newest first.
+    pub async fn failed_loads(&self) -> Result<Vec<FailedLoad>> {
+        self.get("/v1/loads/failed").await
+    }
+
     /// Cancels the load of a snapshot.
     pub async fn cancel_load(&self, name: &str) -> Result<()> {
         self.post(&format!("/v1/loads/{}/cancel", escape(name)), &()).await
@@ -127,6 +132,11 @@ impl Client {
     pub async fn submit(&self, request: &Submission) -> Result<Batch> {
         self.learn_standbys().await?;
         self.post("/v1/batches", request).await
+    }
+
+    /// The batches that have any of the caller's jobs, oldest first.
+    pub async fn batches(&self) -> Result<Vec<BatchSummary>> {
+        self.get("/v1/batches").await
     }
 
     /// A batch as it is now.
@@ -160,10 +170,11 @@ impl Client {
     }
 
     /// Fails if the id of `job` now names another. Called after a request, it shows that the answer was about this job.
-    pub async fn check_identity(&self, job: &JobStatus) -> Result<()> {
+    /// Returns all that is known of the job, unless it has been removed.
+    pub async fn check_identity(&self, job: &JobStatus) -> Result<Option<JobStatus>> {
         match self.job(job.id).await {
-            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
-            found => check_batch(job, &found?),
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            found => found.and_then(|found| check_batch(job, &found).map(|()| Some(found))),
         }
     }
 
@@ -208,6 +219,19 @@ impl Client {
     /// A few rows of a done job's result.
     pub async fn rows(&self, id: JobId, request: &RowsRequest) -> Result<Rows> {
         self.post(&format!("/v1/jobs/{id}/rows"), request).await
+    }
+
+    /// The steps of the path or the ring that leads to a vertex, with their stored rows.
+    pub async fn trace(&self, id: JobId, to: &serde_json::Value) -> Result<Vec<TraceStep>> {
+        let request = TraceRequest { key: crate::fresh_key(), to: to.clone() };
+        self.learn_standbys().await?;
+        loop {
+            if let Trace::Done { steps, .. } =
+                self.post(&format!("/v1/jobs/{id}/trace?wait=1"), &request).await?
+            {
+                return Ok(steps);
+            }
+        }
     }
 
     /// A page of the rows of a snapshot at or among some vertices.

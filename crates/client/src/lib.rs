@@ -15,6 +15,7 @@ mod tls;
 
 use std::sync::Arc;
 
+pub use blobs::Nodes;
 use phantom_api::Result;
 
 /// The name in every certificate of a cluster. A cluster has an authority of its own, so trusting that and

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use phantom_algorithms::Registry;
 use phantom_api::{
-    ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES, Result,
+    ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES,
+    MAX_QUOTED_BYTES, Provenance, Result,
 };
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
 use phantom_publish::staging::Folder;
@@ -20,13 +21,17 @@ use serde_json::json;
 use crate::fingerprint::Fingerprint;
 use crate::job_line::JobLine;
 
-/// Every node is sent every table's label, so a longer job is named there and not quoted.
-const LONGEST_QUOTED_JOB: usize = 1024;
+/// Every node is sent every table's label. So the jobs of an export share so many bytes for quoting themselves, and its
+/// tables as many for quoting the snapshot's source. What is longer than its share is left out.
+const BYTES_FOR_QUOTES: usize = 1 << 20;
+/// A job of up to so many bytes is quoted however many there are.
+const SHORT_JOB: usize = 1024;
 
 /// What the leader knows of the jobs that a request names.
 pub struct Subject {
     pub cluster: ClusterId,
     pub graph: String,
+    pub provenance: Provenance,
     /// Absent if none of the jobs has a result.
     pub snapshot: Option<Arc<Snapshot>>,
     /// The positions of the properties that were asked for.
@@ -42,7 +47,9 @@ pub struct EndedJob {
     pub output: Option<Object>,
 }
 
-pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> Result<ExportPlan> {
+pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry) -> Result<ExportPlan> {
+    let labels = if request.join { 1 } else { subject.jobs.len() };
+    subject.provenance.source.take_if(|source| source.to_string().len() * labels > BYTES_FOR_QUOTES);
     // With no result there is no file to write, so no node will look at the snapshot.
     let no_snapshot = || Snapshot {
         id: RunId(0),
@@ -155,12 +162,14 @@ fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
 }
 
 fn label(subject: &Subject, jobs: &[EndedJob], is_joined: bool) -> String {
+    let longest = (BYTES_FOR_QUOTES / subject.jobs.len()).clamp(SHORT_JOB, MAX_QUOTED_BYTES);
     let describe = |EndedJob { id, line, submitted_at, .. }: &EndedJob| {
-        let spec = (line.json().len() <= LONGEST_QUOTED_JOB).then_some(line);
+        let spec = (line.json().len() <= longest).then_some(line);
         json!({"job": id, "name": line.name, "submitted_at": submitted_at, "spec": spec})
     };
     let jobs = Vec::from_iter(jobs.iter().map(describe));
-    json!({"graph": subject.graph, "joined": is_joined, "jobs": jobs}).to_string()
+    json!({"graph": subject.graph, "snapshot": subject.provenance, "joined": is_joined, "jobs": jobs})
+        .to_string()
 }
 
 #[cfg(test)]
@@ -196,6 +205,7 @@ mod tests {
         let subject = Subject {
             cluster: ClusterId(1),
             graph: "g".into(),
+            provenance: Provenance::default(),
             snapshot: Some(snapshot.into()),
             properties: Vec::new(),
             jobs: (0..results).map(job).collect(),

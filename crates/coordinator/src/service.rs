@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate, EstimateRequest,
-    Export, ExportRequest, Grant, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus,
-    Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows, RowsRequest, Service, Source, Status,
-    Submission, Target, Token, async_trait,
+    Batch, BatchId, BatchPage, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate,
+    EstimateRequest, Export, ExportRequest, FailedLoad, Grant, Graph, JobId, JobPage, JobReport, JobStatus,
+    Load, LoadRequest, LoadStatus, Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows,
+    RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
 };
 use phantom_delegate::Task;
 use phantom_delegate::tasks::Survey;
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
-use crate::queries::{jobs, reports, results, snapshots, users};
+use crate::queries::{batches, jobs, reports, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
@@ -250,6 +250,10 @@ impl Service for Coordinator {
         self.leadership()?.query(|view, scheduler| Ok(snapshots::loads(view, scheduler))).await
     }
 
+    async fn failed_loads(&self, user: Option<&str>) -> Result<Vec<FailedLoad>> {
+        self.leadership()?.query(|view, _| Ok(view.tables.receipts.failed_loads(user, view.cx))).await
+    }
+
     async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()> {
         self.change_once(Subject::Removal, |cluster| cluster.cancel_load(name, user)).await
     }
@@ -302,6 +306,10 @@ impl Service for Coordinator {
         Ok(())
     }
 
+    async fn batch_page(&self, user: Option<&str>, after: JobId) -> Result<BatchPage> {
+        self.leadership()?.query(|view, _| Ok(batches::page(view, user, after))).await
+    }
+
     async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage> {
         self.leadership()?.query(|view, scheduler| Ok(jobs::page(view, scheduler, user, after))).await
     }
@@ -344,6 +352,13 @@ impl Service for Coordinator {
         let columns = self.columns_of(id).await?;
         self.leadership()?
             .query_within(|view, _| results::manifest(view, id, &columns, with, user), |_| Scope::Ending(id))
+            .await
+    }
+
+    async fn cut_manifest(&self, id: JobId) -> Result<Manifest> {
+        let columns = self.columns_of(id).await?;
+        self.leadership()?
+            .query_within(|view, _| results::cut_manifest(view, id, &columns), |_| Scope::Ending(id))
             .await
     }
 

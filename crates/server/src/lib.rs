@@ -22,6 +22,7 @@ mod paced;
 mod paths;
 mod routes;
 mod strict_json;
+mod trace;
 
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -43,6 +44,8 @@ pub struct Server {
     pub operator_token: String,
     /// Lets a result's owner read it from the nodes.
     pub signer: Signer,
+    /// Where it reads the results that it hands out as files.
+    pub nodes: phantom_client::Nodes,
     /// Where users may load from.
     pub roots: Roots,
     /// Where users may export to.

@@ -52,6 +52,8 @@ pub struct Limits {
     listings: Budget,
     /// In requests for rows that the nodes are working on.
     picks: Budget,
+    /// In results that are being made into files.
+    downloads: Budget,
     /// In bytes.
     answers: Budget,
     /// Turns for resolving the paths that requests name. Each holds a thread.
@@ -70,6 +72,7 @@ impl Default for Limits {
             small_transfers: Budget::new(8, 16 << 20),
             listings: Budget::new(4, 2),
             picks: Budget::new(4, 2),
+            downloads: Budget::new(2, 1),
             answers: Budget::new(4, 32 << 20),
             resolving: Mounts::new(128, Workers::new(1)),
             own_resolving: Mutex::default(),
@@ -86,6 +89,11 @@ impl Limits {
     /// Waits for the caller's turn to have the nodes pick rows. That may take seconds, so it is no listing's turn.
     pub(crate) async fn pick(&self, caller: &Caller) -> Lease {
         self.picks.take(caller.name(), 1).await
+    }
+
+    /// Waits for the caller's turn to have a result made into a file.
+    pub(crate) async fn download(&self, caller: &Caller) -> Lease {
+        self.downloads.take(caller.name(), 1).await
     }
 
     /// Makes a `call` that blocks on some `paths`, or says why it cannot yet. A client repeats a request that gets no answer,

@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicU64;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use phantom_api::{ErrorKind, JobId, JobState, JobStatus, NodeStatus, ProcessState, Result, Service};
+use phantom_api::{
+    BatchSummary, ErrorKind, Graph, JobId, JobState, NodeStatus, ProcessState, Result, Service,
+};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -74,7 +76,7 @@ async fn add_cluster(gauges: &mut Gauges, service: &dyn Service, user: Option<&s
         }
         graphs => graphs?,
     };
-    let jobs = JobTotals::count(service).await?;
+    let batches = service.batches(None, JobId::default()).await?;
     gauges.one("epoch", "Rises with every change of membership or leader", status.epoch);
     gauges.one(
         "under_replicated",
@@ -84,10 +86,11 @@ async fn add_cluster(gauges: &mut Gauges, service: &dyn Service, user: Option<&s
     let lost = graphs.iter().filter(|graph| graph.lost).count();
     gauges.one("lost_snapshots", "Snapshots that must be loaded again", lost as u64);
     let graphs = if user.is_some() { service.graphs(user).await? } else { graphs };
-    let sizes = graphs.iter().map(|graph| (vec![("graph", escape(&graph.name))], graph.bytes));
-    gauges.many("snapshot_bytes", "The size of one copy of a snapshot", sizes);
+    add_snapshots(gauges, &graphs, &batches);
+    let failed = service.failed_loads(None).await?.len() as u64;
+    gauges.one("failed_loads", "Loads of the last day that failed, were refused or were cancelled", failed);
     add_nodes(gauges, &status.nodes);
-    add_jobs(gauges, &jobs);
+    add_jobs(gauges, &batches);
     Ok(())
 }
 
@@ -109,46 +112,59 @@ fn add_nodes(gauges: &mut Gauges, nodes: &[NodeStatus]) {
     add("node_failures", "How many times a node was counted as failed", |node| Some(node.failures.into()));
 }
 
-/// What the metrics say of all jobs together.
-#[derive(Default)]
-struct JobTotals {
-    by_state: BTreeMap<JobState, u64>,
-    resumes: u64,
-    /// When the oldest queued job was submitted, in seconds since 1970.
-    oldest_queued: Option<u64>,
+fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]) {
+    let good_nights = good_nights(batches);
+    let mut add = |name, help, value: &dyn Fn(&Graph) -> Option<u64>| {
+        let labelled = |graph: &Graph| Some((vec![("graph", escape(&graph.name))], value(graph)?));
+        gauges.many(name, help, graphs.iter().filter_map(labelled));
+    };
+    add("snapshot_bytes", "The size of one copy of a snapshot", &|graph| Some(graph.bytes));
+    add("snapshot_vertices", "How many vertices a snapshot has", &|graph| Some(graph.vertices));
+    add("snapshot_rows", "How many rows of edges a snapshot keeps", &|graph| Some(graph.rows));
+    add("snapshot_age_seconds", "How long ago a snapshot was loaded", &|graph| graph.loaded_at.map(age));
+    add(
+        "good_night_age_seconds",
+        "How long ago a snapshot's largest batch ended, if all its jobs are done",
+        &|graph| good_nights.get(&(graph.name.as_str(), graph.loaded_at)).copied().map(age),
+    );
+    let last = good_nights.into_values().max().map(|ended_at| (Vec::new(), age(ended_at)));
+    gauges.many("last_good_night_age_seconds", "The least such age, of any snapshot", last);
 }
 
-impl JobTotals {
-    /// Reads the jobs a page at a time, since there may be too many to hold.
-    async fn count(service: &dyn Service) -> Result<Self> {
-        let mut totals = Self::default();
-        let mut next = Some(JobId::default());
-        while let Some(after) = next {
-            let page = service.job_page(None, after).await?;
-            page.jobs.iter().for_each(|job| totals.add(job));
-            next = page.next;
-        }
-        Ok(totals)
+/// By snapshot, when its night ended, if every job of that has a result. The night is its largest batch, and the latest
+/// of those, so that a question in the daytime neither stands in for a night nor spoils one.
+fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<u64>), u64> {
+    let mut by_size = Vec::from_iter(batches);
+    by_size.sort_by_key(|batch| batch.jobs);
+    let mut nights = BTreeMap::new();
+    for batch in by_size {
+        nights.insert((batch.graph.as_str(), batch.loaded_at), batch);
     }
-
-    fn add(&mut self, job: &JobStatus) {
-        *self.by_state.entry(job.state).or_default() += 1;
-        self.resumes += job.resumed_from.len() as u64;
-        if job.state == JobState::Queued {
-            let submitted_at = job.submitted_at / 1000;
-            self.oldest_queued = Some(self.oldest_queued.map_or(submitted_at, |at| at.min(submitted_at)));
-        }
-    }
+    nights.retain(|_, night| night.done == night.jobs);
+    nights.into_iter().filter_map(|(snapshot, night)| Some((snapshot, night.last_ended_at?))).collect()
 }
 
-fn add_jobs(gauges: &mut Gauges, jobs: &JobTotals) {
-    use JobState::*;
-    let counts = [Queued, Running, Done, Failed, Cancelled]
-        .map(|state| (vec![("state", state.to_string())], jobs.by_state.get(&state).copied().unwrap_or(0)));
+fn add_jobs(gauges: &mut Gauges, batches: &[BatchSummary]) {
+    let in_state = |state: JobState, count: fn(&BatchSummary) -> u32| {
+        (vec![("state", state.to_string())], batches.iter().map(count).map(u64::from).sum())
+    };
+    let counts = [
+        in_state(JobState::Queued, |batch| batch.queued),
+        in_state(JobState::Running, |batch| batch.running),
+        in_state(JobState::Done, |batch| batch.done + batch.unreadable),
+        in_state(JobState::Failed, |batch| batch.failed),
+        in_state(JobState::Cancelled, |batch| batch.cancelled),
+    ];
     gauges.many("jobs", "Jobs in each state", counts);
-    gauges.one("job_resumes", "How many times the listed jobs were resumed after a failure", jobs.resumes);
-    let wait = jobs.oldest_queued.map_or(0, |at| since_1970().as_secs().saturating_sub(at));
-    gauges.one("longest_wait_seconds", "How long the oldest queued job has waited", wait);
+    let resumes = batches.iter().map(|batch| batch.resumes).sum();
+    gauges.one("job_resumes", "How many times the listed jobs were resumed after a failure", resumes);
+    let oldest = batches.iter().filter(|batch| batch.queued > 0).map(|batch| batch.submitted_at).min();
+    gauges.one("longest_wait_seconds", "How long the oldest queued job has waited", oldest.map_or(0, age));
+}
+
+/// The seconds since a time in milliseconds.
+fn age(at: u64) -> u64 {
+    since_1970().as_secs().saturating_sub(at / 1000)
 }
 
 /// The encoder writes label values as they are.

@@ -7,13 +7,13 @@
 //! - `ids` shows vertices' keys as the ids that their user wrote.
 //! - [`for_each_table`] hands out all the rows, [`download`] writes them through `file`, and [`top`] keeps only the leading ones.
 //! - [`Resuming`] renews a manifest under either, and [`pick`] has the nodes find a few rows with no manifest at all.
-//! - `ring` finds the payments of a cycle.
+//! - [`label`] is what a file's footer says of it.
 
 mod file;
 mod ids;
+mod label;
 mod picked;
 mod resume;
-mod ring;
 mod shard;
 mod source;
 mod table;
@@ -21,8 +21,11 @@ mod top;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Error, Manifest, Result};
+use phantom_publish::output::LABEL_KEY;
+use phantom_tables::ParquetWriter;
 
 pub use file::Destination;
+pub use label::label;
 pub use picked::{pick, pick_edges};
 pub use resume::Resuming;
 pub use source::Fetch;
@@ -43,18 +46,43 @@ pub async fn download(
     destination: Destination<'_>,
 ) -> Result<()> {
     let mut file = None;
-    let mut written = 0;
-    for_each_table(manifest, with, fetch, async |table| {
-        written += table.columns[0].len() as u64;
+    for_all_rows(manifest, with, fetch, async |table| {
         let open = file.take().map_or_else(|| ResultFile::create(destination, &table.fields), Ok)?;
         file = Some(open.append(table.columns).await?);
-        Ok::<_, Error>(())
+        Ok(())
     })
     .await?;
-    match file {
-        Some(file) if written == manifest.rows => file.commit().await,
-        _ => Err(damaged(format!("it has {written} rows where its manifest says {}", manifest.rows))),
-    }
+    file.ok_or_else(|| damaged("it has no parts"))?.commit().await
+}
+
+/// The bytes of the file that [`download`] would write. It computes on the caller's thread.
+pub async fn in_memory(manifest: &Manifest, fetch: &impl Fetch, label: &str) -> Result<Vec<u8>> {
+    let mut writer = None;
+    for_all_rows(manifest, &[], fetch, async |table| {
+        let open = writer.take().map_or_else(|| ParquetWriter::for_result(Vec::new(), &table.fields), Ok);
+        writer.insert(open.map_err(damaged)?).write(table.columns).map_err(damaged)
+    })
+    .await?;
+    let mut writer = writer.ok_or_else(|| damaged("it has no parts"))?;
+    writer.annotate(LABEL_KEY, label);
+    writer.finish().map_err(damaged)
+}
+
+/// As [`for_each_table`], but fails unless the rows are as many as the manifest says.
+async fn for_all_rows(
+    manifest: &Manifest,
+    with: &[String],
+    fetch: &impl Fetch,
+    mut visit: impl AsyncFnMut(Table) -> Result<()>,
+) -> Result<()> {
+    let mut rows = 0;
+    for_each_table(manifest, with, fetch, async |table| {
+        rows += table.columns[0].len() as u64;
+        visit(table).await
+    })
+    .await?;
+    let mismatch = || damaged(format!("it has {rows} rows where its manifest says {}", manifest.rows));
+    (rows == manifest.rows).then_some(()).ok_or_else(mismatch)
 }
 
 /// Gives `visit` the rows of each of the manifest's parts in turn.

@@ -3,7 +3,6 @@
 use phantom_api::{EdgesRequest, ErrorKind, JobId, Result, RowsColumn, RowsRequest};
 use phantom_format::columns::{Column, Field};
 
-use super::ring;
 use super::source::damaged;
 use super::table::Table;
 use crate::Client;
@@ -11,13 +10,14 @@ use crate::Client;
 /// The rows that `request` asks for. A path that the cluster answers in stretches is followed to its source.
 pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<Table> {
     if let Some(source) = &request.path_to
-        && let job = client.job(id).await?
-        && job.algorithm == "cycles"
+        && client.job(id).await?.algorithm == "cycles"
     {
         if !request.with.is_empty() {
             return Err(ErrorKind::Invalid.because("a cycle's rows are payments, and take no vertex columns"));
         }
-        return join(&ring::payments(client, &job, source).await?);
+        let mut steps = Vec::from_iter(client.trace(id, source).await?.into_iter().map(|step| step.columns));
+        steps.iter_mut().flatten().for_each(|column| column.values.truncate(1));
+        return join(&steps);
     }
     let mut stretches = vec![client.rows(id, request).await?];
     while let Some(rest) = stretches.last().and_then(|last| last.rest_of_path.clone()) {

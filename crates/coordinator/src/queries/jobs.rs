@@ -44,7 +44,10 @@ pub fn page(view: View, scheduler: &Scheduler, user: Option<&str>, after: JobId)
 }
 
 pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus> {
-    Ok(statuses_with_specs(view, scheduler, &[view.tables.jobs.job(id)?]).remove(0))
+    let job = view.tables.jobs.job(id)?;
+    let record = job.output().and_then(|_| view.tables.snapshots.get(job.snapshot));
+    let snapshot = record.map(|record| results::provenance(view, record, [job]));
+    Ok(JobStatus { snapshot, ..statuses_with_specs(view, scheduler, &[job]).remove(0) })
 }
 
 pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId) -> Result<Batch> {
@@ -219,27 +222,38 @@ fn why_waiting(view: View, scheduler: &Scheduler, survey: &mut Survey, job: &Job
     lack_of(view, survey, job).map_or_else(|| scheduler.why_job_waits(view, job), Lack::into_reason)
 }
 
+/// The jobs of the passes that have an attempt.
+pub(super) fn running(view: View) -> BTreeSet<JobId> {
+    let has_attempt = |work: Work| view.runs.attempt_at(&work).is_some() || view.runs.is_stalled(&work);
+    let attempted = view.passes.iter().filter(|pass| has_attempt(Work::Pass(pass.record.id)));
+    attempted.flat_map(|pass| pass.jobs()).collect()
+}
+
+pub(super) fn state_of(job: &JobRecord, running: &BTreeSet<JobId>) -> JobState {
+    match &job.end {
+        // A job that lacks only the sum of its pieces takes no further turn.
+        None if running.contains(&job.id) || job.unfinished_shares().is_empty() => JobState::Running,
+        None => JobState::Queued,
+        Some((_, End::Done(..))) => JobState::Done,
+        Some((_, End::Failed(_))) => JobState::Failed,
+        Some((_, End::Cancelled)) => JobState::Cancelled,
+    }
+}
+
 fn statuses<'a>(
     view: View,
     scheduler: &Scheduler,
     jobs: impl Iterator<Item = &'a JobRecord>,
 ) -> Vec<JobStatus> {
-    let has_attempt = |work: Work| view.runs.attempt_at(&work).is_some() || view.runs.is_stalled(&work);
-    let attempted = view.passes.iter().filter(|pass| has_attempt(Work::Pass(pass.record.id)));
-    let running: BTreeSet<_> = attempted.flat_map(|pass| pass.jobs()).collect();
+    let running = running(view);
     let mut survey = Survey::default();
     let status = |job: &JobRecord| {
-        let (state, error) = match &job.end {
-            // A job that lacks only the sum of its pieces takes no further turn.
-            None if running.contains(&job.id) || job.unfinished_shares().is_empty() => {
-                (JobState::Running, None)
-            }
-            None => (JobState::Queued, scheduler.obstacle_to(view, job).cloned()),
-            Some((_, End::Done(..))) => {
-                (JobState::Done, results::is_lost(view, job).then(|| results::LOST.into()))
-            }
-            Some((_, End::Failed(reason))) => (JobState::Failed, Some(reason.clone())),
-            Some((_, End::Cancelled)) => (JobState::Cancelled, None),
+        let state = state_of(job, &running);
+        let error = match &job.end {
+            None if state == JobState::Queued => scheduler.obstacle_to(view, job).cloned(),
+            Some((_, End::Done(..))) => results::is_lost(view, job).then(|| results::LOST.into()),
+            Some((_, End::Failed(reason))) => Some(reason.clone()),
+            _ => None,
         };
         let batch = view.tables.jobs.batch_of(job);
         let stored_on =
@@ -268,6 +282,7 @@ fn statuses<'a>(
             ended_at: job.end.as_ref().map(|&(at, _)| at),
             uses: job.uses.iter().map(|used| used.job).collect(),
             spec: None,
+            snapshot: None,
         }
     };
     jobs.map(status).collect()

@@ -2,6 +2,7 @@
 //!
 //! Every function takes a [`View`](crate::view::View). Those that say why work waits also take the scheduler.
 
+pub mod batches;
 pub mod jobs;
 pub mod losses;
 pub mod reports;

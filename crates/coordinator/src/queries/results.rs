@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
-    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Result,
+    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Provenance, Result,
 };
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
@@ -74,7 +74,18 @@ pub fn manifest(
     with: &[String],
     user: Option<&str>,
 ) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with, user)?;
+    let result = stored(view, id, columns, with, user)?;
+    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[result.snapshot.id]).is_some();
+    blobs_of(view, id, result, !is_granted)
+}
+
+/// Cut blobs, whoever asks. They are as small as the result, where a shard's own are as large as the snapshot.
+pub fn cut_manifest(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
+    blobs_of(view, id, stored(view, id, columns, &[], None)?, true)
+}
+
+fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
+    let StoredResult { snapshot, output, columns, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
@@ -83,8 +94,7 @@ pub fn manifest(
     let of_body = holders(snapshot.id.body());
     let blob =
         |id: BlobId, holders: &ByShard| locate(view, blob_name(id), holders[id.shard as usize].clone());
-    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[snapshot.id]).is_some();
-    let is_cut = !is_granted && answer.rows < snapshot.vertices();
+    let is_cut = only_its_rows && answer.rows < snapshot.vertices();
     let cut_part = |shard: u32| {
         let mut nodes = of_output[shard as usize].clone();
         nodes.retain(|node| of_ids[shard as usize].contains(node));
@@ -113,6 +123,25 @@ pub fn manifest(
     let parts =
         if is_cut { shards.map(cut_part).collect::<Result<_>>()? } else { shards.map(part).collect() };
     Ok(Manifest { columns, rows: answer.rows, parts })
+}
+
+/// What the results of these jobs say of their snapshot. A file goes to its job's user whoever fetches it, so it has the
+/// source only if they all may know that. A name with neither a token nor a grant is only a label of the operator's.
+pub fn provenance<'a>(
+    view: View,
+    snapshot: &SnapshotRecord,
+    jobs: impl IntoIterator<Item = &'a JobRecord>,
+) -> Provenance {
+    let is_kept_from = |(user, has_submitted): (&str, bool)| {
+        let is_granted = || rights::to_snapshot(view, Some(user), snapshot).is_some();
+        !snapshot.may_be_removed_by(Some(user))
+            && (has_submitted || view.tables.tokens.has_user(user) || is_granted())
+    };
+    let users = BTreeSet::from_iter(
+        jobs.into_iter().filter_map(|job| Some((job.line.user.as_deref()?, job.needs_grant))),
+    );
+    let source = snapshot.graph.source.as_ref().filter(|_| !users.into_iter().any(is_kept_from));
+    Provenance { loaded_at: snapshot.graph.loaded_at, source: source.cloned() }
 }
 
 fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
@@ -182,6 +211,9 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     Ok(Subject {
         cluster: view.tables.root.cluster(),
         graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
+        provenance: record
+            .map(|it| provenance(view, it, jobs.iter().map(|job| &view.tables.jobs[job.id])))
+            .unwrap_or_default(),
         properties: properties.unwrap_or_default(),
         snapshot: record.map(|record| record.shape.clone()),
         jobs,

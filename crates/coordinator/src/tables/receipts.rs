@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_api::{Command, ErrorKind, JobId, Result, Timing};
+use phantom_api::{Command, ErrorKind, FailedLoad, JobId, MAX_FAILED_LOADS, Result, Timing};
 use phantom_catalogue::Room;
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +138,24 @@ impl Receipts {
     /// How a command came out, if it has.
     pub fn outcome(&self, ticket: &Ticket) -> Option<Result<String>> {
         self.by_key.get(&ticket.key).map(|receipt| receipt.outcome.clone())
+    }
+
+    /// The loads that have ended badly within [`KEPT_FOR`], the newest first: one user's, or everyone's.
+    pub fn failed_loads(&self, user: Option<&str>, cx: &Context) -> Vec<FailedLoad> {
+        let subject = Some(Subject::Load);
+        let first = Pool { subject, caller: user.unwrap_or_default().to_owned(), is_only_in_memory: false };
+        let is_wanted = |pool: &Pool| pool.subject == subject && user.is_none_or(|user| pool.caller == user);
+        let pools = self.pools.range(first..).take_while(|(pool, _)| is_wanted(pool));
+        let numbers = BTreeSet::from_iter(pools.flat_map(|(_, numbers)| numbers));
+        let failure = |&number: &u64| {
+            let record = &self.by_key[&self.keys_by_number[&number]];
+            Some(FailedLoad {
+                error: record.outcome.as_ref().err()?.message.clone(),
+                user: Some(record.caller.clone()).filter(|caller| !caller.is_empty()),
+                age_seconds: Some(self.age(number, cx)).filter(|&age| age <= KEPT_FOR)?.as_secs(),
+            })
+        };
+        numbers.into_iter().rev().filter_map(failure).take(MAX_FAILED_LOADS).collect()
     }
 
     /// Refuses a try that has no receipt, unless its command certainly never had one.

@@ -86,7 +86,6 @@ impl Snapshots {
     pub fn mark_removed(&mut self, id: RunId, cx: &mut Context) {
         let record = self.records.get_mut(&id).expect("the snapshot exists");
         record.removed = true;
-        record.graph.source = None;
         record.splits.clear();
         record.origins.clear();
         record.origin_pieces.clear();

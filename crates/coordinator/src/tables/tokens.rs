@@ -30,6 +30,10 @@ impl Tokens {
         self.by_user.values()
     }
 
+    pub fn has_user(&self, user: &str) -> bool {
+        self.by_user.contains_key(user)
+    }
+
     /// Whose token has this hash.
     pub fn user_with(&self, hash: &str) -> Option<&String> {
         self.users_by_hash.get(hash)

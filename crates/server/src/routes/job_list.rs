@@ -1,22 +1,22 @@
-//! The list of all of a caller's jobs.
+//! The list of all of a caller's jobs, and that of their batches.
 //!
-//! There may be hundreds of thousands, so the list is sent a page at a time, as one JSON array. If a later page
+//! There may be hundreds of thousands of jobs, so their list is sent a page at a time, as one JSON array. If a later page
 //! cannot be read the connection is broken off, and the client sees an unfinished answer and asks again.
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures::{StreamExt, stream};
-use phantom_api::{BatchId, JobId, JobStatus, Result};
+use phantom_api::{BatchId, BatchSummary, JobId, JobStatus, Result};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Shared;
 use super::jobs::own_batch;
+use super::{Reply, Shared};
 use crate::Server;
 use crate::access::Caller;
 use crate::budget::Lease;
@@ -30,6 +30,30 @@ const PAGE_BYTES: usize = 4 << 20;
 pub struct Only {
     /// Only this batch's jobs.
     batch: Option<BatchId>,
+    /// Only jobs with a higher id.
+    after: Option<JobId>,
+    /// Only jobs up to this id.
+    until: Option<JobId>,
+    /// Leaves out each job's `spec` and empties its `stored_on`, which are most of a listing's bytes.
+    brief: Option<bool>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// Counts only jobs with a higher id.
+    after: Option<JobId>,
+}
+
+/// The batches that have any of the caller's jobs, oldest first, each with a count of those jobs by state.
+#[utoipa::path(get, path = "/v1/batches", params(Since), responses((status = OK, body = Vec<BatchSummary>)))]
+pub async fn batches(
+    State(server): Shared,
+    caller: Extension<Caller>,
+    Query(since): Query<Since>,
+) -> Reply<Vec<BatchSummary>> {
+    let _turn = server.limits.listing(&caller).await;
+    Ok(Json(server.service.batches(caller.user(), since.after.unwrap_or_default()).await?))
 }
 
 /// The caller's jobs, oldest first, each with its `spec`. The operator sees everyone's.
@@ -47,9 +71,20 @@ pub async fn jobs(
         after = jobs.first().map_or(after, |first| JobId(first.id.0 - 1));
         last = jobs.last().map_or(after, |last| last.id);
     }
+    after = after.max(only.after.unwrap_or(after));
+    last = last.min(only.until.unwrap_or(last));
+    let is_brief = only.brief.unwrap_or(false);
     let memory = server.limits.streamed_answer(&caller, PAGE_BYTES).await;
-    let mut listing =
-        Listing { server, caller, next: Some(after), last, has_begun: false, listed: 0, _memory: memory };
+    let mut listing = Listing {
+        server,
+        caller,
+        next: Some(after),
+        last,
+        is_brief,
+        has_begun: false,
+        listed: 0,
+        _memory: memory,
+    };
     // Reading the first page before answering lets a standby refuse with a proper error.
     let first = listing.next_page().await?.unwrap_or_default();
     let body = match listing.next {
@@ -71,6 +106,7 @@ struct Listing {
     next: Option<JobId>,
     /// No later job is listed.
     last: JobId,
+    is_brief: bool,
     has_begun: bool,
     listed: usize,
     _memory: Lease,
@@ -85,11 +121,15 @@ impl Listing {
         if !std::mem::replace(&mut self.has_begun, true) {
             text.push(b'[');
         }
-        for job in page.jobs.iter().filter(|job| job.id <= self.last) {
+        for mut job in page.jobs.into_iter().filter(|job| job.id <= self.last) {
+            if self.is_brief {
+                job.spec = None;
+                job.stored_on.clear();
+            }
             if self.listed > 0 {
                 text.push(b',');
             }
-            serde_json::to_writer(&mut text, job).expect("a job's status is plain JSON");
+            serde_json::to_writer(&mut text, &job).expect("a job's status is plain JSON");
             self.listed += 1;
         }
         self.next = page.next.filter(|&next| next < self.last);

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use phantom_api::ErrorKind::{Forbidden, Invalid};
 use phantom_api::{
     Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest,
-    Submission, Target,
+    Submission, Target, Trace, TraceRequest,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -21,9 +21,10 @@ use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
 use crate::failure::Failure;
+use crate::trace::Tracer;
 
 /// The job in the path, once it is known to be the caller's. Routes have no other way to name one.
-pub struct Owned(JobStatus);
+pub struct Owned(pub(super) JobStatus);
 
 impl FromRequestParts<Arc<Server>> for Owned {
     type Rejection = Failure;
@@ -202,6 +203,27 @@ pub async fn rows(
     let service = server.service.clone();
     let request = RowsRequest { user: caller.user().map(str::to_owned), ..body.value };
     Ok(Json(body.memory.spend_on(async move { service.rows(job.id, request).await }).await?))
+}
+
+/// The path to a vertex, or a shortest cycle from it, with the stored rows of each step.
+///
+/// Repeat the request, with the same key, until its state is `done`.
+#[utoipa::path(post, path = "/v1/jobs/{id}/trace", params(("id" = JobId, Path), Wait), request_body = TraceRequest,
+    responses((status = OK, body = Trace)))]
+pub async fn trace(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Owned(job): Owned,
+    Query(wait): Query<Wait>,
+    body: Parsed<TraceRequest>,
+) -> Reply<Trace> {
+    let turn = server.limits.pick(&caller).await;
+    let request = TraceRequest { key: caller.scope(&format!("trace/{}", body.value.key)), ..body.value };
+    let trace = async move {
+        let _turn = turn;
+        Tracer::new(&*server.service, caller.user(), &job)?.trace(request, wait.duration()).await
+    };
+    Ok(Json(body.memory.spend_on(trace).await?))
 }
 
 /// What a job cost.

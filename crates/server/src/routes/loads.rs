@@ -1,8 +1,8 @@
-//! Loads that have not ended. A user sees and cancels only their own.
+//! Loads that have not ended, or have ended badly. A user sees and cancels only their own.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use phantom_api::LoadStatus;
+use phantom_api::{FailedLoad, LoadStatus};
 
 use super::{Reply, Shared};
 use crate::access::Caller;
@@ -14,6 +14,13 @@ pub async fn loads(State(server): Shared, caller: Extension<Caller>) -> Reply<Ve
     let mut loads = server.service.loads().await?;
     loads.retain(|load| caller.user().is_none_or(|user| load.user.as_deref() == Some(user)));
     Ok(Json(loads))
+}
+
+/// The caller's loads of the last day that failed, were refused or were cancelled, the newest first.
+#[utoipa::path(get, path = "/v1/loads/failed", responses((status = OK, body = Vec<FailedLoad>)))]
+pub async fn failed_loads(State(server): Shared, caller: Extension<Caller>) -> Reply<Vec<FailedLoad>> {
+    let _turn = server.limits.listing(&caller).await;
+    Ok(Json(server.service.failed_loads(caller.user()).await?))
 }
 
 /// Cancels the load of a snapshot, and leaves nothing of it behind.

@@ -2,6 +2,7 @@
 //! [`Bound`].
 
 mod cluster;
+mod download;
 mod exports;
 mod grants;
 mod graphs;
@@ -22,8 +23,9 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use phantom_api::{
-    Error, ErrorKind, MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_EXPORT_REQUEST_BYTES, MAX_JOB_BYTES,
-    MAX_LOAD_REQUEST_BYTES, MAX_MANIFEST_CHUNKS, MAX_ROWS_BYTES, MAX_ROWS_REQUEST_BYTES, Result,
+    Error, ErrorKind, MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_DOWNLOAD_BYTES, MAX_EXPORT_REQUEST_BYTES,
+    MAX_FAILED_LOADS, MAX_JOB_BYTES, MAX_LOAD_REQUEST_BYTES, MAX_MANIFEST_CHUNKS, MAX_ROWS_BYTES,
+    MAX_ROWS_REQUEST_BYTES, MAX_TRACE_STEPS, Result,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -44,8 +46,8 @@ type Reply<T> = Result<Json<T>, Failure>;
 fn guarded() -> OpenApiRouter<Arc<Server>> {
     // A job's status has a name, a user and a reason, which are cut short, and the ids of the jobs that it uses.
     let batch = Bound::answering(MAX_BATCH_JOBS * 4 * KIB, 128 * MIB);
-    // One job's status also quotes the job.
-    let job = Bound::answering(MAX_JOB_BYTES + 64 * KIB, 64 * MIB);
+    // One job's status also quotes the job, and its snapshot's source.
+    let job = Bound::answering(MAX_JOB_BYTES + MAX_LOAD_REQUEST_BYTES + 64 * KIB, 64 * MIB);
     // A job is parsed again to check it or to name its columns, and takes many times its text meanwhile.
     let parsed_job = Bound { memory: 640 * MIB, ..job };
     // A backup copies every kept job, and a cancellation writes again each job that it fails. This allows four copies
@@ -73,9 +75,11 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         )
         .with(routes!(graphs::remove_graph), Bound::SMALL)
         .with(routes!(loads::loads), Bound::SMALL)
+        .with(routes!(loads::failed_loads), Bound::answering(MAX_FAILED_LOADS * 8 * KIB, 32 * MIB))
         .with(routes!(loads::cancel_load), Bound::SMALL)
         .with(routes!(graphs::estimate), Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_BATCH_BYTES))
         .with(routes!(jobs::submit), Bound { memory: 640 * MIB, ..batch }.taking(MAX_BATCH_BYTES))
+        .with(routes!(job_list::batches), catalogue(batch.memory))
         .with(routes!(jobs::batch), batch)
         .with(routes!(jobs::batch_report), Bound::answering(256 * KIB, batch.memory))
         .with(routes!(job_list::jobs), catalogue(batch.memory))
@@ -91,6 +95,12 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
             routes!(graphs::edges),
             Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
         )
+        .with(
+            routes!(jobs::trace),
+            Bound { answer: Some(MAX_TRACE_STEPS * 6 * MAX_ROWS_BYTES), ..parsed_job }
+                .taking(MAX_ROWS_REQUEST_BYTES),
+        )
+        .with(routes!(download::download), Bound { answer: Some(MAX_DOWNLOAD_BYTES), ..parsed_job })
         .with(routes!(jobs::job_report), job)
         .with(
             routes!(exports::export),

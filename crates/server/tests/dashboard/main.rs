@@ -65,6 +65,7 @@ async fn browse(night: Arc<Night>, path: &str, script: &str) -> String {
         service: night,
         operator_token: "right".into(),
         signer: Signer::new(b""),
+        nodes: phantom_client::Nodes::trusting(None).unwrap(),
         roots: Roots::default(),
         export_roots: Roots::default(),
         delegates: Delegates::new(Client::new(Network::in_process()), Workers::inline(), Vec::new).into(),

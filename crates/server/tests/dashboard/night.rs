@@ -16,6 +16,7 @@ pub struct Night {
     jobs: Mutex<Vec<JobStatus>>,
     pub status: Status,
     pub loads: Vec<LoadStatus>,
+    pub failed_loads: Vec<FailedLoad>,
     pub graphs: Vec<Graph>,
 }
 
@@ -54,7 +55,13 @@ impl Night {
             ..Status::default()
         };
         let graphs = vec![Graph { name: "night".into(), vertices: 3000, edges: 60_000, ..Graph::default() }];
-        Self { jobs: Mutex::new((0..200).map(job).collect()), status, loads: Vec::new(), graphs }
+        Self {
+            jobs: Mutex::new((0..200).map(job).collect()),
+            status,
+            loads: Vec::new(),
+            failed_loads: Vec::new(),
+            graphs,
+        }
     }
 
     /// The same night, with every job done and no node ever down.
@@ -117,6 +124,28 @@ fn timeline() -> BatchTimeline {
     BatchTimeline { busy, groups: (0..128).map(group).collect() }
 }
 
+fn summary(jobs: &[JobStatus]) -> BatchSummary {
+    let count = |state| jobs.iter().filter(|job| job.state == state).count() as u32;
+    let unreadable =
+        jobs.iter().filter(|job| job.state == JobState::Done && job.error.is_some()).count() as u32;
+    BatchSummary {
+        id: jobs[0].batch,
+        graph: jobs[0].graph.clone(),
+        first_job: jobs[0].id,
+        last_job: jobs[jobs.len() - 1].id,
+        jobs: jobs.len() as u32,
+        queued: count(JobState::Queued),
+        running: count(JobState::Running),
+        done: count(JobState::Done) - unreadable,
+        unreadable,
+        failed: count(JobState::Failed),
+        cancelled: count(JobState::Cancelled),
+        submitted_at: jobs[0].submitted_at,
+        last_ended_at: jobs.iter().filter_map(|job| job.ended_at).max(),
+        ..BatchSummary::default()
+    }
+}
+
 fn unused<T>() -> Result<T> {
     Err(ErrorKind::Refused.because("the dashboard does not call this"))
 }
@@ -131,12 +160,27 @@ impl Service for Night {
         Ok(self.status.clone())
     }
 
-    async fn job_page(&self, user: Option<&str>, _: JobId) -> Result<JobPage> {
+    async fn batch_page(&self, user: Option<&str>, after: JobId) -> Result<BatchPage> {
+        let jobs = self.job_page(user, after).await?.jobs;
+        Ok(BatchPage { batches: jobs.chunk_by(|a, b| a.batch == b.batch).map(summary).collect(), next: None })
+    }
+
+    async fn failed_loads(&self, _: Option<&str>) -> Result<Vec<FailedLoad>> {
+        Ok(self.failed_loads.clone())
+    }
+
+    async fn cut_manifest(&self, _: JobId) -> Result<Manifest> {
+        unused()
+    }
+
+    async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage> {
         if let Some(reason) = &self.status.waiting {
             return Err(ErrorKind::Unavailable.because(reason.clone()));
         }
         let mut jobs = self.jobs.lock().unwrap().clone();
         jobs.retain(|job| user.is_none() || job.user.as_deref() == user);
+        // Its first job has the id 0, which no cluster gives.
+        jobs.retain(|job| job.id > after || after == JobId(0));
         Ok(JobPage { jobs, next: None })
     }
 

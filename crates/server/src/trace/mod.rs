@@ -1,0 +1,159 @@
+//! Traces a path or a ring of a result, and finds the stored rows of each step.
+//!
+//! A path's steps are in the result, and `ring` searches for a cycle's. The nodes then pick each step's rows. Every call
+//! is made in the caller's name, so a trace shows nothing that they could not have asked for themselves.
+
+mod ring;
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use phantom_api::{
+    EdgesRequest, ErrorKind, Graph, JobStatus, MAX_STEP_ROWS, MAX_TRACE_STEPS, Result, Rows, RowsRequest,
+    Service, Trace, TraceRequest, TraceStep,
+};
+use phantom_format::columns::time::{format_date, format_timestamp};
+use serde_json::Value;
+
+use ring::Search;
+
+/// How many steps' rows the nodes pick at once.
+const STEPS_AT_ONCE: usize = 4;
+
+/// Traces one job's result for one caller.
+pub(crate) struct Tracer<'a> {
+    service: &'a dyn Service,
+    user: Option<&'a str>,
+    job: &'a JobStatus,
+    spec: Value,
+}
+
+/// A step before its rows are known.
+#[derive(Clone)]
+struct Hop {
+    from: Value,
+    to: Value,
+    /// The time that its rows must have, in SQL.
+    time: Option<String>,
+}
+
+impl Hop {
+    /// The step to a row's vertex from the one in the column `from`, unless that is NULL.
+    fn reaching(rows: &Rows, from: &str, row: usize) -> Option<Self> {
+        let time = rows.columns.iter().find(|it| it.name == "time").and_then(|times| {
+            let time = times.values.get(row)?.as_i64()?;
+            Some(match times.kind.as_str() {
+                "date" => format!("DATE '{}'", format_date(time)),
+                "timestamp" => format!("TIMESTAMP '{}'", format_timestamp(time)),
+                _ => time.to_string(),
+            })
+        });
+        let from = cell(rows, from, row).filter(|id| !id.is_null())?.clone();
+        Some(Self { from, to: cell(rows, "id", row)?.clone(), time })
+    }
+
+    fn without_rows(self) -> TraceStep {
+        TraceStep { from: self.from, to: self.to, columns: Vec::new(), has_more: false }
+    }
+}
+
+impl<'a> Tracer<'a> {
+    pub fn new(service: &'a dyn Service, user: Option<&'a str>, job: &'a JobStatus) -> Result<Self> {
+        let spec = serde_json::from_str(job.spec.as_ref().map_or("{}", |spec| spec.get()));
+        Ok(Self { service, user, job, spec: spec.map_err(|error| ErrorKind::Invalid.because(error))? })
+    }
+
+    /// Waits at most `patience` for a search.
+    pub async fn trace(&self, TraceRequest { key, to }: TraceRequest, patience: Duration) -> Result<Trace> {
+        if self.job.algorithm != "cycles" {
+            return self.path(to).await;
+        }
+        Ok(match self.ring(&to, key, patience).await? {
+            Search::Open(waiting) => Trace::Searching { waiting },
+            Search::Found(hops) => {
+                Trace::Done { steps: self.steps(hops).await?, is_cut: false, no_rows: None }
+            }
+        })
+    }
+
+    async fn path(&self, to: Value) -> Result<Trace> {
+        let rows =
+            self.service.rows(self.job.id, RowsRequest { path_to: Some(to), ..self.rows_request() }).await?;
+        let numbers = 0..rows.columns[0].values.len();
+        let mut earlier = Vec::from_iter(numbers.filter_map(|row| Hop::reaching(&rows, "parent", row)));
+        let hops = earlier.split_off(earlier.len().saturating_sub(MAX_TRACE_STEPS));
+        let is_cut = !earlier.is_empty() || rows.rest_of_path.is_some();
+        match self.steps(hops.clone()).await {
+            Ok(steps) => Ok(Trace::Done { steps, is_cut, no_rows: None }),
+            Err(error) if error.kind.is_passing() => Err(error),
+            // The path itself is part of the result, which outlives the snapshot and needs no grant.
+            Err(error) => {
+                let steps = hops.into_iter().map(Hop::without_rows).collect();
+                Ok(Trace::Done { steps, is_cut, no_rows: Some(error.message) })
+            }
+        }
+    }
+
+    async fn steps(&self, hops: Vec<Hop>) -> Result<Vec<TraceStep>> {
+        let graph = self.snapshot().await?;
+        stream::iter(hops).map(|hop| self.step(&graph, hop)).buffered(STEPS_AT_ONCE).try_collect().await
+    }
+
+    async fn step(&self, graph: &Graph, Hop { from, to, time }: Hop) -> Result<TraceStep> {
+        let mut conditions = match self.spec["direction"].as_str() {
+            Some("both") => Vec::new(),
+            Some("in") => vec![format!("dst = {}", literal(&from))],
+            _ => vec![format!("src = {}", literal(&from))],
+        };
+        conditions.extend(self.spec["edge_where"].as_str().map(enclosed));
+        if let Some((column, time)) = self.spec["time"].as_str().zip(time) {
+            let is_unquoted = graph.edge_columns.iter().any(|it| it.name == column);
+            let column =
+                if is_unquoted { format!("\"{}\"", column.replace('"', "\"\"")) } else { enclosed(column) };
+            conditions.push(format!("{column} = {time}"));
+        }
+        let request = EdgesRequest {
+            among: Some(vec![from.clone(), to.clone()]),
+            edge_where: (!conditions.is_empty()).then(|| conditions.join(" AND ")),
+            limit: Some(u64::MAX),
+            ..Default::default()
+        };
+        let mut rows = self.service.edges(&graph.name, request, self.user).await?;
+        let has_more = rows.next.is_some() || rows.columns[0].values.len() > MAX_STEP_ROWS;
+        for column in &mut rows.columns {
+            column.values.truncate(MAX_STEP_ROWS);
+            column.values.shrink_to_fit();
+        }
+        Ok(TraceStep { from, to, columns: rows.columns, has_more })
+    }
+
+    /// The snapshot that the job ran on, and no later one of its name.
+    async fn snapshot(&self) -> Result<Graph> {
+        let loaded_at = self.job.snapshot.as_ref().and_then(|snapshot| snapshot.loaded_at);
+        let is_its_own = |graph: &Graph| graph.name == self.job.graph && graph.loaded_at == loaded_at;
+        self.service.graphs(self.user).await?.into_iter().find(is_its_own).ok_or_else(|| {
+            ErrorKind::NotFound.because(
+                "the snapshot that the job ran on has been removed, and its rows with it, or you have no grant of it; \
+                 run the job again on a snapshot that you may use",
+            )
+        })
+    }
+
+    fn rows_request(&self) -> RowsRequest {
+        RowsRequest { user: self.user.map(str::to_owned), ..RowsRequest::default() }
+    }
+}
+
+fn cell<'a>(rows: &'a Rows, column: &str, row: usize) -> Option<&'a Value> {
+    rows.columns.iter().find(|it| it.name == column)?.values.get(row)
+}
+
+/// A user's expression as an operand. It may end in a comment.
+fn enclosed(expression: &str) -> String {
+    format!("({expression}\n)")
+}
+
+/// An id in SQL.
+fn literal(id: &Value) -> String {
+    id.as_str().map_or_else(|| id.to_string(), |text| format!("'{}'", text.replace('\'', "''")))
+}
