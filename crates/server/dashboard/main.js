@@ -1,18 +1,37 @@
-// Polls the API and redraws the page. It uses only the public routes, with the viewer's own token.
+// Signs the viewer in, follows the address, polls the API and redraws. A page is a function from the session to its elements.
 
-import { currentBatch, timeline } from "./batch.js";
-import { health, machines, recoveries, snapshots } from "./cluster.js";
-import { details } from "./job.js";
-import { figures, filters, recent, rows } from "./night.js";
-import { dot, h, moment, patch } from "./view.js";
+import { moment } from "./format.js";
+import { batchPage } from "./pages/batch.js";
+import { clusterPage } from "./pages/cluster.js";
+import { comparePage } from "./pages/compare.js";
+import { jobPage } from "./pages/job.js";
+import { nightsPage } from "./pages/nights.js";
+import { overviewPage } from "./pages/overview.js";
+import { snapshotsPage } from "./pages/snapshots.js";
+import { health } from "./parts/health.js";
+import { Session } from "./session.js";
+import { button, dot, h, patch, pending } from "./view.js";
 
+/** In milliseconds. A poll that takes long is followed by a longer pause, so that a busy leader is asked less. */
 const REFRESH = 1500;
-const TOP_ROWS = 10;
+
+/** By the first word of the address: each page, and the tab that it is under. */
+const PAGES = new Map([
+  ["", [overviewPage, ""]],
+  ["job", [jobPage, null]],
+  ["nights", [nightsPage, "nights"]],
+  ["batch", [batchPage, "nights"]],
+  ["compare", [comparePage, "nights"]],
+  ["snapshots", [snapshotsPage, "snapshots"]],
+  ["cluster", [clusterPage, "cluster"]],
+]);
+const TABS = [["", "Overview"], ["nights", "Nights"], ["snapshots", "Snapshots"], ["cluster", "Cluster"]];
 
 const $ = (selector) => document.querySelector(selector);
 
-/** All that belongs to one viewer. Signing in or out replaces it, so a late answer lands where nothing is drawn from. */
 let session;
+/** Counts the polls that have begun, so that an overtaken one is ignored. */
+let polls = 0;
 
 function begin(token, problem = null) {
   if (token && !/^[ -~]+$/.test(token)) {
@@ -20,65 +39,16 @@ function begin(token, problem = null) {
   }
   if (token) sessionStorage.token = token;
   else delete sessionStorage.token;
-  const choice = { state: "all", search: "", period: "day", job: null };
-  session = { token, problem, choice, known: null, reports: {}, top: null, turn: 0 };
-  $("#search").value = "";
+  session = Object.assign(new Session(token, draw, refresh), { problem });
   $("#sign-in").reset();
-}
-
-/** Keeps the digits of an integer, such as a vertex's id, if a double would round it. */
-function keepIdsExact(_, value, context) {
-  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-  return isRounded ? (context?.source ?? "a number too large for this browser") : value;
-}
-
-/** Throws the API's error, or one with no `kind` if no answer came. */
-async function call({ token }, path, method = "GET", body) {
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-  const request = { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(10_000) };
-  let response, answer;
-  try {
-    response = await fetch(`v1/${path}`, request);
-    answer = JSON.parse(await response.text(), keepIdsExact);
-  } catch {
-    throw { message: "The coordinator does not answer" };
-  }
-  if (!response.ok) throw answer;
-  return answer;
-}
-
-/** `{report}` or `{error}`, of one of the "jobs" or "batches". A refusal is kept, and so is a report while `endedAt` is the same. */
-async function reportOf(own, kind, id, endedAt) {
-  const kept = own.reports[kind];
-  if (kept?.id === id && (kept.error?.kind === "forbidden" || (endedAt && kept.endedAt === endedAt))) return kept;
-  const outcome = await call(own, `${kind}/${id}/report`).then((report) => ({ report, endedAt }), (error) => ({ error }));
-  own.reports[kind] = { id, ...outcome };
-  return outcome;
-}
-
-async function look(own) {
-  const status = await call(own, "status");
-  const at = Date.now();
-  // A leader that waits for machines may answer nothing else.
-  const unlessWaiting = (error) => (status.waiting ? [] : Promise.reject(error));
-  const [all, loads, graphs] = await Promise.all(["jobs", "loads", "graphs"].map((path) => call(own, path))).catch(unlessWaiting);
-  if (!all) return { at, status };
-  const chosen = all.find(({ id }) => id === own.choice.job);
-  const job = own.choice.job === null ? all.findLast(({ state }) => state === "done") : chosen;
-  const batch = chosen?.batch ?? currentBatch(recent(all));
-  const [ofJob, ofBatch] = await Promise.all([
-    job?.state === "done" ? reportOf(own, "jobs", job.id, job.ended_at) : {},
-    batch === undefined ? {} : reportOf(own, "batches", batch),
-  ]);
-  return { at, status, all, loads, graphs, job, missing: job ? null : own.choice.job, ofJob, ofBatch };
 }
 
 async function refresh() {
   const own = session;
-  const turn = ++own.turn;
+  const poll = ++polls;
   if (own.token) {
-    const outcome = await look(own).then((known) => ({ known, problem: null }), (problem) => ({ problem }));
-    if (own !== session || turn !== own.turn) return;
+    const outcome = await own.look().then((known) => ({ known, problem: null }), (problem) => ({ problem }));
+    if (own !== session || poll !== polls) return;
     if (outcome.problem?.kind === "unauthenticated") begin(null, outcome.problem);
     else Object.assign(own, outcome);
   }
@@ -86,97 +56,93 @@ async function refresh() {
 }
 
 function draw() {
-  const { token, known, problem } = session;
-  const parts = known ? contents(session) : {};
-  for (const id of ["night", "batch", "states", "jobs", "job", "machines", "recoveries", "snapshots"]) patch($(`#${id}`), parts[id] ?? []);
-  const leader = problem?.leader && h("a", { href: problem.leader }, "; go to the leader");
-  patch($("#health"), [problem ? dot("down", problem.message, leader) : parts.health]);
-  const led = known?.status.coordinators.find(({ leader }) => leader);
-  $("#about").textContent = !problem && led ? `led by ${led.id}` : "";
-  $("#notice").textContent = known && problem ? `Not live. This is the cluster as of ${moment(known.at)}.` : (known?.status.waiting ?? "");
+  const { token, known, problem, visit } = session;
+  const [page, tab] = PAGES.get(visit?.page ?? "");
+  patch($("header"), header(tab));
+  patch($("#notice"), token ? notice() : []);
+  patch($("main"), known ? (known.batches ? page : clusterPage)(session) : [token && !problem && pending("Asking the cluster")]);
   $("#sign-in").hidden = Boolean(token);
-  $("#sign-out").hidden = !token;
-  $("#queue").hidden = !known?.all;
-  $("main").hidden = !known;
   $("main").classList.toggle("stale", Boolean(known && problem));
+  document.title = [$("main h1")?.textContent, "Phantom"].filter(Boolean).join(" · ");
 }
 
-/** The children of each part of the page, by its id. */
-function contents({ known, choice, problem, top }) {
-  const { at, status, all, job } = known;
-  const cluster = { health: health(known), machines: machines(status) };
-  if (!all) return cluster;
-  const jobs = choice.period === "all" ? all : recent(all);
-  return {
-    ...cluster,
-    night: figures(jobs, known, choice.period, !problem),
-    batch: timeline(known.ofBatch),
-    states: filters(choice.state, jobs),
-    jobs: rows(choice.search ? all : jobs, choice, job?.id, at),
-    job: details(known, top?.job === job?.id ? top : null),
-    recoveries: recoveries(known, jobs),
-    snapshots: snapshots(known),
-  };
-}
-
-async function act({ target }) {
-  const own = session;
-  const pressed = target.closest("[data-cancel], [data-job], [data-state], [data-period], [data-rows]");
-  if (!pressed) return;
-  const { cancel, job, state, period, rows } = pressed.dataset;
-  if (cancel && confirm(`Cancel job ${cancel}?`)) {
-    await call(own, `jobs/${cancel}/cancel`, "POST").catch((error) => alert(error.message));
-  }
-  if (rows) {
-    choose(Number(rows));
-    own.top = { job: Number(rows) };
+function header(currentTab) {
+  const { token, known, problem, user } = session;
+  const tab = ([name, label]) => h("a", { href: `#${name}`, "aria-current": name === currentTab ? "page" : null }, label);
+  const signOut = () => {
+    begin(null);
+    history.replaceState(null, "", location.pathname);
     draw();
-    const outcome = await call(own, `jobs/${rows}/rows`, "POST", { top: TOP_ROWS }).catch((error) => ({ error }));
-    own.top = { job: Number(rows), ...outcome };
+  };
+  const trouble = problem?.kind === "not_leader" ? "This coordinator does not lead" : problem?.message;
+  return [
+    h("a.brand", { href: "#" }, h("img", { src: "logo.svg", alt: "", width: 26, height: 26 }), "Phantom"),
+    known && h("nav", { "aria-label": "Pages" }, TABS.map(tab)),
+    h("span", { id: "health", role: "status" }, trouble ? dot("down", trouble) : known && h("a", { href: "#cluster" }, health(known))),
+    user !== undefined && h("span.quiet.user", {}, user ?? "operator"),
+    token && button("Sign out", signOut, { id: "sign-out" }),
+  ];
+}
+
+/** Says that the page is not live, and offers the coordinators that may lead instead. */
+function notice() {
+  const { known, problem } = session;
+  if (!problem) return [known?.status.waiting && h("p", {}, known.status.waiting)];
+  const isElsewhere = (url) => URL.canParse(url) && new URL(url).protocol === location.protocol && new URL(url).origin !== location.origin;
+  const others = (known?.status.coordinators ?? []).filter(({ url, leader }) => !leader && isElsewhere(url));
+  const offer = (label, url) => button(label, () => moveTo(url), { title: url });
+  return [
+    h("p", {}, known ? `Not live. This is the cluster as of ${moment(known.at)}.` : problem.message),
+    isElsewhere(problem.leader) ? offer("Go to the leader", problem.leader) : others.map(({ id, url }) => offer(`Continue at ${id}`, url)),
+  ];
+}
+
+/** Opens the same page at another coordinator, and takes the token along. That happens only at the viewer's word. */
+function moveTo(url) {
+  const address = new URLSearchParams(location.hash.slice(1));
+  address.set("token", session.token);
+  delete sessionStorage.token;
+  location.assign(`${url}/#${address}`);
+}
+
+/** Follows the address, and takes any token out of it. */
+async function follow(typedToken) {
+  const route = new URLSearchParams(location.hash.slice(1));
+  const token = typedToken ?? route.get("token");
+  if (token) {
+    begin(token.trim());
+    route.delete("token");
+    history.replaceState(null, "", location.pathname + (route.size > 0 ? `#${route}`.replace(/=$/, "") : ""));
   }
-  if (job) choose(Number(job));
-  if (state) own.choice.state = state;
-  if (period) own.choice.period = period;
-  draw();
+  const page = [...route.keys()].find((name) => PAGES.has(name)) ?? "";
+  const subject = route.get(page);
+  const isNew = session.visit?.page !== page || session.visit.subject !== subject;
+  if (isNew) session.visit = { page, subject, answers: new Map() };
+  if (isNew) $("main").replaceChildren();
+  session.choose({ route });
+  if (isNew) {
+    scrollTo(0, 0);
+    $(session.token ? "main" : "[name=token]").focus({ preventScroll: true });
+  } else {
+    $("#trace")?.scrollIntoView({ block: "nearest" });
+  }
   await refresh();
 }
 
-/** The address names the chosen job, and never the token. */
-function choose(job) {
-  session.choice.job = job;
-  history.replaceState(null, "", location.pathname + (job === null ? "" : `#job=${job}`));
-}
-
-/** Follows the address, which may have a `token` and a `job`. */
-function follow(token = new URLSearchParams(location.hash.slice(1)).get("token")) {
-  if (token) begin(token.trim());
-  const job = /[#&]job=(\d+)/.exec(location.hash);
-  choose(job && Number(job[1]));
-  draw();
-  return refresh();
-}
-
-$("main").addEventListener("click", act);
-$("#jobs").addEventListener("keydown", (event) => event.key === "Enter" && event.target.matches("tr") && act(event));
-$("#search").addEventListener("input", ({ target }) => {
-  session.choice.search = target.value.trim().toLowerCase();
-  draw();
-});
-$("#sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  follow(event.target.token.value);
-});
-$("#sign-out").addEventListener("click", () => {
-  begin(null);
-  choose(null);
-  draw();
-});
+$("#sign-in").addEventListener("submit", ({ target }) => follow(target.token.value));
 window.addEventListener("hashchange", () => follow());
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
+document.addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.target.matches("input") || !$("[type=search]")) return;
+  event.preventDefault();
+  $("[type=search]").focus();
+});
 
 begin(sessionStorage.token);
 await follow();
-for (;;) {
-  await new Promise((wake) => setTimeout(wake, REFRESH));
-  if (!document.hidden) await refresh();
+for (let took = 0; ; ) {
+  await new Promise((wake) => setTimeout(wake, session.problem ? REFRESH : Math.max(REFRESH, 4 * took)));
+  const start = performance.now();
+  if (!document.hidden) await refresh().catch(reportError);
+  took = performance.now() - start;
 }

@@ -4,25 +4,55 @@ use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
-const SCRIPT: &str = "text/javascript; charset=utf-8";
+/// The path and the text of each of these files.
+macro_rules! files {
+    ($($name:literal),*) => {
+        &[$((concat!("/", $name), include_str!(concat!("../dashboard/", $name)))),*]
+    };
+}
 
-const FILES: [(&str, &str, &str); 9] = [
-    ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
-    ("/style.css", "text/css; charset=utf-8", include_str!("../dashboard/style.css")),
-    ("/logo.svg", "image/svg+xml", include_str!("../dashboard/logo.svg")),
-    ("/main.js", SCRIPT, include_str!("../dashboard/main.js")),
-    ("/view.js", SCRIPT, include_str!("../dashboard/view.js")),
-    ("/night.js", SCRIPT, include_str!("../dashboard/night.js")),
-    ("/batch.js", SCRIPT, include_str!("../dashboard/batch.js")),
-    ("/job.js", SCRIPT, include_str!("../dashboard/job.js")),
-    ("/cluster.js", SCRIPT, include_str!("../dashboard/cluster.js")),
+/// By their type.
+const FILES: [(&str, &[(&str, &str)]); 4] = [
+    ("text/html; charset=utf-8", &[("/", include_str!("../dashboard/index.html"))]),
+    ("text/css; charset=utf-8", files!["style.css"]),
+    ("image/svg+xml", files!["logo.svg"]),
+    (
+        "text/javascript; charset=utf-8",
+        files![
+            "api.js",
+            "batches.js",
+            "format.js",
+            "main.js",
+            "pages/batch.js",
+            "pages/cluster.js",
+            "pages/compare.js",
+            "pages/job.js",
+            "pages/nights.js",
+            "pages/overview.js",
+            "pages/snapshots.js",
+            "parts/cells.js",
+            "parts/health.js",
+            "parts/jobs.js",
+            "parts/loads.js",
+            "parts/pass.js",
+            "parts/picture.js",
+            "parts/progress.js",
+            "parts/result.js",
+            "parts/timeline.js",
+            "parts/trace.js",
+            "session.js",
+            "tracing.js",
+            "view.js"
+        ],
+    ),
 ];
 
 /// The page holds a token, so it runs only its own scripts and talks only to its own server.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
 
 pub(crate) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+    let files = FILES.into_iter().flat_map(|(kind, files)| files.iter().map(move |&file| (kind, file)));
+    files.fold(Router::new(), |router, (kind, (path, text))| {
         let headers = [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
         router.route(path, get((headers, text)))
     })

@@ -124,24 +124,26 @@ fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]
     add("snapshot_age_seconds", "How long ago a snapshot was loaded", &|graph| graph.loaded_at.map(age));
     add(
         "good_night_age_seconds",
-        "How long ago a snapshot's largest batch ended, if all its jobs are done",
+        "How long ago a night on a snapshot last ended with all its jobs done",
         &|graph| good_nights.get(&(graph.name.as_str(), graph.loaded_at)).copied().map(age),
     );
     let last = good_nights.into_values().max().map(|ended_at| (Vec::new(), age(ended_at)));
     gauges.many("last_good_night_age_seconds", "The least such age, of any snapshot", last);
 }
 
-/// By snapshot, when its night ended, if every job of that has a result. The night is its largest batch, and the latest
-/// of those, so that a question in the daytime neither stands in for a night nor spoils one.
+/// By snapshot, when a night last ended with a result for every job. A night is a batch with more than half as many jobs
+/// as the snapshot's largest, so that a question in the daytime neither stands in for one nor spoils one.
 fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<u64>), u64> {
-    let mut by_size = Vec::from_iter(batches);
-    by_size.sort_by_key(|batch| batch.jobs);
-    let mut nights = BTreeMap::new();
-    for batch in by_size {
-        nights.insert((batch.graph.as_str(), batch.loaded_at), batch);
+    let mut by_snapshot = BTreeMap::<_, Vec<_>>::new();
+    for batch in batches {
+        by_snapshot.entry((batch.graph.as_str(), batch.loaded_at)).or_default().push(batch);
     }
-    nights.retain(|_, night| night.done == night.jobs);
-    nights.into_iter().filter_map(|(snapshot, night)| Some((snapshot, night.last_ended_at?))).collect()
+    let last_end = |own: Vec<&BatchSummary>| {
+        let most = own.iter().map(|batch| batch.jobs).max()?;
+        let good = own.iter().filter(|batch| 2 * batch.jobs > most && batch.done == batch.jobs);
+        good.filter_map(|batch| batch.last_ended_at).max()
+    };
+    by_snapshot.into_iter().filter_map(|(snapshot, own)| Some((snapshot, last_end(own)?))).collect()
 }
 
 fn add_jobs(gauges: &mut Gauges, batches: &[BatchSummary]) {

@@ -1,6 +1,7 @@
 //! The dashboard, in headless Chromium.
 
 mod night;
+mod scale;
 mod sessions;
 mod truth;
 
@@ -107,8 +108,10 @@ async fn browse(night: Arc<Night>, path: &str, script: &str) -> String {
 
 #[tokio::test]
 async fn a_night_of_1000_nodes_and_200_jobs_is_all_there() {
-    let page = open(Arc::new(Night::new()), "/#token=right").await;
-    assert!(page.contains("<main>"), "{page}");
+    let mut page = String::new();
+    for address in ["", "cluster", "job=119"] {
+        page += &open(Arc::new(Night::new()), &format!("/#token=right&{address}")).await;
+    }
     assert_eq!(page.matches(r#"class="node up""#).count(), 983);
     assert_eq!(page.matches(r#"class="node slow""#).count(), 1);
     assert!(page.contains("on rack-3 is slow: its link carries 25.0 MB/s"));
@@ -140,7 +143,7 @@ async fn the_timeline_draws_every_pass_to_scale_and_points_out_the_tail() {
 
 #[tokio::test]
 async fn an_id_that_a_double_cannot_hold_is_shown_exactly() {
-    let page = open(Arc::new(Night::new()), "/#token=right").await;
+    let page = open(Arc::new(Night::new()), "/#token=right&job=119").await;
     assert!(page.contains(&night::EXTREME_IDS.map(|id| id.to_string()).join(", ")));
 }
 
@@ -164,7 +167,7 @@ async fn the_cancel_button_cancels_its_job() {
     let script = r##"
         (await find('[data-cancel="150"]')).click();
         await find("#jobs .cancelled");
-        (await find('[data-state="cancelled"]')).click()"##;
+        (await find('[data-key="cancelled"]')).click()"##;
     let page = drive(night.clone(), "token=right", script).await;
     assert_eq!(night.job(JobId(150)).await.unwrap().state, JobState::Cancelled);
     assert_eq!(page.matches("data-job=").count(), 1, "the filter shows the one cancelled job");

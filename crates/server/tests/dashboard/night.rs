@@ -79,6 +79,24 @@ impl Night {
         night
     }
 
+    /// So many finished nights of 200 jobs, a day apart, and then this one.
+    pub fn after_nights(nights: u64) -> Self {
+        let mut night = Self::new();
+        let finished = std::mem::take(Self::finished().jobs_mut());
+        let jobs = night.jobs_mut();
+        jobs.splice(..0, (0..nights).flat_map(|_| finished.clone()));
+        for (job, number) in jobs.iter_mut().zip(0..) {
+            let age = (nights - number / 200) * 86_400_000;
+            job.id = JobId(number);
+            job.batch = BatchId(number / 200);
+            job.graph = format!("night-{}", job.batch);
+            job.submitted_at -= age;
+            job.started_at = job.started_at.map(|at| at - age);
+            job.ended_at = job.ended_at.map(|at| at - age);
+        }
+        night
+    }
+
     /// A job's id is its place among them.
     pub fn jobs_mut(&mut self) -> &mut Vec<JobStatus> {
         self.jobs.get_mut().unwrap()
@@ -189,7 +207,7 @@ impl Service for Night {
     }
 
     async fn quotas(&self) -> Result<Vec<Quota>> {
-        unused()
+        Ok(vec![Quota::default()])
     }
 
     async fn set_quota(&self, _: QuotaChange) -> Result<Quota> {
@@ -309,8 +327,8 @@ impl Service for Night {
     async fn rows(&self, _: JobId, _: phantom_api::RowsRequest) -> Result<phantom_api::Rows> {
         let column =
             |name: &str, kind: &str, values| RowsColumn { name: name.into(), kind: kind.into(), values };
-        let ids = column("id", "int64", EXTREME_IDS.map(Into::into).into());
-        let labels = column("label", "string", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
+        let ids = column("id", "integer", EXTREME_IDS.map(Into::into).into());
+        let labels = column("label", "text", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
         Ok(Rows { columns: vec![ids, labels], rest_of_path: None })
     }
 

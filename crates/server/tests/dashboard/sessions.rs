@@ -11,7 +11,7 @@ async fn a_link_pasted_into_an_open_tab_signs_its_user_in() {
         await find("[data-job]");
         location.hash = "token=analyst-2";
         await pause(2000);
-        document.title = `address: ${location.hash}.`"#;
+        document.body.dataset.said = `address: ${location.hash}.`"#;
     let page = drive(Night::new(), "token=analyst-1", script).await;
     assert_shows(&page, &["job-42", "address: ."], &["job-41"]);
 }
@@ -27,7 +27,7 @@ async fn signing_out_forgets_the_token_the_jobs_and_an_answer_that_is_on_its_way
         window.fetch = realFetch;
         held.forEach((go) => go());
         await pause(2000);
-        document.title = `${sessionStorage.length} kept`"##;
+        document.body.dataset.said = `${sessionStorage.length} kept`"##;
     let page = drive(Night::new(), "token=analyst-1", script).await;
     assert_shows(&page, &[SIGN_IN_FORM, "0 kept"], &["job-41"]);
 }

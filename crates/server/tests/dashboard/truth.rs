@@ -1,6 +1,8 @@
 //! What the page says of failures, losses, waits and single jobs.
 
-use phantom_api::{BatchId, JobState, JobStatus, LoadStatus};
+use std::sync::Arc;
+
+use phantom_api::{BatchId, FailedLoad, JobState, JobStatus, LoadStatus};
 use serde_json::json;
 
 use crate::night::{EXTREME_IDS, HOSTILE_NAME, NOW, Night};
@@ -28,6 +30,7 @@ fn night_and_a_straggler(hours: u64) -> Night {
         job.submitted_at -= hours * HOUR;
         job.ended_at = Some(job.submitted_at + 1000);
     }
+    night.jobs_mut()[199].batch = BatchId(1);
     night.jobs_mut()[..2].iter_mut().for_each(|job| job.state = JobState::Failed);
     night
 }
@@ -46,7 +49,7 @@ async fn earlier_jobs_and_their_failures_are_counted_and_can_be_shown() {
         &["of 1 job done", "Show 199 earlier jobs", "2 earlier jobs"],
         &["Nothing has failed"],
     );
-    let page = as_operator(night_and_a_straggler(50), r#"(await find("[data-period]")).click()"#).await;
+    let page = as_operator(night_and_a_straggler(50), r##"(await find("#earlier")).click()"##).await;
     assert_shows(&page, &["of 200 jobs done", "2 failed"], &[]);
 }
 
@@ -79,9 +82,14 @@ async fn a_job_that_cannot_start_gets_its_reason_and_no_forecast() {
 async fn a_queued_job_says_why_it_waits() {
     let mut night = Night::new();
     queue_again(&mut night.jobs_mut()[198], &format!("it waits for {HOSTILE_NAME}"));
-    let page = as_operator(night, r#"(await find('[data-job="198"]')).click()"#).await;
-    let (queue, panel) = page.split_once(r#"id="job""#).unwrap();
-    for part in [queue, panel] {
+    let script = r#"
+        const row = await find('[data-job="198"]');
+        document.body.append(row.cloneNode(true));
+        row.querySelector("a").click()"#;
+    let page = as_operator(night, script).await;
+    let (panel, row) = page.split_once("</main>").unwrap();
+    assert_shows(panel, &["Why it waits"], &[]);
+    for part in [row, panel] {
         assert_shows(part, &[&format!(">it waits for {ESCAPED_NAME}<")], &[INJECTED]);
     }
 }
@@ -97,8 +105,12 @@ async fn a_running_load_is_shown_and_nothing_is_called_finished() {
         waiting,
         submitted_at: NOW,
     });
-    let page = as_operator(night, "").await;
-    assert_shows(&page, &["Loading", "42%", "a mount hangs", "60,000 edges"], &["Finished", INJECTED]);
+    night.failed_loads.push(FailedLoad { user: None, age_seconds: 600, error: HOSTILE_NAME.into() });
+    let night = Arc::new(night);
+    let page = drive(night.clone(), "token=right", "").await;
+    assert_shows(&page, &["Loading", "42%", "a mount hangs"], &["Finished", "Nothing has failed", INJECTED]);
+    let page = drive(night, "token=right&snapshots", "").await;
+    assert_shows(&page, &["42%", "a mount hangs", "<strong>60,000", "10 min ago"], &[INJECTED]);
 }
 
 #[tokio::test]
@@ -108,8 +120,8 @@ async fn a_leader_that_waits_says_for_what_and_shows_its_machines() {
     let page = as_operator(night, "").await;
     assert_shows(
         &page,
-        &["it waits for m3 and m4", r#"class="node up""#, "<main"],
-        &["Healthy", "No jobs yet", "Nothing has failed", "Finished", "<main hidden"],
+        &["it waits for m3 and m4", r#"class="node up""#],
+        &["Healthy", "No jobs yet", "Nothing has failed", "Finished"],
     );
 }
 
@@ -122,7 +134,7 @@ async fn racks_are_shown_and_so_is_what_keeps_a_cluster_from_being_healthy() {
     night.status.nodes[2].left_out = Some("its disk is full".into());
     night.status.racks_with_both_copies = vec!["east".into()];
     assert_shows(
-        &as_operator(night, "").await,
+        &drive(night, "token=right&cluster", "").await,
         &["in 2 racks", ">west<", "holds both copies", "is given no work: its disk is full"],
         &["Healthy", "Nothing has failed"],
     );
@@ -132,10 +144,9 @@ async fn racks_are_shown_and_so_is_what_keeps_a_cluster_from_being_healthy() {
 async fn a_jobs_own_figures_are_kept_apart_from_those_of_its_pass() {
     let mut night = Night::finished();
     night.jobs_mut()[199].superstep = 5000;
-    let page = as_operator(night, "").await;
-    let (_, panel) = page.split_once(r#"id="job""#).unwrap();
-    let (own, pass) = panel.split_once("Its pass, shared by 16 jobs").expect("the pass has a heading");
-    assert_shows(own, &["Ran</h3>59.0 s"], &["5,000", "13 min"]);
+    let page = drive(night, "token=right&job=199", "").await;
+    let (own, pass) = page.split_once("Its pass, shared by 16 jobs").expect("the pass has a heading");
+    assert_shows(own, &["Ran</dt><dd>59.0 s"], &["5,000", "13 min"]);
     assert_shows(pass, &["5,000 supersteps", "13 min"], &[]);
 }
 
@@ -159,9 +170,13 @@ async fn figures_are_marked_as_old_for_as_long_as_the_coordinator_is_gone() {
         window.fetch = () => Promise.reject(new TypeError("no connection"));
         await find("main.stale");"#;
     let old = "as of 14 Nov 2023, 22:13:20";
-    assert_shows(&as_operator(Night::new(), lose).await, &[old, "does not answer"], &["led by", "in about"]);
+    assert_shows(
+        &as_operator(Night::new(), lose).await,
+        &[old, "does not answer"],
+        &["nodes down</span></a>", "in about"],
+    );
     let page = as_operator(Night::new(), &format!("{lose} window.fetch = realFetch")).await;
-    assert_shows(&page, &["led by", "in about"], &[old, "stale"]);
+    assert_shows(&page, &["nodes down</span></a>", "in about"], &[old, "stale"]);
 }
 
 #[tokio::test]
@@ -176,7 +191,7 @@ async fn the_timeline_is_that_of_the_running_batch() {
 async fn a_timeline_that_is_refused_is_explained_and_not_asked_for_again() {
     let script = r#"
         await until(() => asked.filter((path) => path.endsWith("status")).length > 3);
-        document.title = `asked ${asked.filter((path) => path.includes("batches")).length} times`"#;
+        document.body.dataset.said = `asked ${asked.filter((path) => path.includes("batches")).length} times`"#;
     let page = drive(Night::new(), "token=analyst-1", script).await;
     assert_shows(&page, &["asked 1 times", "other users' jobs"], &["no timeline yet"]);
 }
@@ -202,7 +217,7 @@ async fn long_names_leave_the_cancel_button_in_view() {
     let script = r#"
         const button = await find('[data-cancel="120"]');
         const { x, y, width, height } = button.getBoundingClientRect();
-        document.title = `in view: ${document.elementFromPoint(x + width - 3, y + height / 2) === button}`"#;
+        document.body.dataset.said = `in view: ${document.elementFromPoint(x + width - 3, y + height / 2) === button}`"#;
     assert_shows(&as_operator(night, script).await, &["in view: true"], &[]);
 }
 
@@ -211,11 +226,14 @@ async fn a_link_opens_a_job_with_its_parameters_and_top_rows() {
     let mut night = Night::finished();
     let spec = json!({ "name": "job-5", "where": HOSTILE_NAME, "seed": u64::MAX });
     night.jobs_mut()[5].spec = serde_json::from_value(spec).unwrap();
-    let page = drive(night, "token=right&job=5", r#"(await find("[data-rows]")).click()"#).await;
-    let (_, panel) = page.split_once(r#"id="job""#).unwrap();
-    let parameters = [format!("<dd>{ESCAPED_NAME}</dd>"), format!("<dd>{}</dd>", u64::MAX)];
-    let row = format!("<td>{}</td><td>{ESCAPED_NAME}</td>", EXTREME_IDS[0]);
-    assert_shows(panel, &[r##"href="#job=5""##, &parameters[0], &parameters[1], &row], &[INJECTED]);
+    let page = drive(night, "token=right&job=5", "").await;
+    let parameters = [format!("<code>{ESCAPED_NAME}</code>"), format!("<code>{}</code>", u64::MAX)];
+    let cells = [format!(">{}</td>", EXTREME_IDS[0]), format!(">{ESCAPED_NAME}</td>")];
+    assert_shows(
+        &page,
+        &[r##"href="#job=5""##, &parameters[0], &parameters[1], &cells[0], &cells[1]],
+        &[INJECTED],
+    );
 }
 
 #[tokio::test]

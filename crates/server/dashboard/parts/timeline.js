@@ -1,8 +1,9 @@
 // One batch as a timeline: how busy the cluster was, and under that a row of passes for each group of nodes.
 
-import { count, h, legend, plural, sum, time } from "./view.js";
+import { count, plural, sum, time } from "../format.js";
+import { card, h, legend, note, pending } from "../view.js";
 
-const TONES = ["pagerank", "betweenness", "bfs", "cc", "kcore", "layout"];
+const TONES = ["pagerank", "betweenness", "bfs", "cc", "kcore", "cycles", "temporal_reach", "aggregate", "leiden", "layout"];
 const MOST_NAMED_ROWS = 20;
 /** In pixels: what the rows share, and the tallest and the thinnest that one track of passes is drawn. */
 const [ROOM, TALLEST, THINNEST] = [320, 20, 2];
@@ -14,18 +15,13 @@ const TAIL = 1 / 3;
 const extent = (share) => `${(100 * share).toFixed(2)}%`;
 const toneOf = (span) => (TONES.includes(span.work) ? span.work : "other");
 
-/** The batch to show until a job is chosen: the one with the most jobs running, or else the most jobs, and of those the latest. */
-export function currentBatch(jobs) {
-  const running = jobs.filter((job) => job.state === "running");
-  const batches = [...Map.groupBy(running.length > 0 ? running : jobs, (job) => job.batch)];
-  return batches.sort(([, a], [, b]) => a.length - b.length).at(-1)?.[0];
-}
-
-export function timeline({ report, error }) {
-  const title = h("h2", {}, report ? `Batch ${report.id}` : "Batch");
+/** `scale` is the seconds that its width stands for, if that is to be more than the batch took. */
+export function timeline(session, batch, scale = 0) {
+  const { value: report, error } = session.answer(`report ${batch.id}`, session.versionOf(batch), () => session.api.get(`batches/${batch.id}/report`));
+  const frame = (...content) => card(`timeline-${batch.id}`, h("a", { href: `#batch=${batch.id}` }, `Batch ${batch.id}`), ...content);
   if (!report?.timeline.groups.length) {
     const why = error?.kind === "forbidden" ? "It has other users' jobs too, so only the operator sees its timeline." : error?.message;
-    return [h(".heading", {}, title), h("p.quiet", {}, why ?? "There is no timeline yet.")];
+    return frame(null, report || error ? note(why ?? "There is no timeline yet.") : pending("Fetching its timeline"));
   }
   const { busy, groups } = report.timeline;
   const spans = groups.flatMap((group) => group.spans);
@@ -41,14 +37,13 @@ export function timeline({ report, error }) {
   const rows = groups.map((group) => ({ ...group, tracks: intoTracks(group.spans) }));
   const track = Math.max(THINNEST, Math.min(TALLEST, Math.floor(ROOM / sum(rows, (row) => row.tracks.length))));
   const isNamed = rows.length <= MOST_NAMED_ROWS;
-  return [
-    h(".heading", {}, title, h("span.quiet", {}, facts.filter(Boolean).join(", ")), legend(tones.map((tone) => [tone, 0, tone]))),
-    h(`.chart${isNamed ? "" : ".unnamed"}`, { style: { "--track": `${track}px` } },
+  return frame(
+    [h("span.quiet", {}, facts.filter(Boolean).join(", ")), legend(tones.map((tone) => [tone, 0, tone]))],
+    h(`.chart${isNamed ? "" : ".unnamed"}`, { style: { "--track": `${track}px`, "--scale": seconds / Math.max(seconds, scale) } },
       line("busy", h(".busy", {}, busy.map((share, part) => column(share, (part * seconds) / busy.length)))),
       rows.map((row, i) => line(isNamed ? nameOf(row) : i === 0 && plural(rows.length, "row"), ...tracks(row, seconds))),
-      line("", h(".axis", {}, ticks(seconds))),
-      tail > 0 && h(".tail", { style: { "--share": tail } }, "tail")),
-  ];
+      line("", h(".axis", {}, ticks(seconds, Math.max(seconds, scale)))),
+      tail > 0 && h(".tail", { style: { "--share": tail } }, "tail")));
 }
 
 const line = (label, ...content) => h(".line", {}, h("small", {}, label), h("div", {}, ...content));
@@ -91,11 +86,11 @@ function tracks(row, seconds) {
   return row.tracks.map((track) => h(".track", {}, track.map(bar)));
 }
 
-/** Up to ten marks, at round times. */
-function ticks(seconds) {
-  const [unit, name] = seconds < 240 ? [1, "s"] : seconds < 14400 ? [60, "min"] : [3600, "h"];
-  const power = 10 ** Math.floor(Math.log10(seconds / unit / 10));
-  const step = [1, 2, 5, 10].map((factor) => factor * power).find((step) => seconds / unit / step <= 10) ?? 10 * power;
+/** Marks at round times, up to ten on the whole `scale`. */
+function ticks(seconds, scale) {
+  const [unit, name] = scale < 240 ? [1, "s"] : scale < 14400 ? [60, "min"] : [3600, "h"];
+  const power = 10 ** Math.floor(Math.log10(scale / unit / 10));
+  const step = [1, 2, 5, 10].map((factor) => factor * power).find((step) => scale / unit / step <= 10) ?? 10 * power;
   const tick = (_, i) => h("small", { style: { left: extent((i * step * unit) / seconds) } }, `${Number((i * step).toPrecision(3))} ${name}`);
   return Array.from({ length: Math.ceil((0.97 * seconds) / unit / step) }, tick);
 }

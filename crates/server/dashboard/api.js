@@ -1,0 +1,42 @@
+// Calls of the public API, with the viewer's own token.
+
+/** In milliseconds: for a poll, and for what the nodes must work on. */
+const [QUICK, SLOW] = [10_000, 120_000];
+
+/** Whether the same request may succeed later. An error with no `kind` means that no answer came. */
+export const isPassing = ({ kind }) => [undefined, "busy", "not_leader", "unavailable"].includes(kind);
+
+export const freshKey = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
+
+/** Keeps the digits of an integer, such as a vertex's id, if a double would round it. */
+function keepIdsExact(_, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isRounded ? (context?.source ?? "a number too large for this browser") : value;
+}
+
+async function asJson(response) {
+  const text = await response.text();
+  // A reviver makes parsing several times slower, and a list of jobs needs none.
+  return JSON.parse(text, /\d{16}/.test(text) ? keepIdsExact : undefined);
+}
+
+async function send(token, path, body, patience, read) {
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", "Idempotency-Key": freshKey() };
+  const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: AbortSignal.timeout(patience) };
+  let response, answer;
+  try {
+    response = await fetch(`v1/${path}`, { ...request, cache: "no-store" });
+    answer = await (response.ok ? read : asJson)(response);
+  } catch {
+    throw { message: "The coordinator does not answer" };
+  }
+  if (!response.ok) throw answer;
+  return answer;
+}
+
+/** Each call throws the API's error. */
+export const connect = (token) => ({
+  get: (path) => send(token, path, undefined, path.startsWith("jobs?") ? SLOW : QUICK, asJson),
+  post: (path, body = {}) => send(token, path, body, SLOW, asJson),
+  file: (path) => send(token, path, undefined, SLOW, (response) => response.blob()),
+});

@@ -1,0 +1,66 @@
+// A list of jobs, with its filters.
+
+import { STATES } from "../batches.js";
+import { count, percent, plural, time } from "../format.js";
+import { button, card, choices, dot, empty, failure, h, pending, table } from "../view.js";
+
+/** How many rows a long list has at first, and gains with each click. */
+const ROWS_AT_ONCE = 200;
+
+const isOpen = (job) => job.state === "queued" || job.state === "running";
+
+/** The API calls a job done even if its result cannot be read, and then gives it an error. */
+export const stateOf = (job) => (job.state === "done" && job.error ? "unreadable" : job.state);
+
+export const runSeconds = (job, now) => Math.max((job.ended_at ?? now) - job.started_at, 0) / 1000;
+
+export const cancelButton = (session, job) =>
+  isOpen(job) && button("Cancel", () => session.command(`Cancel job ${job.id}, ${job.name}?`, `jobs/${job.id}/cancel`), { "data-cancel": job.id });
+
+export const searchBox = (session, hint) =>
+  h("input", { id: "search", type: "search", placeholder: hint, "aria-label": hint, on: { input: ({ target }) => session.choose({ search: target.value.trim().toLowerCase() }) } });
+
+/** A table of the first of many `items`, and a button for more. */
+export function longTable(session, name, columns, items, row) {
+  const { most = ROWS_AT_ONCE } = session.visit;
+  const more = items.length > most && h("tr", { "data-key": "more" },
+    h("td", { colspan: columns.length }, button(`Show more of the other ${count(items.length - most)}`, () => session.choose({ most: most + ROWS_AT_ONCE }))));
+  return table(name, columns, [items.slice(0, most).map(row), more]);
+}
+
+/** `jobs` is an answer of the session's. */
+export function jobList(session, { value: jobs, error }, ...below) {
+  const { state = "all", search = "" } = session.visit;
+  const matches = (job) => search.replace(/^#/, "") === `${job.id}` || `${job.name} ${job.user ?? ""} ${job.algorithm}`.toLowerCase().includes(search);
+  const byState = Map.groupBy((jobs ?? []).filter(matches), stateOf);
+  const offered = STATES.filter((it) => it === state || byState.has(it)).map((it) => [it, [it, h("small", {}, count(byState.get(it)?.length ?? 0))]]);
+  // What waits is in the order of its arrival, and of what has ended the latest batch comes first.
+  const ordered = (it) => (byState.get(it) ?? []).toSorted((a, b) => (isOpen(a) ? 0 : b.batch - a.batch) || a.id - b.id);
+  const shown = (state === "all" ? STATES : [state]).flatMap(ordered);
+  const columns = ["Job", ["User", "wide"], ["Algorithm", "wide"], "State", ["Progress", "wide"], h("span.unseen", {}, "Action")];
+  const content = () => {
+    if (!jobs) return !error && pending("Fetching the jobs");
+    if (jobs.length === 0) return empty("No jobs yet", "Queue some with ", h("code", {}, "phantom submit SNAPSHOT jobs.jsonl"), ", or from Python.");
+    if (shown.length === 0) return empty("No job matches", "A search looks at ids, names, users and algorithms.");
+    return longTable(session, "Jobs", columns, shown, (job) => row(session, job));
+  };
+  const filters = [choices("State", [["all", "all"], ...offered], state, (state) => session.choose({ state })), searchBox(session, "Search by id, name or user")];
+  return card("jobs", "Jobs", filters, error && !session.problem && failure(error), content(), below);
+}
+
+function row(session, job) {
+  const progress = job.started_at && [
+    job.rows !== null && plural(job.rows, "row"),
+    time(runSeconds(job, session.known.at)),
+    job.state === "running" && (job.progress === null ? `its pass is at superstep ${count(job.superstep)}` : percent(job.progress)),
+    job.resumed_from.length > 0 && `resumed from superstep ${job.resumed_from.at(-1)}`,
+  ];
+  const text = job.error ?? job.waiting ?? (progress || []).filter(Boolean).join(", ");
+  return h("tr", { "data-key": job.id, "data-job": job.id },
+    h("td", { title: job.name }, h("a.cover", { href: `#job=${job.id}` }, job.name), h("span.quiet", {}, ` #${job.id}`)),
+    h("td.quiet.wide", {}, job.user),
+    h("td.wide", {}, job.algorithm),
+    h("td", {}, dot(stateOf(job), stateOf(job))),
+    h("td.quiet.wide", { title: text }, text),
+    h("td.number", {}, cancelButton(session, job)));
+}

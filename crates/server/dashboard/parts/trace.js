@@ -1,0 +1,36 @@
+// A path or a ring of a result: a picture, and the payments of each step.
+
+import { freshKey } from "../api.js";
+import { plural } from "../format.js";
+import { stepsThrough } from "../tracing.js";
+import { card, failure, h, note, pending, table } from "../view.js";
+import { cells, titles } from "./cells.js";
+import { picture } from "./picture.js";
+
+export function trace(session, job, to) {
+  const { api, visit, draw } = session;
+  const isRing = job.algorithm === "cycles";
+  const search = (visit.searches ??= new Map()).get(to) ?? visit.searches.set(to, { key: freshKey() }).get(to);
+  // This goes on if the viewer leaves the page, since its last request removes the job that searches.
+  const load = () =>
+    stepsThrough(api, job, to, search.key, (waiting) => {
+      search.waiting = waiting;
+      draw();
+    });
+  const { value, error } = session.answer(`trace ${to}`, job.ended_at, load);
+  const frame = (...content) => card("trace", `${isRing ? "Ring through" : "Path to"} ${to}`, ...content);
+  if (!value) return frame(null, error ? failure(error) : pending(search.waiting ?? "Looking for its steps"));
+  const { steps, is_cut, no_rows } = value;
+  if (steps.length === 0) return frame(null, note("It is a source, so its path has no steps."));
+  return frame(h("span.quiet", {}, `${is_cut ? "its last " : ""}${plural(steps.length, "step")}`),
+    picture(steps, to, isRing, is_cut),
+    no_rows ? note(`Its payments cannot be shown: ${no_rows}`) : payments(steps));
+}
+
+function payments(steps) {
+  const lines = ({ columns, has_more }, number) => [
+    columns[0].values.map((_, row) => h("tr", {}, h("td.quiet", {}, row === 0 && `${number + 1}`), cells(columns, row))),
+    has_more && h("tr", {}, h("td", {}), h("td.quiet", { colspan: columns.length }, "and more; phantom edges lists them all")),
+  ];
+  return table("Payments", ["Step", ...titles(steps[0].columns)], steps.map(lines));
+}
