@@ -85,6 +85,7 @@ def python_tests() -> list[Stage]:
     return [
         Stage("python", pytest, 3, ["install"]),
         Stage("sandboxed", sandboxed, 8, ["build"], {"PHANTOM_BIN": str(BINARY)}),
+        Stage("browser", [*pytest, "tests/browser"], 2, ["install"]),
         Stage("peers", [*pytest, "tests/peers"], 2, ["install"]),
     ]
 

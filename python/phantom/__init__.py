@@ -5,9 +5,10 @@
         ranks = graph.pagerank(where="risk >= 0.5").to_pandas()
 
 Every call runs the `phantom` command that is installed with this package, so Python and the shell share one
-client: the same failover, the same TLS and the same messages.
+client: the same failover and the same TLS.
 """
 
+from .batch import Batch
 from .cluster import Cluster, LocalCluster, connect, local
 from .errors import (
     AuthenticationFailed,
@@ -22,9 +23,11 @@ from .errors import (
     PhantomError,
     Refused,
     Unavailable,
+    WrongResult,
 )
 from .graph import Graph
-from .jobs import Batch, Job, JobStatus
+from .jobs import Job, JobStatus
+from .offline import command, estimate, verify
 from .synthetic import Generated, generate
 
 __all__ = [
@@ -47,7 +50,11 @@ __all__ = [
     "PhantomError",
     "Refused",
     "Unavailable",
+    "WrongResult",
+    "command",
     "connect",
+    "estimate",
     "generate",
     "local",
+    "verify",
 ]

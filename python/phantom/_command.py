@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from importlib import metadata
 from typing import Any
 
+from ._wording import in_python
 from .errors import BY_KIND, InvalidInput, PhantomError
 
 StrPath = str | os.PathLike[str]
@@ -75,10 +76,10 @@ class Command:
         if not done.stdout:
             complaint = done.stderr.strip().removeprefix("error: ").partition("\n\n")[0]
             if done.returncode == USAGE_ERROR:
-                raise InvalidInput(complaint)
+                raise InvalidInput(in_python(complaint))
             raise PhantomError(complaint or f"`phantom {name}` ended with status {done.returncode}")
         answer = json.loads(done.stdout)
         # A batch with a bad job exits non-zero too, but it answers with the batch, whose jobs say why.
         if done.returncode != 0 and "error" in answer:
-            raise BY_KIND.get(answer["error"]["kind"], PhantomError)(answer["error"]["message"])
+            raise BY_KIND.get(answer["error"]["kind"], PhantomError)(in_python(answer["error"]["message"]))
         return answer

@@ -3,11 +3,13 @@
 import numbers
 import sys
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import date, datetime, time
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from .errors import InvalidInput
 
@@ -57,6 +59,31 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
         return pa.array([None if row[name] is None else read(row[name]) for row in rows], arrow_type)
 
     return pa.table({name: column(name) for name in kinds})
+
+
+def all_ids(results: Iterable[pa.Table]) -> pa.Array:
+    """The ids that are in any of these, ascending."""
+    return pc.unique(pa.concat_tables(result.select(["id"]) for result in results)["id"]).sort()
+
+
+def aligned(result: pa.Table, ids: pa.Array) -> pa.Table:
+    """A row for each of `ids`, which is all NULL if the result has none."""
+    return result.take(pc.index_in(ids, value_set=result["id"]))
+
+
+def joined_columns(name: str, result: pa.Table, ids: pa.Array) -> list[tuple[str, pa.ChunkedArray]]:
+    """What the job of this `name` adds to a joined table with those `ids`."""
+    rows = aligned(result, ids)
+    return [(f"{name}_{column}", rows[column]) for column in rows.column_names[1:]] or [
+        (name, rows["id"].is_valid())
+    ]
+
+
+def from_columns(columns: Sequence[tuple[str, Any]]) -> pa.Table:
+    [(commonest, times)] = Counter(name for name, _ in columns).most_common(1)
+    if times > 1:
+        raise InvalidInput(f"the table would have two columns called `{commonest}`; leave one out")
+    return pa.table(dict(columns))
 
 
 def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table]:

@@ -5,22 +5,28 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import os
+import re
 import shutil
 import tempfile
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import pyarrow.parquet as pq
 
-from . import _tables
+from . import _html, _tables
 from ._command import Command, StrPath, at_exit
-from .errors import InvalidInput, NotFound
-from .graph import Graph, _submit
-from .jobs import Batch, Job, JobStatus
+from ._wording import in_python
+from .batch import Batch
+from .errors import Forbidden, InvalidInput, NotFound
+from .graph import Graph, Jobs, _submit
+from .jobs import Job, JobStatus
+from .options import Mirroring, Reading, Scheduling, listed, reading_flags
 
-Mirroring = Literal["partial", "none", "full", "full-records"]
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
 _Self = TypeVar("_Self", bound="Cluster")
 
 
@@ -38,36 +44,19 @@ class Cluster:
         vertices: StrPath | Any | None = None,
         *,
         spec: StrPath | None = None,
-        src: str | None = None,
-        dst: str | None = None,
-        id: str | None = None,
-        edge_where: str | None = None,
-        edge_columns: str | Sequence[str] = (),
-        undirected: bool = False,
-        string_ids: bool = False,
-        types: Mapping[str, str] | None = None,
-        missing_header: str | None = None,
-        header: bool | None = None,
-        delimiter: str | None = None,
-        comment: str | None = None,
-        quote: str | None = None,
-        escape: str | None = None,
-        null: str | Iterable[str] = (),
-        allow_empty: bool = False,
-        allow_unmatched: bool = False,
         mirroring: Mirroring | None = None,
         like: Graph | str | None = None,
+        **reading: Unpack[Reading],
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
 
         A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
         or a list of any of these. `edges` may also be a NetworkX graph, or be left to a TOML `spec`.
-        The other arguments are the flags of `phantom load`, and `header=False` is `--no-header`.
+        A pyiceberg table is read by the nodes, at the version that its catalogue gave.
+        With a `model`, the nodes make up a graph of so many `edges`.
         If the name is taken, it succeeds only if the same unchanged files and flags made that snapshot.
         """
-        if not isinstance(edge_where, str | None):
-            # False, or a list with nothing in it, would leave the flag out and load every edge.
-            raise InvalidInput(f"`edge_where` is SQL in a string, not a {type(edge_where).__name__}")
+        flags = reading_flags(reading)
         if _tables.is_networkx(edges):
             edges, nodes = _tables.from_networkx(edges)
             vertices = nodes if vertices is None else vertices
@@ -80,44 +69,25 @@ class Cluster:
             described = self._command(
                 "load",
                 name,
-                edges=paths(edges),
+                edges=edges if flags.get("model") else paths(edges),
                 vertices=paths(vertices),
                 spec=spec,
-                src=src,
-                dst=dst,
-                id=id,
-                edge_where=edge_where,
-                edge_columns=[edge_columns] if isinstance(edge_columns, str) else list(edge_columns),
-                undirected=undirected,
-                string_ids=string_ids,
-                type=[f"{column}={kind}" for column, kind in (types or {}).items()],
-                missing_header=missing_header,
-                header=bool(header),
-                no_header=header is not None and not header,
-                delimiter=delimiter,
-                comment=comment,
-                quote=quote,
-                escape=escape,
-                null=null if isinstance(null, str) else list(null),
-                allow_empty=allow_empty,
-                allow_unmatched=allow_unmatched,
                 mirroring=mirroring,
                 like=like.name if isinstance(like, Graph) else like,
+                **flags,
             )
         for warning in described["warnings"]:
-            warnings.warn(warning, stacklevel=2)
+            warnings.warn(in_python(warning), stacklevel=2)
         return Graph._from_json(self._command, described)
 
     def submit(
         self,
         graph: str,
-        jobs: StrPath | Iterable[Mapping[str, Any]],
+        jobs: Jobs,
         *,
         await_load: int = 0,
         loaded_by: str | None = None,
-        checkpoint_every: int | None = None,
-        sharing: bool = True,
-        groups: int | None = None,
+        **scheduling: Unpack[Scheduling],
     ) -> Batch:
         """As `Graph.submit`, to a snapshot that may still be loading.
 
@@ -125,13 +95,14 @@ class Cluster:
         before or after this call.
         `loaded_by` is as for `graph`.
         """
-        flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
         patience = f"{await_load}s" if await_load else None
-        return _submit(self._command, graph, jobs, {**flags, "await_load": patience, "loaded_by": loaded_by})
+        return _submit(self._command, graph, jobs, scheduling, await_load=patience, loaded_by=loaded_by)
 
     def graphs(self) -> dict[str, Graph]:
         """Every snapshot that the token may use, by name."""
-        return {graph["name"]: Graph._from_json(self._command, graph) for graph in self._command("graphs")}
+        return _html.ByName(
+            {graph["name"]: Graph._from_json(self._command, graph) for graph in self._command("graphs")}
+        )
 
     def graph(self, name: str, *, loaded_by: str | None = None) -> Graph:
         """A snapshot that was loaded earlier.
@@ -143,16 +114,42 @@ class Cluster:
             raise NotFound(f"there is no snapshot {name!r}; there are: {', '.join(graphs) or 'none'}")
         return dataclasses.replace(graphs[name], _loaded_by=loaded_by)
 
-    def jobs(self) -> list[Job]:
+    def jobs(self, *, user: str | None = None) -> list[Job]:
         """Every job that the token may see, oldest first."""
-        return [Job(self._command, JobStatus._from_json(job)) for job in self._command("jobs")]
+        return _html.Listing(
+            Job(self._command, JobStatus._from_json(job)) for job in self._command("jobs", user=user)
+        )
 
     def job(self, id: int) -> Job:
         """A job that was submitted earlier. Jobs outlive the program that submitted them."""
-        for job in self.jobs():
-            if job.id == id:
-                return job
-        raise NotFound(f"there is no job {id}")
+        try:
+            return Job(self._command, JobStatus._from_json(self._command("jobs", id)[0]))
+        except Forbidden:
+            raise NotFound(f"there is no job {id} of yours") from None
+
+    def batches(self) -> list[dict[str, Any]]:
+        """Every batch with a job that the token may see, oldest first, with a count of those by state."""
+        return _html.Listing(self._command("batches"))
+
+    def batch(self, id: int) -> Batch:
+        """A batch that was submitted earlier, or as much of it as the token may see."""
+        return Batch(self._command, {"id": id, "jobs": self._command("jobs", batch=id)})
+
+    def loads(self) -> list[dict[str, Any]]:
+        """The loads that have not ended, each with its `progress` and why it is `waiting`."""
+        return _html.Listing(self._command("loads"))
+
+    def failed_loads(self) -> list[dict[str, Any]]:
+        """The loads of the last day that failed, were refused or were cancelled, the newest first."""
+        return _html.Listing(self._command("failed-loads"))
+
+    def cancel_load(self, name: str) -> None:
+        """Ends the load of this snapshot, and leaves nothing of it behind."""
+        self._command("cancel", load=name)
+
+    def dashboard(self, job: Job | None = None) -> str:
+        """A link that opens the dashboard, or a job in it. It contains your token."""
+        return str(self._command("dashboard")["url"]) + (f"&job={job.id}" if job else "")
 
     def status(self) -> dict[str, Any]:
         """The cluster's processes and their health, as `phantom status --json` gives them.
@@ -161,6 +158,10 @@ class Cluster:
         """
         return dict(self._command("status"))
 
+    def drain(self, node: str, *, wait: bool = False) -> None:
+        """Moves every copy off a node, which then leaves the cluster. Only the operator may."""
+        self._command("drain", node, wait=wait)
+
     def give_up(self, *names: str, yes: bool = False) -> dict[str, Any]:
         """Says what is lost without these nodes, machines or racks, by default all that are down.
 
@@ -168,12 +169,24 @@ class Cluster:
         """
         return dict(self._command("give-up", *names, yes=yes))
 
+    def issue_token(self, user: str) -> str:
+        """A new token for a user, which ends their old one. Only the operator may."""
+        return str(self._command("token issue", user)["token"])
+
+    def revoke_token(self, user: str) -> None:
+        """Ends a user's token. Only the operator may."""
+        self._command("token revoke", user)
+
+    def users(self) -> list[str]:
+        """Those who have a token. Only the operator may ask."""
+        return list(self._command("token list"))
+
     def grant(self, pattern: str, user: str, *, except_: str | Iterable[str] = ()) -> dict[str, Any]:
         """Lets `user` run jobs on the snapshots whose names match a glob, now or later.
 
         It does not open the columns in `except_`. Anyone but the operator grants only what they loaded.
         """
-        columns = [except_] if isinstance(except_, str) else list(except_)
+        columns = listed(except_)
         if any("," in column for column in columns):
             raise InvalidInput("give `except_` as a list of columns, with no comma in any")
         return dict(self._command("grant", pattern, user=user, **{"except": columns}))
@@ -184,11 +197,11 @@ class Cluster:
 
     def grants(self) -> list[dict[str, Any]]:
         """The grants that the token's user has given or been given. The operator gets all."""
-        return list(self._command("grants"))
+        return _html.Listing(self._command("grants"))
 
     def quotas(self) -> list[dict[str, Any]]:
         """The token's `limits` and how much is `used`. The operator gets the default, then every user's."""
-        return list(self._command("quota list"))
+        return _html.Listing(self._command("quota list"))
 
     def set_quota(self, user: str | None = None, **limits: int | str | None) -> dict[str, Any]:
         """Changes a user's limits, or without one the default for all users. Only the operator may.
@@ -209,6 +222,14 @@ class Cluster:
         """
         self._command("catalogue accept-loss")
 
+    def command(self, name: str, /, *arguments: object, **flags: object) -> Any:
+        """As `phantom.command`, on this cluster."""
+        return self._command(name, *arguments, **flags)
+
+    def _repr_html_(self) -> str:
+        shown = ("id", "machine", "rack", "state", "slow", "memory", "memory_limit")
+        return _html.table(({name: node[name] for name in shown} for node in self.status()["nodes"]), "Nodes")
+
     def close(self) -> None:
         """Stops the cluster if this object started it."""
 
@@ -221,6 +242,9 @@ class Cluster:
     @contextlib.contextmanager
     def _staged(self, table: Any) -> Iterator[StrPath | None]:
         """A path from which the nodes can read `table`, until the load ends."""
+        if hasattr(table, "metadata_location") and not hasattr(table, "columns"):
+            # A table of pyiceberg, as its catalogue has committed it.
+            table = re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", table.metadata_location))
         if table is None or isinstance(table, str | os.PathLike):
             yield table
             return
@@ -284,16 +308,17 @@ def local(
     racks: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
+    **flags: object,
 ) -> LocalCluster:
     """Starts a cluster on this host, as `phantom up` does. `threads` and `memory` are for each node.
 
     Snapshots and results are deleted when it stops, unless it is given a `dir` to keep them in.
+    Any other flag of `up` is an argument too, such as `tls=True` or `export_root=[folder]`.
     """
     folder = Path(dir or tempfile.mkdtemp(prefix="phantom-")).absolute()
     try:
-        Command()(
-            "up", dir=folder, nodes=nodes, machines=machines, racks=racks, threads=threads, memory=memory
-        )
+        sizes = {"nodes": nodes, "machines": machines, "racks": racks, "threads": threads, "memory": memory}
+        Command()("up", dir=folder, **sizes, **flags)
     except BaseException:
         if dir is None:
             _stop_local(folder, True, os.getpid())

@@ -1,4 +1,4 @@
-"""One exception for each kind of failure. Its text is what the command line prints."""
+"""One exception for each kind of failure. Its text is the command line's, in Python's terms."""
 
 
 class PhantomError(Exception):
@@ -47,6 +47,10 @@ class JobFailed(PhantomError):
 
 class JobCancelled(JobFailed):
     """A job was cancelled before it had a result."""
+
+
+class WrongResult(PhantomError):
+    """`verify` could not confirm a result."""
 
 
 BY_KIND: dict[str, type[PhantomError]] = {

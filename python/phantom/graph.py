@@ -1,35 +1,38 @@
-"""A snapshot, and the algorithms that run on it."""
+"""A snapshot: its rows, and the batches that are submitted to it."""
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from . import _tables
+from . import _html, _tables
 from ._command import Command, StrPath
+from .algorithms import Algorithms
+from .batch import Batch
 from .errors import InvalidInput, NotFound
-from .jobs import Batch, Id, Job, _ids
+from .jobs import Job, _ids
+from .options import Mirroring, Scheduling, Scope, ScopeWithSources, Sources, check_filter, checked
 
-Sources = Id | Iterable[Id]
-Uses = Mapping[str, Job | int]
-Direction = Literal["out", "in", "both"]
-MissingSources = Literal["fail", "skip"]
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+Jobs = StrPath | Iterable[Mapping[str, Any]]
+"""A batch file, or its lines as dicts."""
 
 
 @dataclass(frozen=True)
-class Graph:
-    """An immutable, simple, directed graph in a cluster.
+class Graph(Algorithms):
+    """An immutable, directed graph in a cluster.
 
-    Each algorithm queues a job and returns at once. `where` is a SQL boolean over vertex columns: the job
-    runs on the subgraph of the vertices for which it is true. `sources_where` picks the sources in the same
-    way. With `uses={"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so on.
-    `missing_sources="skip"` leaves out sources that are unknown or filtered out, and the report lists them.
+    Each algorithm queues a job and returns at once. All take `where`, `edge_where` and `uses`, and those with
+    sources also `sources_where` and `missing_sources`. `phantom.options` describes them.
     """
 
     name: str
@@ -47,6 +50,14 @@ class Graph:
     """When its load ended, in milliseconds since 1970."""
     source: Mapping[str, Any] | None = field(repr=False, compare=False)
     """The paths and flags that made it. Only its loader and the operator are told."""
+    user: str | None = field(repr=False, compare=False)
+    """Who loaded it, unless the operator did."""
+    bytes: int = field(repr=False, compare=False)
+    """The size of one copy on disk."""
+    reused: Mapping[str, Any] = field(repr=False, compare=False)
+    """What its load took from the snapshot that `like` named: the `placement`, and so many `input_bytes`."""
+    lost: bool = field(repr=False, compare=False)
+    """Whether both copies of some part of it were gone when this object was made."""
     _command: Command = field(repr=False, compare=False)
     _load_seconds: float = field(repr=False, compare=False)
     """It tells this snapshot from a later one of the same name."""
@@ -61,7 +72,7 @@ class Graph:
             edge_columns={column["name"]: column["kind"] for column in graph["edge_columns"]},
             _command=command,
             _load_seconds=graph["load_seconds"],
-            **{name: graph[name] for name in plain},
+            **{name: graph[name] for name in (*plain, "user", "bytes", "reused", "lost")},
         )
 
     def edges_among(
@@ -78,9 +89,8 @@ class Graph:
         return self._edges("at_id", ids, edge_where, limit)
 
     def _edges(self, flag: str, ids: Sources, edge_where: str | None, limit: int | None) -> pa.Table:
-        if not isinstance(edge_where, str | None):
-            raise InvalidInput(f"`edge_where` is SQL in a string, not a {type(edge_where).__name__}")
-        listed = _ids([ids] if isinstance(ids, str) or not isinstance(ids, Iterable) else ids)
+        check_filter(edge_where)
+        listed = _ids(_several(ids))
         if not listed:
             raise InvalidInput("give at least one id")
         self._raise_if_replaced()
@@ -88,320 +98,18 @@ class Graph:
         id_kind = "text" if isinstance(rows[0]["src"] if rows else listed[0], str) else "integer"
         return _tables.from_json(rows, {"src": id_kind, "dst": id_kind, **self.edge_columns})
 
-    def bfs(
-        self,
-        sources: Sources | None = None,
-        *,
-        max_depth: int | None = None,
-        direction: Direction | None = None,
-        paths: bool | None = None,
-        stop_where: str | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        sources_where: str | None = None,
-        missing_sources: MissingSources | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `distance` to the nearest source, for the vertices reached. `paths` adds `parent`.
-
-        No path goes on from a vertex for which `stop_where` is true, unless it is a source.
-        """
-        return self._run(
-            "bfs",
-            sources=sources,
-            max_depth=max_depth,
-            direction=direction,
-            paths=paths,
-            stop_where=stop_where,
-            where=where,
-            edge_where=edge_where,
-            sources_where=sources_where,
-            missing_sources=missing_sources,
-            uses=uses,
-        )
-
-    def cc(self, *, where: str | None = None, edge_where: str | None = None, uses: Uses | None = None) -> Job:
-        """`id` and weakly connected `component`, which is named by its smallest id."""
-        return self._run("cc", where=where, edge_where=edge_where, uses=uses)
-
-    def scc(
-        self, *, where: str | None = None, edge_where: str | None = None, uses: Uses | None = None
-    ) -> Job:
-        """`id` and strongly connected `component`, which is named by its smallest id."""
-        return self._run("scc", where=where, edge_where=edge_where, uses=uses)
-
-    def degree(
-        self,
-        *,
-        weight: str | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`. A `weight` adds their sums."""
-        return self._run("degree", weight=weight, where=where, edge_where=edge_where, uses=uses)
-
-    def triangles(
-        self, *, where: str | None = None, edge_where: str | None = None, uses: Uses | None = None
-    ) -> Job:
-        """`id`, its number of `triangles`, and its local clustering coefficient `lcc`."""
-        return self._run("triangles", where=where, edge_where=edge_where, uses=uses)
-
-    def sssp(
-        self,
-        sources: Sources | None = None,
-        *,
-        weight: str,
-        where: str | None = None,
-        edge_where: str | None = None,
-        sources_where: str | None = None,
-        missing_sources: MissingSources | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `distance`: the least sum of `weight` from any source, for the vertices reached."""
-        return self._run(
-            "sssp",
-            sources=sources,
-            weight=weight,
-            where=where,
-            edge_where=edge_where,
-            sources_where=sources_where,
-            missing_sources=missing_sources,
-            uses=uses,
-        )
-
-    def temporal_reach(
-        self,
-        sources: Sources | None = None,
-        *,
-        time: str,
-        max_depth: int | None = None,
-        direction: Literal["out", "in"] | None = None,
-        ties: bool | None = None,
-        paths: bool | None = None,
-        stop_where: str | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        sources_where: str | None = None,
-        missing_sources: MissingSources | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `time`: the earliest end of a path in time order from a source. `paths` adds `parent`.
-
-        For `direction="in"` it is the latest start of such a path to a source.
-        """
-        return self._run(
-            "temporal_reach",
-            sources=sources,
-            time=time,
-            max_depth=max_depth,
-            direction=direction,
-            ties=ties,
-            paths=paths,
-            stop_where=stop_where,
-            where=where,
-            edge_where=edge_where,
-            sources_where=sources_where,
-            missing_sources=missing_sources,
-            uses=uses,
-        )
-
-    def cycles(
-        self,
-        max_length: int,
-        *,
-        time: str | None = None,
-        window: int | None = None,
-        ties: bool | None = None,
-        members: bool | None = None,
-        sources: Sources | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        sources_where: str | None = None,
-        missing_sources: MissingSources | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `length` of the shortest cycle, for each source on one. By default all are sources.
-
-        With `members`, every vertex on any of those cycles has a row. With `time`, an edge column, a cycle's
-        rows are in time order and span at most `window`: seconds, days or the column's own units.
-        `to_arrow(path_to=source)` gives the rows of one cycle.
-        """
-        return self._run(
-            "cycles",
-            max_length=max_length,
-            time=time,
-            window=window,
-            ties=ties,
-            members=members,
-            sources=sources,
-            where=where,
-            edge_where=edge_where,
-            sources_where=sources_where,
-            missing_sources=missing_sources,
-            uses=uses,
-        )
-
-    def kcore(
-        self,
-        k: int | None = None,
-        *,
-        where: str | None = None,
-        edge_where: str | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """The `id` of each member of the k-core; or, without `k`, `id` and `core` number for all."""
-        return self._run("kcore", k=k, where=where, edge_where=edge_where, uses=uses)
-
-    def pagerank(
-        self,
-        *,
-        damping: float | None = None,
-        iterations: int | None = None,
-        tolerance: float | None = None,
-        direction: Direction | None = None,
-        sources: Sources | None = None,
-        weight: str | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        sources_where: str | None = None,
-        missing_sources: MissingSources | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20.
-
-        With a `tolerance` it stops once an iteration changes the ranks by less than that in all. It fails
-        if 1,000 are not enough. If you give `iterations` and it runs out of those, waiting for it only warns.
-        """
-        return self._run(
-            "pagerank",
-            damping=damping,
-            iterations=iterations,
-            tolerance=tolerance,
-            direction=direction,
-            sources=sources,
-            weight=weight,
-            where=where,
-            edge_where=edge_where,
-            sources_where=sources_where,
-            missing_sources=missing_sources,
-            uses=uses,
-        )
-
-    def betweenness(
-        self,
-        sources: Sources | None = None,
-        *,
-        samples: int | None = None,
-        seed: int | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        sources_where: str | None = None,
-        missing_sources: MissingSources | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `score`: Brandes' dependency, summed over `sources` or over that many `samples`."""
-        return self._run(
-            "betweenness",
-            sources=sources,
-            samples=samples,
-            seed=seed,
-            where=where,
-            edge_where=edge_where,
-            sources_where=sources_where,
-            missing_sources=missing_sources,
-            uses=uses,
-        )
-
-    def communities(
-        self,
-        *,
-        iterations: int | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `community`, by label propagation."""
-        return self._run("communities", iterations=iterations, where=where, edge_where=edge_where, uses=uses)
-
-    def leiden(
-        self,
-        *,
-        resolution: float | None = None,
-        seed: int | None = None,
-        weight: str | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and `community`: connected communities of high modularity, each named by its smallest id."""
-        return self._run(
-            "leiden",
-            resolution=resolution,
-            seed=seed,
-            weight=weight,
-            where=where,
-            edge_where=edge_where,
-            uses=uses,
-        )
-
-    def aggregate(
-        self,
-        values: Mapping[str, str],
-        *,
-        direction: Direction | None = None,
-        over: Literal["rows", "neighbours"] | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
-        return self._run(
-            "aggregate",
-            values=dict(values),
-            direction=direction,
-            over=over,
-            where=where,
-            edge_where=edge_where,
-            uses=uses,
-        )
-
-    def summary(
-        self,
-        by: str,
-        values: Mapping[str, str],
-        *,
-        one_row: bool | None = None,
-        where: str | None = None,
-        edge_where: str | None = None,
-        uses: Uses | None = None,
-    ) -> Job:
-        """`id` and the `values`, such as `{"size": "count(*)"}`, of the vertices that have the same `by`."""
-        return self._run(
-            "summary",
-            by=by,
-            values=dict(values),
-            one_row=one_row,
-            where=where,
-            edge_where=edge_where,
-            uses=uses,
-        )
-
-    def submit(
-        self,
-        jobs: StrPath | Iterable[Mapping[str, Any]],
-        *,
-        checkpoint_every: int | None = None,
-        sharing: bool = True,
-        groups: int | None = None,
-    ) -> Batch:
-        """Queues a batch file, or its lines as dicts. Jobs of one batch share passes over the edges.
-
-        `groups` is how many groups of nodes each hold the graph. By default the scheduler chooses.
-        """
-        flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
+    def submit(self, jobs: Jobs, **scheduling: Unpack[Scheduling]) -> Batch:
+        """Queues a batch file, or its lines as dicts. Jobs of one batch share passes over the edges."""
         self._raise_if_replaced()
-        return _submit(self._command, self.name, jobs, {**flags, "loaded_by": self._loaded_by})
+        return _submit(self._command, self.name, jobs, scheduling, loaded_by=self._loaded_by)
+
+    def estimate(
+        self, jobs: Jobs | None = None, *, nodes: int | None = None, mirroring: Mirroring | None = None
+    ) -> dict[str, Any]:
+        """Predicts one node's peak memory in bytes, for the largest of these jobs or of a usual night."""
+        self._raise_if_replaced()
+        with _batch_file(jobs) as file:
+            return dict(self._command("estimate", self.name, jobs=file, nodes=nodes, mirroring=mirroring))
 
     def remove(self) -> None:
         """Removes the snapshot. Results computed on it stay readable."""
@@ -414,27 +122,50 @@ class Graph:
             if graph["name"] == self.name and not is_same:
                 raise NotFound(f"this snapshot was removed; `cluster.graph({self.name!r})` gives the new one")
 
-    def _run(self, algorithm: str, **fields: Any) -> Job:
+    def _summary(self) -> dict[str, Any]:
+        return {
+            name: getattr(self, name)
+            for name in ("name", "vertices", "edges", "rows", "bytes", "loaded_at", "lost")
+        }
+
+    def _repr_html_(self) -> str:
+        tables = {"vertices": self.columns, "edges": self.edge_columns}
+        columns = [
+            {"of": of, "column": name, "kind": kind} for of in tables for name, kind in tables[of].items()
+        ]
+        return _html.table([_html.summary(self)], "Snapshot") + _html.table(columns, "Columns")
+
+    def _run(self, algorithm: str, scope: Scope, **parameters: Any) -> Job:
+        fields = parameters | checked(scope, ScopeWithSources if "sources" in parameters else Scope)
         line = {name: value for name, value in fields.items() if value is not None}
-        if "sources" in line and (
-            isinstance(line["sources"], str) or not isinstance(line["sources"], Iterable)
-        ):
-            line["sources"] = [line["sources"]]
+        if "sources" in line:
+            line["sources"] = _several(line["sources"])
         job = self.submit([{"name": algorithm, "algorithm": algorithm, **line}])[algorithm]
         # A misspelt column is known at once, and the traceback should point at the line that has it.
         job._status._raise_if_unsuccessful()
         return job
 
 
-def _submit(
-    command: Command, graph: str, jobs: StrPath | Iterable[Mapping[str, Any]], flags: Mapping[str, object]
-) -> Batch:
-    if isinstance(jobs, str | os.PathLike):
-        return Batch(command, command("submit", graph, jobs, **flags))
+def _several(ids: Sources) -> Iterable[Any]:
+    return [ids] if isinstance(ids, str) or not isinstance(ids, Iterable) else ids
+
+
+def _submit(command: Command, graph: str, jobs: Jobs, scheduling: Scheduling, **flags: object) -> Batch:
+    flags |= checked(scheduling, Scheduling)
+    flags["no_sharing"] = not flags.pop("sharing", True)
+    with _batch_file(jobs) as file:
+        return Batch(command, command("submit", graph, file, **flags))
+
+
+@contextlib.contextmanager
+def _batch_file(jobs: Jobs | None) -> Iterator[StrPath | None]:
+    if jobs is None or isinstance(jobs, str | os.PathLike):
+        yield jobs
+        return
     with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
         file.writelines(json.dumps(dict(job), default=_plain) + "\n" for job in jobs)
         file.flush()
-        return _submit(command, graph, file.name, flags)
+        yield file.name
 
 
 def _plain(value: Any) -> Any:

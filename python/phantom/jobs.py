@@ -1,4 +1,4 @@
-"""Jobs and batches: following them, and fetching their results."""
+"""Jobs: following them, and fetching their results."""
 
 from __future__ import annotations
 
@@ -9,22 +9,23 @@ import numbers
 import tempfile
 import time
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from . import _tables
+from . import _html, _tables
 from ._command import Command, StrPath
+from ._wording import in_python
 from .errors import InvalidInput, JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
+from .options import Id, Rows, checked, listed
 
 if TYPE_CHECKING:
     import pandas
+    from typing_extensions import Unpack
 
 _T = TypeVar("_T")
-
-Id = int | str
 
 FAILOVER_SECONDS = 120
 """How long a wait goes on while no coordinator answers, as on the command line."""
@@ -60,6 +61,11 @@ class JobStatus:
     """In milliseconds since 1970. It tells the job from one with the same id in a cluster made anew."""
     progress: float | None = None
     """The share of its work that a running `cycles` job has done, from 0 to 1."""
+    graph: str | None = None
+    user: str | None = None
+    started_at: int | None = None
+    ended_at: int | None = None
+    checkpointed_superstep: int | None = None
 
     @property
     def ended(self) -> bool:
@@ -70,9 +76,13 @@ class JobStatus:
         values: dict[str, Any] = {field.name: job.get(field.name) for field in dataclasses.fields(cls)}
         return cls(**values)
 
+    def _summary(self) -> dict[str, Any]:
+        shown = {name: getattr(self, name) for name in ("id", "name", "user", "algorithm", "state", "rows")}
+        return {**shown, "why": self.error or self.waiting}
+
     def _raise_if_unsuccessful(self) -> None:
         if self.state == "failed":
-            raise JobFailed(f'job "{self.name}": {self.error}')
+            raise JobFailed(f'job "{self.name}": {in_python(self.error or "")}')
         if self.state == "cancelled":
             raise JobCancelled(f'job "{self.name}": cancelled')
         if self.converged is False:
@@ -94,10 +104,11 @@ class Job:
 
     def status(self) -> JobStatus:
         """Asks how far it has come."""
-        for status in _statuses(self._command, self._status):
-            if status.id == self.id:
-                return status
-        raise NotFound(f"job {self.id} has been removed")
+        try:
+            found = self._command("jobs", self.id)
+        except NotFound:
+            raise NotFound(f"job {self.id} has been removed") from None
+        return _statuses(found, self._status)[0]
 
     def wait(
         self, timeout: float | None = None, progress: Callable[[JobStatus], object] | None = None
@@ -125,21 +136,16 @@ class Job:
         """Its time, supersteps, bytes and memory, as `phantom report --json` gives them."""
         return dict(self._command("report", self._checked_id()))
 
-    def save(
-        self,
-        out: StrPath,
-        *,
-        top: int | None = None,
-        ids: Iterable[Id] | None = None,
-        path_to: Id | None = None,
-        with_columns: str | Sequence[str] = (),
-    ) -> None:
+    def save(self, out: StrPath, **rows: Unpack[Rows]) -> None:
         """Waits, then writes the result as Parquet to a folder or an `s3://` prefix.
 
         The nodes can pick a few rows, in order: the `top` so many, those of some `ids`, or the `path_to` a
         vertex from a source. `with_columns` adds vertex properties.
         `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
         """
+        top, ids, path_to, with_columns = map(
+            checked(rows, Rows).get, ("top", "ids", "path_to", "with_columns")
+        )
         if isinstance(top, bool | list) or isinstance(path_to, bool | list):
             # False, or a list with nothing in it, would leave the flag out and fetch every row.
             raise InvalidInput("`top` is a number and `path_to` an id, and neither is a boolean or a list")
@@ -155,7 +161,7 @@ class Job:
             if not ids:
                 # Without any flag, the command would fetch every row.
                 top = 0
-        options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": _names(with_columns)}
+        options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": listed(with_columns)}
         try:
             self.wait()
         except (JobFailed, JobCancelled):
@@ -167,31 +173,26 @@ class Job:
 
     def export(self, to: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
         """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
-        self._command("export", self._checked_id(), to=to, **{"with": _names(with_columns)})
+        self._command("export", self._checked_id(), to=to, **{"with": listed(with_columns)})
 
-    def to_arrow(
-        self,
-        *,
-        top: int | None = None,
-        ids: Iterable[Id] | None = None,
-        path_to: Id | None = None,
-        with_columns: str | Sequence[str] = (),
-    ) -> pa.Table:
+    def to_arrow(self, **rows: Unpack[Rows]) -> pa.Table:
         """Waits, then downloads the result. The arguments are those of `save`."""
         with tempfile.TemporaryDirectory(prefix="phantom-result-") as folder:
-            self.save(folder, top=top, ids=ids, path_to=path_to, with_columns=with_columns)
+            self.save(folder, **rows)
             return pq.read_table(folder)
 
-    def to_pandas(
-        self,
-        *,
-        top: int | None = None,
-        ids: Iterable[Id] | None = None,
-        path_to: Id | None = None,
-        with_columns: str | Sequence[str] = (),
-    ) -> pandas.DataFrame:
+    def to_pandas(self, **rows: Unpack[Rows]) -> pandas.DataFrame:
         """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
-        return self.to_arrow(top=top, ids=ids, path_to=path_to, with_columns=with_columns).to_pandas()
+        return self.to_arrow(**rows).to_pandas()
+
+    def _summary(self) -> dict[str, Any]:
+        return self._status._summary()
+
+    def _repr_html_(self) -> str:
+        """How it stands now, and its leading rows if it has any. It does not wait for the job."""
+        status = self.status()
+        rows = self._command("result", self.id, top=10) if status.rows and not status.error else None
+        return _html.table([status._summary()], "Job") + (_html.table(rows, "Top rows") if rows else "")
 
     def _checked_id(self) -> int:
         """Its id, unless that now names another job."""
@@ -215,70 +216,9 @@ def _ids(given: Iterable[Any]) -> list[Id]:
     return ids
 
 
-class Batch(Mapping[str, Job]):
-    """Jobs that were submitted together, by name. A bad one fails alone."""
-
-    def __init__(self, command: Command, batch: Mapping[str, Any]) -> None:
-        self._command = command
-        self._jobs = {job["name"]: Job(command, JobStatus._from_json(job)) for job in batch["jobs"]}
-        self.id: int = batch["id"]
-
-    def __repr__(self) -> str:
-        return f"<phantom.Batch {self.id} of {len(self)} jobs>"
-
-    def __getitem__(self, name: str) -> Job:
-        return self._jobs[name]
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._jobs)
-
-    def __len__(self) -> int:
-        return len(self._jobs)
-
-    def status(self) -> list[JobStatus]:
-        """Asks how far each job has come."""
-        return _statuses(self._command, next(iter(self._jobs.values()))._status)
-
-    def wait(
-        self, timeout: float | None = None, progress: Callable[[list[JobStatus]], object] | None = None
-    ) -> Batch:
-        """Waits for every job to end, and then raises for the first that has no result, if any."""
-        statuses = _poll(self.status, lambda jobs: all(job.ended for job in jobs), timeout, progress)
-        for status in statuses:
-            status._raise_if_unsuccessful()
-        if removed := self._jobs.keys() - {status.name for status in statuses}:
-            raise NotFound(f"job {min(removed)!r} of batch {self.id} has been removed")
-        return self
-
-    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
-        """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
-
-        With `join` they write one table into `to`, with a row for every vertex and every job's columns.
-        `_SUCCESS` is written last in each folder, and calling this again is safe.
-        """
-        self._command("export", batch=self._checked_id(), to=to, join=join, **{"with": _names(with_columns)})
-
-    def cancel(self) -> None:
-        """Cancels the jobs that have not ended."""
-        self._command("cancel", batch=self._checked_id())
-
-    def report(self) -> dict[str, Any]:
-        """What the batch has cost so far, as `phantom report --json` gives it."""
-        return dict(self._command("report", batch=self._checked_id()))
-
-    def _checked_id(self) -> int:
-        """Its id, unless that now names another batch."""
-        self.status()
-        return self.id
-
-
-def _names(columns: str | Sequence[str]) -> list[str]:
-    return [columns] if isinstance(columns, str) else list(columns)
-
-
-def _statuses(command: Command, known: JobStatus) -> list[JobStatus]:
-    """The jobs of the batch that a `known` one was submitted in."""
-    statuses = [JobStatus._from_json(job) for job in command("jobs", batch=known.batch)]
+def _statuses(listing: Iterable[Mapping[str, Any]], known: JobStatus) -> list[JobStatus]:
+    """The jobs that a command has listed, which must have been submitted with a `known` one."""
+    statuses = [JobStatus._from_json(job) for job in listing]
     if any(status.submitted_at != known.submitted_at for status in statuses):
         raise NotFound(f"the cluster has forgotten batch {known.batch}, and has given its ids to another")
     return statuses

@@ -1,11 +1,15 @@
 """Made-up graphs to try things on."""
 
+from __future__ import annotations
+
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from ._command import Command, StrPath
+from .options import Generating, checked
 
-Model = Literal["payments", "rmat", "chung-lu", "geometric", "hyperbolic", "chains", "rough"]
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 
 class Generated(NamedTuple):
@@ -21,18 +25,15 @@ def generate(
     out: StrPath,
     *,
     edges: int,
-    model: Model = "payments",
-    pad_bytes: int = 0,
-    seed: int = 0,
-    amounts: bool = False,
     string_ids: bool = False,
     wide: bool = False,
     night: int | None = None,
     fraud: bool = False,
+    jobs_only: bool = False,
+    **generating: Unpack[Generating],
 ) -> Generated:
-    """Writes a graph into the folder `out`, as `phantom generate` does. It needs no cluster."""
-    variant = {"amounts": amounts, "string_ids": string_ids, "wide": wide, "night": night}
-    paths = Command()(
-        "generate", out=out, edges=edges, model=model, pad_bytes=pad_bytes, seed=seed, fraud=fraud, **variant
-    )
+    """Writes a graph into the folder `out`, as `phantom generate` does. The default `model` is payments."""
+    flags = {"model": "payments", **checked(generating, Generating)}
+    flags |= {"string_ids": string_ids, "wide": wide, "night": night, "fraud": fraud, "jobs_only": jobs_only}
+    paths = Command()("generate", out=out, edges=edges, **flags)
     return Generated(*(Path(paths[name]) for name in Generated._fields))

@@ -1,11 +1,15 @@
 """These tests use the installed package and its binary. `scripts/test` installs them with `pip install .`."""
 
+import json
 import os
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
+import boto3
 import pytest
+from moto.server import ThreadedMotoServer
 
 import phantom
 
@@ -36,3 +40,33 @@ def isolated():
         )
 
     return run
+
+
+@pytest.fixture(scope="module")
+def s3():
+    """A client of a server with one bucket and one user, whose credentials are in the environment."""
+    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
+    server.start()
+    url = f"http://127.0.0.1:{server.get_host_and_port()[1]}"
+    with pytest.MonkeyPatch.context() as environment:
+        environment.setenv("AWS_ENDPOINT_URL", url)
+        environment.setenv("AWS_DEFAULT_REGION", "us-east-1")
+        iam = boto3.client("iam", aws_access_key_id="setup", aws_secret_access_key="setup")
+        iam.create_user(UserName="analyst")
+        policy = {
+            "Version": "2012-10-17",
+            "Statement": [{"Effect": "Allow", "Action": "s3:*", "Resource": "*"}],
+        }
+        iam.put_user_policy(UserName="analyst", PolicyName="s3", PolicyDocument=json.dumps(policy))
+        key = iam.create_access_key(UserName="analyst")["AccessKey"]
+        environment.setenv("AWS_ACCESS_KEY_ID", key["AccessKeyId"])
+        environment.setenv("AWS_SECRET_ACCESS_KEY", key["SecretAccessKey"])
+        require_signatures = urllib.request.Request(
+            f"{url}/moto-api/reset-auth", b"0", {"Content-Type": "text/plain"}
+        )
+        urllib.request.urlopen(require_signatures).close()
+        client = boto3.Session().client("s3")
+        client.create_bucket(Bucket="graphs")
+        client.put_object(Bucket="graphs", Key="small.csv", Body=b"1,2\n2,3\n")
+        yield client
+    server.stop()

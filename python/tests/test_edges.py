@@ -88,7 +88,7 @@ def test_without_edge_columns_a_pair_is_one_row(cluster: phantom.Cluster, name: 
         {"src": 2, "dst": 1},
     ]
     assert graph.edges_at(99).num_rows == 0
-    with pytest.raises(phantom.InvalidInput, match="--edge-columns"):
+    with pytest.raises(phantom.InvalidInput, match="edge_columns="):
         graph.edges_at(1, edge_where="amount > 1")
     with pytest.raises(phantom.PhantomError, match="there are 3 rows"):
         graph.edges_at(1, limit=2)

@@ -1,52 +1,18 @@
 """Input from S3 and results to it, against an S3 server that checks every request's signature."""
 
 import io
-import json
 import re
-import urllib.request
 from pathlib import Path
 
-import boto3
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from moto.s3.responses import S3Response
-from moto.server import ThreadedMotoServer
 from pyiceberg.catalog.sql import SqlCatalog
 
 import phantom
 from phantom._command import Command
-
-
-@pytest.fixture(scope="module")
-def s3():
-    """A client of a server with one bucket and one user, whose credentials are in the environment."""
-    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
-    server.start()
-    url = f"http://127.0.0.1:{server.get_host_and_port()[1]}"
-    with pytest.MonkeyPatch.context() as environment:
-        environment.setenv("AWS_ENDPOINT_URL", url)
-        environment.setenv("AWS_DEFAULT_REGION", "us-east-1")
-        iam = boto3.client("iam", aws_access_key_id="setup", aws_secret_access_key="setup")
-        iam.create_user(UserName="analyst")
-        policy = {
-            "Version": "2012-10-17",
-            "Statement": [{"Effect": "Allow", "Action": "s3:*", "Resource": "*"}],
-        }
-        iam.put_user_policy(UserName="analyst", PolicyName="s3", PolicyDocument=json.dumps(policy))
-        key = iam.create_access_key(UserName="analyst")["AccessKey"]
-        environment.setenv("AWS_ACCESS_KEY_ID", key["AccessKeyId"])
-        environment.setenv("AWS_SECRET_ACCESS_KEY", key["SecretAccessKey"])
-        require_signatures = urllib.request.Request(
-            f"{url}/moto-api/reset-auth", b"0", {"Content-Type": "text/plain"}
-        )
-        urllib.request.urlopen(require_signatures).close()
-        client = boto3.Session().client("s3")
-        client.create_bucket(Bucket="graphs")
-        client.put_object(Bucket="graphs", Key="small.csv", Body=b"1,2\n2,3\n")
-        yield client
-    server.stop()
 
 
 @pytest.fixture(scope="module")

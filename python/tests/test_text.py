@@ -27,7 +27,7 @@ def test_text_that_is_in_doubt_is_refused_until_an_argument_settles_it(
 ) -> None:
     path = tmp_path / "edges.csv"
     path.write_text(text)
-    with pytest.raises(phantom.PhantomError, match=f"--{next(iter(options))}"):
+    with pytest.raises(phantom.PhantomError, match=f" {next(iter(options))}="):
         cluster.load(name, path)
     assert cluster.load(name, path, edge_where="dst IS NOT NULL", **options).vertices == vertices
 
@@ -36,9 +36,9 @@ def test_a_graph_without_edges_or_with_vertices_apart_must_be_asked_for(
     cluster: phantom.Cluster, name: str
 ) -> None:
     edges = {"src": [1], "dst": [2]}
-    with pytest.raises(phantom.PhantomError, match="--allow-empty"):
+    with pytest.raises(phantom.PhantomError, match="allow_empty=True"):
         cluster.load(name, edges, edge_where="src > 1")
     assert cluster.load(name, edges, edge_where="src > 1", allow_empty=True).edges == 0
-    with pytest.raises(phantom.PhantomError, match="--allow-unmatched"):
+    with pytest.raises(phantom.PhantomError, match="allow_unmatched=True"):
         cluster.load(f"{name}2", edges, {"id": [3]})
     assert cluster.load(f"{name}2", edges, {"id": [3]}, allow_unmatched=True).vertices == 3

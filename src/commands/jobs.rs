@@ -17,6 +17,9 @@ const CALLS_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct List {
+    /// Only these jobs
+    #[arg(value_name = "ID", conflicts_with = "batch")]
+    ids: Vec<JobId>,
     /// Only this batch's jobs
     #[arg(long, value_name = "ID")]
     batch: Option<BatchId>,
@@ -29,7 +32,8 @@ impl List {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let mut jobs = match self.batch {
             Some(batch) => client.jobs_of(batch).await?,
-            None => client.jobs().await?,
+            None if self.ids.is_empty() => client.jobs().await?,
+            None => for_each_job(&self.ids, |id| client.job(id)).await?,
         };
         jobs.retain(|job| self.user.is_none() || job.user == self.user);
         console.answer(&jobs, describe(&jobs));

@@ -95,7 +95,7 @@ async fn find(client: &Client, meant: &str, batch: Option<BatchId>) -> phantom_a
             format!("{meant:?} is no job's number, as `phantom jobs` shows it; a name needs --batch");
         return meant.parse().map_err(|_| ErrorKind::Invalid.because(reason));
     };
-    let jobs = client.batch(batch).await?.jobs;
+    let jobs = client.jobs_of(batch).await?;
     let named = jobs.iter().find(|job| job.name == meant);
     let found = named.or_else(|| jobs.iter().find(|job| meant.parse() == Ok(job.id)));
     found

@@ -45,6 +45,8 @@ pub struct EndedJob {
     pub submitted_at: u64,
     /// Absent if it failed or was cancelled.
     pub output: Option<Object>,
+    /// Whether its user may know the source of the snapshot.
+    pub may_name_source: bool,
 }
 
 pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry) -> Result<ExportPlan> {
@@ -167,9 +169,10 @@ fn label(subject: &Subject, jobs: &[EndedJob], is_joined: bool) -> String {
         let spec = (line.json().len() <= longest).then_some(line);
         json!({"job": id, "name": line.name, "submitted_at": submitted_at, "spec": spec})
     };
+    let mut snapshot = subject.provenance.clone();
+    snapshot.source.take_if(|_| jobs.iter().any(|job| !job.may_name_source));
     let jobs = Vec::from_iter(jobs.iter().map(describe));
-    json!({"graph": subject.graph, "snapshot": subject.provenance, "joined": is_joined, "jobs": jobs})
-        .to_string()
+    json!({"graph": subject.graph, "snapshot": snapshot, "joined": is_joined, "jobs": jobs}).to_string()
 }
 
 #[cfg(test)]
@@ -181,7 +184,16 @@ mod tests {
     #[test]
     fn a_kept_job_whose_name_is_no_longer_taken_gets_no_folder() {
         let line = JobLine::new(&json!({"name": "_temporary", "algorithm": "cc"})).unwrap();
-        assert!(check_folders(&[EndedJob { id: JobId(1), line, submitted_at: 0, output: None }]).is_err());
+        assert!(
+            check_folders(&[EndedJob {
+                id: JobId(1),
+                line,
+                submitted_at: 0,
+                output: None,
+                may_name_source: true
+            }])
+            .is_err()
+        );
     }
 
     /// Plans an export of so many results, on a snapshot of so many shards.
@@ -191,6 +203,7 @@ mod tests {
             line: JobLine::new(&json!({"name": number.to_string(), "algorithm": "cc"})).unwrap(),
             submitted_at: 0,
             output: Some(RunId(2).output(number)),
+            may_name_source: true,
         };
         let snapshot = Snapshot {
             id: RunId(1),

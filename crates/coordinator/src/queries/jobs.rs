@@ -45,8 +45,7 @@ pub fn page(view: View, scheduler: &Scheduler, user: Option<&str>, after: JobId)
 
 pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus> {
     let job = view.tables.jobs.job(id)?;
-    let record = job.output().and_then(|_| view.tables.snapshots.get(job.snapshot));
-    let snapshot = record.map(|record| results::provenance(view, record, [job]));
+    let snapshot = results::provenance(view, job);
     Ok(JobStatus { snapshot, ..statuses_with_specs(view, scheduler, &[job]).remove(0) })
 }
 

@@ -125,23 +125,21 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     Ok(Manifest { columns, rows: answer.rows, parts })
 }
 
-/// What the results of these jobs say of their snapshot. A file goes to its job's user whoever fetches it, so it has the
-/// source only if they all may know that. A name with neither a token nor a grant is only a label of the operator's.
-pub fn provenance<'a>(
-    view: View,
-    snapshot: &SnapshotRecord,
-    jobs: impl IntoIterator<Item = &'a JobRecord>,
-) -> Provenance {
-    let is_kept_from = |(user, has_submitted): (&str, bool)| {
-        let is_granted = || rights::to_snapshot(view, Some(user), snapshot).is_some();
-        !snapshot.may_be_removed_by(Some(user))
-            && (has_submitted || view.tables.tokens.has_user(user) || is_granted())
-    };
-    let users = BTreeSet::from_iter(
-        jobs.into_iter().filter_map(|job| Some((job.line.user.as_deref()?, job.needs_grant))),
-    );
-    let source = snapshot.graph.source.as_ref().filter(|_| !users.into_iter().any(is_kept_from));
-    Provenance { loaded_at: snapshot.graph.loaded_at, source: source.cloned() }
+/// What a job's result says of its snapshot.
+pub fn provenance(view: View, job: &JobRecord) -> Option<Provenance> {
+    let graph = &job.output().and(view.tables.snapshots.get(job.snapshot))?.graph;
+    let source = graph.source.as_ref().filter(|_| may_name_source(view, job));
+    Some(Provenance { loaded_at: graph.loaded_at, source: source.cloned() })
+}
+
+/// A result goes to its job's user whoever fetches it, so it names its snapshot's source only if they may know that. A name
+/// with neither a token nor a grant is only a label of the operator's.
+fn may_name_source(view: View, job: &JobRecord) -> bool {
+    let Some(snapshot) = view.tables.snapshots.get(job.snapshot) else { return false };
+    let user = job.line.user.as_deref();
+    let has_token = user.is_some_and(|user| view.tables.tokens.has_user(user));
+    snapshot.may_be_removed_by(user)
+        || !(job.needs_grant || has_token || rights::to_snapshot(view, user, snapshot).is_some())
 }
 
 fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
@@ -195,7 +193,13 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             return Err(ErrorKind::Lost.because(format!("job {id}: {LOST}")));
         }
         snapshots.extend(output.map(|_| job.snapshot));
-        jobs.push(EndedJob { id, line: job.line.clone(), submitted_at, output });
+        jobs.push(EndedJob {
+            id,
+            line: job.line.clone(),
+            submitted_at,
+            output,
+            may_name_source: may_name_source(view, job),
+        });
     }
     if snapshots.len() > 1 {
         return invalid(ON_SEVERAL_SNAPSHOTS);
@@ -211,9 +215,10 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     Ok(Subject {
         cluster: view.tables.root.cluster(),
         graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
-        provenance: record
-            .map(|it| provenance(view, it, jobs.iter().map(|job| &view.tables.jobs[job.id])))
-            .unwrap_or_default(),
+        provenance: Provenance {
+            loaded_at: record.and_then(|record| record.graph.loaded_at),
+            source: record.and_then(|record| record.graph.source.clone()),
+        },
         properties: properties.unwrap_or_default(),
         snapshot: record.map(|record| record.shape.clone()),
         jobs,

@@ -28,10 +28,11 @@ pub async fn download(
     let label = label(&job, &RowsRequest::default());
     drop(job);
     let turn = server.limits.download(&caller).await;
-    let manifest = server.service.cut_manifest(id).await?;
+    let mut manifest = server.service.cut_manifest(id).await?;
     if manifest.rows.saturating_mul(1 + manifest.columns.len() as u64) > MAX_DOWNLOAD_VALUES {
         return Err(too_large(id).into());
     }
+    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));
     let blobs = server.nodes.within(MAX_DOWNLOAD_BYTES as u64, too_large(id));
     let runtime = Handle::current();
     // The thread keeps the turn, because it goes on even if the client hangs up.

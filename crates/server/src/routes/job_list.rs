@@ -4,6 +4,7 @@
 //! cannot be read the connection is broken off, and the client sees an unfinished answer and asks again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
@@ -15,7 +16,6 @@ use phantom_api::{BatchId, BatchSummary, JobId, JobStatus, Result};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::jobs::own_batch;
 use super::{Reply, Shared};
 use crate::Server;
 use crate::access::Caller;
@@ -28,7 +28,7 @@ const PAGE_BYTES: usize = 4 << 20;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Only {
-    /// Only this batch's jobs.
+    /// Only this batch's jobs. It must have one of the caller's.
     batch: Option<BatchId>,
     /// Only jobs with a higher id.
     after: Option<JobId>,
@@ -67,7 +67,11 @@ pub async fn jobs(
     let mut last = JobId(u64::MAX);
     if let Some(batch) = only.batch {
         // A batch's jobs have consecutive ids.
-        let jobs = own_batch(&server, &caller, batch).await?.jobs;
+        let _turn = server.limits.listing(&caller).await;
+        let jobs = server.service.batch(batch, 0, Duration::ZERO).await?.jobs;
+        if let Some(job) = jobs.iter().find(|job| caller.owns(job)).or(jobs.first()) {
+            caller.must_own(job)?;
+        }
         after = jobs.first().map_or(after, |first| JobId(first.id.0 - 1));
         last = jobs.last().map_or(after, |last| last.id);
     }

@@ -120,7 +120,7 @@ pub async fn batch_report(
 }
 
 /// A batch as it is now, if all its jobs are the caller's.
-pub(super) async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
+async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
     let _turn = server.limits.listing(caller).await;
     let batch = server.service.batch(id, 0, Duration::ZERO).await?;
     batch.jobs.iter().try_for_each(|job| caller.must_own(job))?;

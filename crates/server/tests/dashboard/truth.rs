@@ -191,7 +191,7 @@ async fn the_timeline_is_that_of_the_running_batch() {
 async fn a_timeline_that_is_refused_is_explained_and_not_asked_for_again() {
     let script = r#"
         await until(() => asked.filter((path) => path.endsWith("status")).length > 3);
-        document.body.dataset.said = `asked ${asked.filter((path) => path.includes("batches")).length} times`"#;
+        document.body.dataset.said = `asked ${asked.filter((path) => path.endsWith("report")).length} times`"#;
     let page = drive(Night::new(), "token=analyst-1", script).await;
     assert_shows(&page, &["asked 1 times", "other users' jobs"], &["no timeline yet"]);
 }

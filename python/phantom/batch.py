@@ -1,0 +1,148 @@
+"""Jobs that were submitted together, and their results as one table."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from . import _html, _tables
+from ._command import Command, StrPath
+from .errors import InvalidInput, NotFound
+from .jobs import Job, JobStatus, _poll, _statuses
+from .options import listed
+
+if TYPE_CHECKING:
+    import pandas
+
+DOWNLOADS_AT_ONCE = 4
+
+
+class Batch(Mapping[str, Job]):
+    """Jobs that were submitted together, by name. A bad one fails alone."""
+
+    def __init__(self, command: Command, batch: Mapping[str, Any]) -> None:
+        self._command = command
+        self._jobs = {job["name"]: Job(command, JobStatus._from_json(job)) for job in batch["jobs"]}
+        self.id: int = batch["id"]
+
+    def __repr__(self) -> str:
+        return f"<phantom.Batch {self.id} of {len(self)} jobs>"
+
+    def _repr_html_(self) -> str:
+        return _html.table(map(_html.summary, self.status()), f"Batch {self.id}")
+
+    def __getitem__(self, name: str) -> Job:
+        return self._jobs[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._jobs)
+
+    def __len__(self) -> int:
+        return len(self._jobs)
+
+    def status(self) -> list[JobStatus]:
+        """Asks how far each job has come."""
+        known = next(iter(self._jobs.values()))._status
+        return _html.Listing(_statuses(self._command("jobs", batch=self.id), known))
+
+    def wait(
+        self, timeout: float | None = None, progress: Callable[[list[JobStatus]], object] | None = None
+    ) -> Batch:
+        """Waits for every job to end, and then raises for the first that has no result, if any."""
+        statuses = _poll(self.status, lambda jobs: all(job.ended for job in jobs), timeout, progress)
+        for status in statuses:
+            status._raise_if_unsuccessful()
+        if removed := self._jobs.keys() - {status.name for status in statuses}:
+            raise NotFound(f"job {min(removed)!r} of batch {self.id} has been removed")
+        return self
+
+    def to_arrow(
+        self, names: str | Iterable[str] | None = None, *, with_columns: str | Sequence[str] = ()
+    ) -> pa.Table:
+        """Waits, then joins the results of all its jobs, or of those with these `names`, into one table.
+
+        It has a row for each vertex that is in any of them, by ascending `id`. The columns are those of a
+        joined export: `<name>_<column>`, NULL where the job has no row, or a boolean `<name>` for ids alone.
+        """
+        jobs = [self[name] for name in (self if names is None else listed(names))]
+        if not jobs:
+            raise InvalidInput("give the name of at least one job")
+        self._await_ends({job.name for job in jobs})
+        with ThreadPoolExecutor(DOWNLOADS_AT_ONCE) as pool:
+            results = dict(pool.map(lambda job: (job.name, job.to_arrow()), jobs))
+        ids = _tables.all_ids(results.values())
+        columns = [
+            ("id", ids),
+            *(it for name in results for it in _tables.joined_columns(name, results[name], ids)),
+        ]
+        if properties := listed(with_columns):
+            # Often the largest result has every vertex, and then no other is fetched again.
+            found: list[pa.Table] = []
+            for name in sorted(results, key=lambda name: -results[name].num_rows):
+                found.append(self[name].to_arrow(with_columns=properties).select(["id", *properties]))
+                if len(_tables.all_ids(found)) == len(ids):
+                    break
+            aligned = _tables.aligned(pa.concat_tables(found), ids)
+            columns += [(name, aligned[name]) for name in properties]
+        return _tables.from_columns(columns)
+
+    def to_pandas(
+        self, names: str | Iterable[str] | None = None, *, with_columns: str | Sequence[str] = ()
+    ) -> pandas.DataFrame:
+        """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
+        import pandas
+
+        table = self.to_arrow(names, with_columns=with_columns)
+        exact = {pa.int64(): pandas.Int64Dtype(), pa.bool_(): pandas.BooleanDtype()}
+        frame = table.to_pandas(types_mapper=exact.get)
+        frame["id"] = table["id"].to_pandas()
+        return frame
+
+    def save(self, out: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
+        """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none."""
+        self._await_ends(self)
+        with ThreadPoolExecutor(DOWNLOADS_AT_ONCE) as pool:
+            saves = [
+                pool.submit(job.save, os.path.join(out, name), with_columns=with_columns)
+                for name, job in self.items()
+            ]
+        for save in saves:
+            save.result()
+
+    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
+        """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
+
+        With `join` they write one table into `to`, with a row for every vertex and every job's columns.
+        `_SUCCESS` is written last in each folder, and calling this again is safe.
+        """
+        self._command("export", batch=self._checked_id(), to=to, join=join, **{"with": listed(with_columns)})
+
+    def cancel(self) -> None:
+        """Cancels the jobs that have not ended."""
+        self._command("cancel", batch=self._checked_id())
+
+    def rerun(self) -> Batch:
+        """Queues again the jobs that failed, were cancelled or lost their output."""
+        self._command("rerun", batch=self._checked_id())
+        return self
+
+    def remove(self) -> None:
+        """Deletes its jobs and their results from the cluster, once they have ended."""
+        self._command("rm", batch=self._checked_id())
+
+    def report(self) -> dict[str, Any]:
+        """What the batch has cost so far, as `phantom report --json` gives it."""
+        return dict(self._command("report", batch=self._checked_id()))
+
+    def _await_ends(self, names: Container[str]) -> None:
+        """Waits on this thread, which an interrupt can stop, unlike those that download."""
+        _poll(self.status, lambda jobs: all(job.ended for job in jobs if job.name in names), None, None)
+
+    def _checked_id(self) -> int:
+        """Its id, unless that now names another batch."""
+        self.status()
+        return self.id

@@ -1,0 +1,121 @@
+"""Keyword arguments that several calls share. One that is left out, or None, has the cluster's default."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, Protocol, TypedDict
+
+from .errors import InvalidInput
+
+Id = int | str
+Sources = Id | Iterable[Id]
+Direction = Literal["out", "in", "both"]
+Mirroring = Literal["partial", "none", "full", "full-records"]
+Model = Literal["payments", "rmat", "chung-lu", "geometric", "hyperbolic", "chains", "rough", "lifted"]
+
+
+class _Job(Protocol):
+    id: int
+
+
+class Scope(TypedDict, total=False):
+    """Which part of a snapshot a job runs on."""
+
+    where: str | None
+    """A SQL boolean over vertex columns. The job runs on the vertices for which it is true."""
+    edge_where: str | None
+    """The same over edge columns, `src` and `dst`."""
+    uses: Mapping[str, _Job | int] | None
+    """With `{"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so on."""
+
+
+class ScopeWithSources(Scope, total=False):
+    """The same, for an algorithm that takes sources."""
+
+    sources_where: str | None
+    """Picks the sources as `where` picks vertices."""
+    missing_sources: Literal["fail", "skip"] | None
+    """`"skip"` leaves out sources that are unknown or filtered out, and the report lists them."""
+
+
+class Rows(TypedDict, total=False):
+    """Which rows and columns of a result are wanted. The nodes pick the rows, so no others travel."""
+
+    top: int | None
+    """So many leading rows, in order."""
+    ids: Iterable[Id] | None
+    """The rows of these vertices, in this order."""
+    path_to: Id | None
+    """The path from a source to this vertex, or for `cycles` the payments of a ring from it."""
+    with_columns: str | Sequence[str]
+    """Vertex columns to add."""
+
+
+class Scheduling(TypedDict, total=False):
+    """How a batch is run."""
+
+    key: str | None
+    """Submitting again with the same key gives the first batch, so a retry computes nothing twice."""
+    checkpoint_every: int | None
+    sharing: bool
+    """With False, the jobs run one by one."""
+    groups: int | None
+    """How many groups of nodes each hold the graph."""
+
+
+class Generating(TypedDict, total=False):
+    """The settings of a made-up graph."""
+
+    model: Model | None
+    seed: int | None
+    pad_bytes: int | None
+    vertex_count: int | None
+    exponent: float | None
+    amounts: bool
+
+
+class Reading(Generating, total=False):
+    """How tables are read. Each is a flag of `phantom load`."""
+
+    src: str | None
+    dst: str | None
+    id: str | None
+    edge_where: str | None
+    edge_columns: str | Sequence[str]
+    undirected: bool
+    string_ids: bool
+    types: Mapping[str, str] | None
+    missing_header: str | None
+    header: bool | None
+    """False is `--no-header`."""
+    delimiter: str | None
+    comment: str | None
+    quote: str | None
+    escape: str | None
+    null: str | Iterable[str]
+    allow_empty: bool
+    allow_unmatched: bool
+
+
+def checked(given: Mapping[str, Any], kind: Any) -> dict[str, Any]:
+    """A copy of some keyword arguments, all of which that `kind` must have."""
+    if unknown := given.keys() - kind.__optional_keys__:
+        raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}")
+    return dict(given)
+
+
+def listed(names: str | Iterable[str] | None) -> list[str]:
+    return [names] if isinstance(names, str) else list(() if names is None else names)
+
+
+def check_filter(edge_where: object) -> None:
+    # False, or a list with nothing in it, would leave the flag out and take every edge.
+    if not isinstance(edge_where, str | None):
+        raise InvalidInput(f"`edge_where` is SQL in a string, not a {type(edge_where).__name__}")
+
+
+def reading_flags(reading: Reading) -> dict[str, Any]:
+    flags = checked(reading, Reading)
+    check_filter(flags.get("edge_where"))
+    header = flags.get("header")
+    flags["type"] = [f"{column}={kind}" for column, kind in (flags.pop("types", None) or {}).items()]
+    lists = {name: listed(flags.get(name)) for name in ("edge_columns", "null")}
+    return {**flags, **lists, "header": bool(header), "no_header": header is not None and not header}
