@@ -48,6 +48,14 @@ def s3():
     server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
     server.start()
     url = f"http://127.0.0.1:{server.get_host_and_port()[1]}"
+
+    def tell(action: str, body: bytes) -> None:
+        request = urllib.request.Request(f"{url}/moto-api/{action}", body, {"Content-Type": "text/plain"})
+        urllib.request.urlopen(request).close()
+
+    # All servers of a process share their state. The body says how many requests may still go unsigned.
+    tell("reset", b"")
+    tell("reset-auth", b"inf")
     with pytest.MonkeyPatch.context() as environment:
         environment.setenv("AWS_ENDPOINT_URL", url)
         environment.setenv("AWS_DEFAULT_REGION", "us-east-1")
@@ -61,10 +69,7 @@ def s3():
         key = iam.create_access_key(UserName="analyst")["AccessKey"]
         environment.setenv("AWS_ACCESS_KEY_ID", key["AccessKeyId"])
         environment.setenv("AWS_SECRET_ACCESS_KEY", key["SecretAccessKey"])
-        require_signatures = urllib.request.Request(
-            f"{url}/moto-api/reset-auth", b"0", {"Content-Type": "text/plain"}
-        )
-        urllib.request.urlopen(require_signatures).close()
+        tell("reset-auth", b"0")
         client = boto3.Session().client("s3")
         client.create_bucket(Bucket="graphs")
         client.put_object(Bucket="graphs", Key="small.csv", Body=b"1,2\n2,3\n")

@@ -1,6 +1,7 @@
 """The example pipeline, for three nights under Dagster, with a cluster that is down in one of them."""
 
 import json
+import os
 import runpy
 from datetime import datetime
 from pathlib import Path
@@ -24,6 +25,11 @@ DAYS = {
 }
 
 
+def write(name: str, rows: pa.Table, **options: Any) -> None:
+    store = {name: value for name, value in os.environ.items() if name.startswith("AWS_")}
+    write_deltalake(f"{LAKE}/{name}", rows, mode="append", storage_options=store, **options)
+
+
 def append_day(day: int) -> None:
     rows = [
         {
@@ -35,14 +41,14 @@ def append_day(day: int) -> None:
         }
         for hour, (payer, payee, amount) in enumerate(DAYS[day])
     ]
-    write_deltalake(f"{LAKE}/payments", pa.Table.from_pylist(rows), partition_by="day", mode="append")
+    write("payments", pa.Table.from_pylist(rows), partition_by="day")
 
 
 def test_three_nights_reach_duckdb_and_a_retry_computes_nothing_twice(
     s3: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assets = runpy.run_path(str(EXAMPLE))["defs"].assets
-    write_deltalake(f"{LAKE}/accounts", pa.table({"id": range(1, 7), "flagged": [True] + [False] * 5}))
+    write("accounts", pa.table({"id": range(1, 7), "flagged": [True] + [False] * 5}))
     folder = tmp_path / "cluster"
     monkeypatch.setenv("LAKE", LAKE)
     monkeypatch.setenv("PHANTOM_CLUSTER", str(folder))

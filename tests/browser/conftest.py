@@ -12,7 +12,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 import phantom
 
-PATIENCE_MS = 120_000
+PATIENCE_MS = 60_000
 ONLY_LOOPBACK = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server"]
 
 

@@ -27,6 +27,9 @@ def cluster(tmp_path: Path) -> Iterator[phantom.LocalCluster]:
         ["etcd", f"--data-dir={tmp_path / 'etcd'}", *urls], stderr=subprocess.DEVNULL
     ) as etcd:
         try:
+            subprocess.run(
+                ["etcdctl", f"--endpoints={clients}", "--command-timeout=60s", "get", "up"], check=True
+            )
             with phantom.local(
                 5, threads=1, memory="1GiB", tls=True, etcd=clients, coordinators=2
             ) as cluster:
@@ -35,7 +38,7 @@ def cluster(tmp_path: Path) -> Iterator[phantom.LocalCluster]:
             etcd.kill()
 
 
-def test_a_page_follows_the_leader_and_says_what_is_lost(
+def test_a_page_follows_the_leader_and_downloads_past_a_dead_node(
     browse: Callable[..., Page], cluster: phantom.LocalCluster
 ) -> None:
     job = cluster.load("night", 20_000, model="payments").pagerank()
