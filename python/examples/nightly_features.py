@@ -39,9 +39,8 @@ def lake(table: str) -> str:
 @dg.asset(partitions_def=NIGHTS, retry_policy=RETRY)
 def versions() -> dict[str, int]:
     """The versions that the night reads. A retry takes the same, whatever is written meanwhile."""
-    store = {name: value for name, value in os.environ.items() if name.startswith("AWS_")}
     return {
-        table: DeltaTable(lake(table), storage_options=store).version() for table in ("payments", "accounts")
+        table: DeltaTable(lake(table)).version() for table in ("payments", "accounts")
     }
 
 

@@ -1,7 +1,6 @@
 """The example pipeline, for three nights under Dagster, with a cluster that is down in one of them."""
 
 import json
-import os
 import runpy
 from datetime import datetime
 from pathlib import Path
@@ -26,8 +25,7 @@ DAYS = {
 
 
 def write(name: str, rows: pa.Table, **options: Any) -> None:
-    store = {name: value for name, value in os.environ.items() if name.startswith("AWS_")}
-    write_deltalake(f"{LAKE}/{name}", rows, mode="append", storage_options=store, **options)
+    write_deltalake(f"{LAKE}/{name}", rows, mode="append", **options)
 
 
 def append_day(day: int) -> None:
@@ -48,7 +46,6 @@ def test_three_nights_reach_duckdb_and_a_retry_computes_nothing_twice(
     s3: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assets = runpy.run_path(str(EXAMPLE))["defs"].assets
-    write("accounts", pa.table({"id": range(1, 7), "flagged": [True] + [False] * 5}))
     folder = tmp_path / "cluster"
     monkeypatch.setenv("LAKE", LAKE)
     monkeypatch.setenv("PHANTOM_CLUSTER", str(folder))
@@ -56,6 +53,7 @@ def test_three_nights_reach_duckdb_and_a_retry_computes_nothing_twice(
     monkeypatch.setenv("AWS_ALLOW_HTTP", "true")
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     monkeypatch.setenv("DAGSTER_DISABLE_TELEMETRY", "1")
+    write("accounts", pa.table({"id": range(1, 7), "flagged": [True] + [False] * 5}))
     export = phantom.Batch.export
 
     def export_while_the_cluster_is_down(*arguments: Any, **options: Any) -> None:
