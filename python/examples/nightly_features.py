@@ -39,9 +39,7 @@ def lake(table: str) -> str:
 @dg.asset(partitions_def=NIGHTS, retry_policy=RETRY)
 def versions() -> dict[str, int]:
     """The versions that the night reads. A retry takes the same, whatever is written meanwhile."""
-    return {
-        table: DeltaTable(lake(table)).version() for table in ("payments", "accounts")
-    }
+    return {table: DeltaTable(lake(table)).version() for table in ("payments", "accounts")}
 
 
 @dg.asset(partitions_def=NIGHTS, retry_policy=RETRY)

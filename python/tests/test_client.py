@@ -159,7 +159,7 @@ def test_each_mistake_has_its_exception(cluster, known, tmp_path):
         (phantom.InvalidInput, "bad.csv, line 3", lambda: cluster.load("bad", tmp_path / "bad.csv")),
         (phantom.InvalidInput, "as a table", lambda: cluster.load("bad", 42)),
         (phantom.InvalidInput, "all integers", lambda: cluster.load("bad", nx.grid_2d_graph(2, 2))),
-        (phantom.InvalidInput, "--mirroring", lambda: cluster.load("bad", EDGES, mirroring="some")),
+        (phantom.InvalidInput, "mirroring=", lambda: cluster.load("bad", EDGES, mirroring="some")),
         (phantom.Conflict, "known", lambda: cluster.load("known", EDGES)),
         (phantom.NotFound, "bad", lambda: cluster.graph("bad")),
         (phantom.JobFailed, "unknown column `rsk`", lambda: known[1].cc(where="rsk > 0")),
