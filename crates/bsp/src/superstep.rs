@@ -38,6 +38,12 @@ pub trait Traffic: Sync {
 
     /// Takes in one batch. `alone` says that no other thread is at work on this traffic.
     fn consume(&self, from: usize, batch: &[u8], scratch: &mut Self::Scratch, alone: bool);
+
+    /// Does a few milliseconds of work that needs no other node, and says whether there was any. It is called in place of
+    /// waiting, while no thread produces or consumes. The superstep may end before all such work is done.
+    fn meanwhile(&self) -> bool {
+        false
+    }
 }
 
 /// Where the time and the bytes of some supersteps went on one node.
@@ -125,7 +131,7 @@ impl Driver {
             return Ok(Some(total));
         }
 
-        if !has_worked {
+        if !has_worked && !superstep.traffic.meanwhile() {
             let idle_since = Instant::now();
             self.exchange.changed().await;
             if self.has_arrived {
