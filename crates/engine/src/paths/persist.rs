@@ -1,15 +1,18 @@
 //! What a checkpoint holds of the rounds: their course, the jobs' sums, the levels with their numbers, and
 //! the [tails](super::saved_tails).
+//!
+//! Only the senders' numbers are saved whole. Those of earlier levels are counts, which will be [set aside](set_aside) anyway.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::RwLock;
-use phantom_runtime::Workers;
+use phantom_runtime::{Workers, varint};
 
 use super::Searches;
 use super::arrays::{LIGHT_WORK, Lanes, Member, among};
 use super::course::{Course, Phase};
+use super::formats::{set_aside, take_back};
 use super::narrowing::{Kept, Owed};
 use super::round::Rounds;
 use crate::cells::Words;
@@ -74,14 +77,21 @@ impl Rounds {
         let runs = Vec::from_iter(shard.runs());
         let numbers = &self.arrays.numbers;
         let levels = (0..self.levels.len()).map(|level| vec![self.levels.level(level)]);
-        for lists in levels.chain([self.levels.waiting().collect()]) {
+        for (level, lists) in levels.chain([self.levels.waiting().collect()]).enumerate() {
+            let has_senders = level >= self.course.steps.len();
+            let mut last = 0;
             for (members, run) in lists.into_iter().flat_map(|list| runs.iter().map(move |run| (list, run))) {
                 for member in among(members, run.masters.clone()) {
-                    let index = member.number() - run.masters.start + run.indices.start;
+                    let index = (member.number() - run.masters.start + run.indices.start) as u32;
                     out.extend({ member.lanes }.to_ne_bytes());
-                    out.extend((index as u32).to_ne_bytes());
-                    ones(member.lanes)
-                        .for_each(|lane| out.extend(numbers.get(member.number(), lane).to_ne_bytes()));
+                    varint::put(out, index.wrapping_sub(std::mem::replace(&mut last, index)).into());
+                    for number in ones(member.lanes).map(|lane| numbers.get(member.number(), lane)) {
+                        if has_senders {
+                            out.extend(number.to_ne_bytes())
+                        } else {
+                            out.extend(set_aside(number))
+                        }
+                    }
                 }
             }
             // No member is without a lane, so this ends the list.
@@ -121,13 +131,15 @@ impl Rounds {
         let lists = self.course.steps.len() + 2;
         let restored = self.restored.get_or_insert_with(|| vec![Vec::new(); lists]);
         (restored.len() == lists).then_some(())?;
-        for members in restored {
+        for (level, members) in restored.iter_mut().enumerate() {
+            let has_senders = level >= self.course.steps.len();
+            let mut index = 0u32;
             while let lanes @ 1.. = take::<Lanes>(saved)? {
-                let master = shard
-                    .master_at(take::<u32>(saved)? as usize)
-                    .filter(|_| (lanes.ilog2() as usize) < saved_lanes)?;
+                index = index.wrapping_add(varint::read_u32(saved)?);
+                let master =
+                    shard.master_at(index as usize).filter(|_| (lanes.ilog2() as usize) < saved_lanes)?;
                 for lane in ones(lanes) {
-                    let number = take(saved)?;
+                    let number = if has_senders { take(saved)? } else { take_back(take(saved)?) };
                     kept.lane(lane).inspect(|&lane| numbers.set(master, lane, number));
                 }
                 let lanes @ 1.. = kept.lanes(lanes) else { continue };

@@ -13,6 +13,10 @@ use crate::graph::OutputValue;
 const NUMBER: usize = size_of::<f64>();
 const MEMBER: usize = size_of::<Member>();
 
+/// What a checkpoint takes for each master and lane, on average over its plain and its compressed copies. The senders'
+/// numbers take more, but if they are most of all, then the levels have left their room unused.
+const SAVED_LANE: usize = size_of::<Aside>();
+
 impl ShortestPaths {
     /// The memory that it takes at a width and a [breadth](crate::Narrowing::breadth), for so many jobs that have at most so
     /// many sources together.
@@ -22,11 +26,12 @@ impl ShortestPaths {
         let jobs =
             jobs.min(lanes_for(sources, width)).min(room_for_sums_and_levels(width) / (NUMBER + MEMBER));
         let sums_and_levels = (jobs * NUMBER + lanes * MEMBER).min(room_for_sums_and_levels(width));
-        let unsaved = size_of::<Aside>() + 2 * size_of::<Lanes>();
+        let held = lanes * NUMBER + sums_and_levels + size_of::<Aside>() + 3 * size_of::<Lanes>();
+        let saved = lanes * SAVED_LANE + (sums_and_levels - lanes * MEMBER) + size_of::<Lanes>();
         let state = Cost {
             slot_bits: 8 * MEMBER as u64,
-            unsaved_bits: 8 * unsaved as u64,
-            ..Cost::bytes(lanes * NUMBER + sums_and_levels + size_of::<Lanes>() + unsaved)
+            unsaved_bits: 8 * (held - saved) as u64,
+            ..Cost::bytes(held)
         };
         Needs {
             state: state + Cost::bits(1),
