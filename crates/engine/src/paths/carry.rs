@@ -1,27 +1,22 @@
 //! One level's sums: each target adds up the numbers of its neighbours among the senders, lane by lane.
 //!
 //! Both passes are made of this. Forward, the senders are the frontier and the targets are the unseen vertices.
-//! Backward, the senders are one level and the targets are the level before it. This module serves the edges within
-//! the node, and [`remote`](super::remote) those that leave it.
+//! Backward, the senders are one level and the targets are the level before it. [`local`](super::local) serves the edges
+//! within the node, and [`remote`](super::remote) those that leave it.
 
-use parking_lot::Mutex;
 use phantom_layout::{Layout, Side};
 use phantom_runtime::Workers;
 
-use super::arrays::{Lanes, Link, Masks, Member};
+use super::arrays::{Lanes, Masks, Member};
 use super::numbers::Numbers;
 use super::record::Record;
-use super::scan::{Chunk, Scan};
-use super::sums::{Pull, Push};
-use super::workspace::{Arrays, Held, Scratch};
+use super::sums::Push;
+use super::workspace::{Arrays, Held};
 use crate::channel::WORTH_FORKING;
 use crate::plan::Plan;
 
 /// Finding a row costs about as much as reading this many entries.
 pub(super) const ROW_WEIGHT: usize = 4;
-
-/// Pushing costs about so many times as much for an entry as pulling, since it writes rows where that reads them.
-const PUSHING: usize = 2;
 
 /// The senders or the targets of a level.
 #[derive(Clone, Copy)]
@@ -51,40 +46,6 @@ pub(super) struct Carry<'a> {
 }
 
 impl Carry<'_> {
-    /// Finds the edges within this node from the party for which that is cheaper (Beamer et al., SC 2012), and adds
-    /// along them.
-    pub fn add_locally(&self) {
-        let Self { arrays, lanes, is_forward, .. } = *self;
-        let pushes = self.senders.weight * PUSHING <= self.targets.weight;
-        let (near, far) = if pushes { (self.senders, self.targets) } else { (self.targets, self.senders) };
-        let lists = &self.layout.sides[near.side].neighbours;
-        let pieces = &self.plan.neighbours[near.side];
-        // Pieces share out a hub's row, but look at every master's mask.
-        let members = near.members.filter(|_| near.weight < lists.rows().max(WORTH_FORKING));
-        let parts = members.map(|members| Vec::from_iter(split(members, near.weight)));
-        let tasks = parts.as_ref().map_or(pieces.len(), Vec::len);
-        let scan = |task: usize, chunk: &mut Chunk, take: &mut dyn FnMut(&[Link])| {
-            let mut scan = Scan::new(chunk, far.masks, lanes, take);
-            match &parts {
-                Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
-                None => scan.piece(lists, &pieces[task], near.masks),
-            }
-            scan.finish()
-        };
-        let hubs = Mutex::new(());
-        let add = |task: usize, Scratch { chunk, held, .. }: &mut Scratch| {
-            if pushes {
-                let mut push = self.push(&arrays.numbers, held, tasks == 1);
-                let work = scan(task, chunk, &mut |links| push.add(links));
-                push.finish();
-                return work;
-            }
-            let lock = (parts.is_none() && pieces[task].partial).then_some(&hubs);
-            scan(task, chunk, &mut |links| Pull { arrays, is_forward, lock }.add(links))
-        };
-        self.workers.for_each(tasks, |task| arrays.with_scratch(|scratch| add(task, scratch)));
-    }
-
     /// A way to add some numbers to the targets'. `is_alone` promises that no other thread is doing so.
     pub fn push<'b>(&'b self, from: &'b Numbers, held: &'b mut Vec<Held>, is_alone: bool) -> Push<'b> {
         let Self { arrays, is_forward, .. } = *self;

@@ -19,6 +19,7 @@ use phantom_format::groups::{self, GROUP, WINDOW};
 
 use super::arrays::Lanes;
 use super::numbers::Rows;
+use super::repeats;
 use crate::lanes::ones;
 
 /// The most levels of a round whose backward messages may be narrow.
@@ -29,7 +30,7 @@ pub(super) const NARROW_LEVELS: usize = 24;
 pub(super) enum Format {
     /// Whole numbers below 2^32, exactly, in as many bits as the largest of each eight needs.
     Count,
-    /// In 32 bits: 7 of exponent and 25 of fraction.
+    /// In 32 bits: 7 of exponent and 25 of fraction. [Repeats](repeats) take 8.
     Narrow,
     Double,
 }
@@ -56,9 +57,10 @@ impl Format {
         };
         let format = if fits { self } else { Self::Double };
         out.push(format as u8);
+        codes.resize(codes.len().next_multiple_of(GROUP), 0);
         match format {
             Self::Count => pack(codes, out),
-            Self::Narrow => out.extend_from_slice(bytemuck::cast_slice(codes)),
+            Self::Narrow => repeats::put(codes.as_chunks_mut().0, out),
             Self::Double => {
                 for (row, &lanes) in lanes.iter().enumerate() {
                     let numbers = rows.read(row, lanes);
@@ -86,7 +88,7 @@ impl Format {
                 });
             }
             Self::Narrow => {
-                bytemuck::cast_slice_mut(&mut codes[..len]).copy_from_slice(bytes.get(..4 * len)?);
+                repeats::read(bytes, &mut codes.as_chunks_mut().0[..len.div_ceil(GROUP)])?;
                 lengthen(codes, rows, lanes, |code| NARROW.lengthen(code));
             }
             Self::Double => {
@@ -141,8 +143,7 @@ fn lengthen<const W: usize>(mut codes: &[u32], rows: Rows<W>, lanes: &[Lanes], n
 }
 
 /// Writes each group of codes after its width.
-fn pack(codes: &mut Vec<u32>, out: &mut Vec<u8>) {
-    codes.resize(codes.len().next_multiple_of(GROUP), 0);
+fn pack(codes: &[u32], out: &mut Vec<u8>) {
     for group in codes.as_chunks().0 {
         let width = groups::width(group);
         let start = out.len() + 1;

@@ -7,9 +7,10 @@
 //!
 //! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
 //!   meanwhile, and `persist` saves that. `narrowing` restores it in fewer lanes. Its threads share a `workspace`.
-//! - `carry` does one level: a `scan` finds its edges with a `sieve`, and `sums` adds along them. Its `remote` half sends `letters` down
-//!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
-//!   those in the forward pass's `record`.
+//! - `carry` is one level: a `scan` finds its edges with a `sieve`, and `sums` adds along them. Its `local` half fills the waits
+//!   of its `remote` half, which sends `letters` down the message `slots`. All threads share the slots of `hubs`. The backward
+//!   pass sends only down those in the forward pass's `record`.
+//! - Numbers travel in one of the `formats`, where the error bound is proved. `repeats` shortens those that are alike.
 //! - `room` says what memory all that takes, and how many jobs a round can therefore have.
 //! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels. It keeps `visits` in place of
@@ -19,13 +20,16 @@ mod arrays;
 mod carry;
 mod course;
 mod formats;
+mod hubs;
 mod letters;
 mod levels;
+mod local;
 mod narrowing;
 mod numbers;
 mod persist;
 mod record;
 mod remote;
+mod repeats;
 mod room;
 mod round;
 mod saved_tails;
@@ -46,6 +50,8 @@ use parking_lot::RwLock;
 use phantom_layout::Address;
 
 use self::arrays::MOST_SOURCES;
+use self::course::{IN, OUT};
+use self::hubs::Hubs;
 use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
@@ -123,6 +129,7 @@ impl ShortestPaths {
             owed: Default::default(),
             totals: vec![None; sources.len()],
             arrays: Arrays::new(context.masters(), width, &context.workers),
+            hubs: [OUT, IN].map(|side| Hubs::new(&context.layout, side, width, &context.workers)),
             levels: Levels::new(context.masters(), width),
             record: Record::new(spare.saturating_add(Visits::largest(context.masters()))),
             tails: None,

@@ -1,7 +1,7 @@
 //! The part of a level's sums that crosses between nodes.
 //!
 //! A number is worth sending only down a message slot, and in a lane, that has a target at its far end. A [`Request`]
-//! lists such slots. Requests come from an exchange in which the targets [ask](Carry::ask), or from the record of the
+//! lists such slots. Requests come from an exchange in which the targets ask, or from the record of the
 //! forward pass. Asking takes a barrier, so a thin level sends without it, and the far end drops what it does not want.
 //!
 //! Mirrors hold nothing: a merging mirror's sum is made as it is sent, and what a read copy gets goes straight to its
@@ -17,7 +17,9 @@ use phantom_transport::Exchange;
 use super::arrays::{Link, Member, keep_busy};
 use super::carry::{Carry, Party, split};
 use super::formats::Format;
+use super::hubs::Hubs;
 use super::letters::{Envelope, Letters};
+use super::local::Local;
 use super::numbers::{Rows, with_rows};
 use super::scan::{Chunk, Scan};
 use super::slots::{Request, Stretch, slot_of};
@@ -29,6 +31,9 @@ use crate::interleave::interleave;
 /// The batches of one exchange.
 pub(super) struct Crossing<'a> {
     carry: &'a Carry<'a>,
+    local: &'a Local<'a>,
+    /// Those of each side.
+    hubs: &'a [Hubs; 2],
     /// Who sends.
     party: Party<'a>,
     /// Absent if the party only asks.
@@ -38,7 +43,7 @@ pub(super) struct Crossing<'a> {
     /// The requests that have come.
     pub requests: Mutex<Vec<Request>>,
     /// On how many slots numbers have come that some target took.
-    pub arrivals: AtomicUsize,
+    arrivals: AtomicUsize,
 }
 
 enum Task {
@@ -48,56 +53,74 @@ enum Task {
     Every(usize, Stretch),
     /// Some of a peer's slots in ascending order, each once for each of its masters that is in the party.
     Found(usize, Vec<(u32, Entry)>),
+    /// The slots of a peer's hubs, which have been merged.
+    Hubs(usize),
 }
 
 impl Task {
     fn peer(&self) -> usize {
-        let (Self::Requested(Request { peer, .. }) | Self::Every(peer, _) | Self::Found(peer, _)) = *self;
+        let (Self::Requested(Request { peer, .. })
+        | Self::Every(peer, _)
+        | Self::Found(peer, _)
+        | Self::Hubs(peer)) = *self;
         peer
     }
 }
 
-impl<'a> Carry<'a> {
-    /// The exchange in which the targets say which lanes they want.
-    pub fn ask(&'a self) -> Crossing<'a> {
-        Crossing::new(self, self.targets, None, None)
-    }
-
-    /// The exchange in which the senders' numbers travel: to those who asked, or else to all their neighbours.
-    pub fn send(&'a self, format: Format, requests: Option<Vec<Request>>) -> Crossing<'a> {
-        Crossing::new(self, self.senders, Some(format), requests)
-    }
-}
-
 impl<'a> Crossing<'a> {
-    fn new(
+    /// With a format, the senders' numbers travel: to those who asked, or else to all their neighbours. With none, the
+    /// targets say which lanes they want.
+    pub fn new(
         carry: &'a Carry,
-        party: Party<'a>,
+        local: &'a Local,
+        hubs: &'a [Hubs; 2],
         format: Option<Format>,
         requests: Option<Vec<Request>>,
     ) -> Self {
+        let party = if format.is_some() { carry.senders } else { carry.targets };
         let side = &carry.layout.sides[party.side];
         let entries = side.members.len() + side.terminal_count();
-        let (tasks, weight) = match (requests, party.members) {
+        let (mut tasks, weight) = match (requests, party.members) {
             _ if entries == 0 => (Vec::new(), 0),
-            (Some(requests), _) => {
+            (Some(mut requests), _) => {
+                requests.iter_mut().for_each(|request| hubs[party.side].take_over(request, None));
                 let slots = requests.iter().map(|request| request.slots.len()).sum::<usize>();
-                (requests.into_iter().map(Task::Requested).collect(), slots * 4)
+                (requests.into_iter().map(Task::Requested).collect(), party.weight.max(slots * 4))
             }
             // Going from the masters to their slots takes a sort.
             (None, Some(members)) if party.weight * 16 < entries.max(16 * WORTH_FORKING) => {
                 (slots_of(carry, party, members), party.weight)
             }
-            (None, _) => (every_slot(carry, party.side), entries),
+            (None, _) => {
+                hubs[party.side].take_all(carry.lanes);
+                (every_slot(carry, party.side), entries)
+            }
         };
+        tasks.extend(hubs[party.side].merge(carry, party, format.is_some()).into_iter().map(Task::Hubs));
         Self {
             carry,
+            local,
+            hubs,
             party,
             format,
             tasks: interleave(tasks, carry.layout.numbering.rank(), Task::peer),
             weight,
             requests: Mutex::default(),
             arrivals: AtomicUsize::new(0),
+        }
+    }
+
+    /// Completes the level's sums once its numbers have come. Says on how many slots any came that some target took.
+    pub fn finish(self) -> usize {
+        self.local.finish();
+        self.hubs[self.carry.targets.side].spread(self.carry).into_iter().for_each(|used| self.record(used));
+        self.arrivals.into_inner()
+    }
+
+    fn record(&self, used: Request) {
+        self.arrivals.fetch_add(used.slots.len(), Relaxed);
+        if let Some(record) = self.carry.record {
+            record.add(used);
         }
     }
 
@@ -109,14 +132,17 @@ impl<'a> Crossing<'a> {
             Task::Requested(Request { peer, slots }) => {
                 scan.slots(layout, self.party.side, *peer, slots, |position| slots[position].number);
             }
-            Task::Every(_, stretch) => {
-                let ends = stretch.end(stretch.slots.start)..stretch.end(stretch.slots.end);
+            Task::Every(peer, stretch) => {
                 let slot = |end: usize| Member::new(end.wrapping_sub(stretch.offset), lanes);
-                match stretch.has_mirrors {
-                    true => scan.sweep(&side.members, &side.members.piece(ends), slot),
-                    false => side.terminals.for_each(ends, |end, master| scan.pair(slot(end), master)),
+                for slots in self.hubs[self.party.side].around(*peer, stretch.slots.clone()) {
+                    let ends = stretch.end(slots.start)..stretch.end(slots.end);
+                    match stretch.has_mirrors {
+                        true => scan.sweep(&side.members, &side.members.piece(ends), slot),
+                        false => side.terminals.for_each(ends, |end, master| scan.pair(slot(end), master)),
+                    }
                 }
             }
+            Task::Hubs(_) => {}
             Task::Found(_, pairs) => {
                 pairs.iter().for_each(|&(number, master)| scan.pair(Member { number, lanes }, master));
             }
@@ -138,12 +164,11 @@ impl<'a> Crossing<'a> {
         scan.slots(layout, targets.side, peer, &slots, |position| position as u32);
         let work = scan.finish();
         push.finish();
-        if let Some((record, taken)) = record.zip(taken) {
+        if let Some(taken) = taken {
             let mut used = Vec::new();
             keep_busy(slots.iter().zip(taken).map(|(&slot, lanes)| Member { lanes, ..slot }), &mut used);
             used.shrink_to_fit();
-            self.arrivals.fetch_add(used.len(), Relaxed);
-            record.add(Request { peer, slots: used });
+            self.record(Request { peer, slots: used });
         }
         work
     }
@@ -200,18 +225,17 @@ fn slots_of(carry: &Carry, party: Party, members: &[Member]) -> Vec<Task> {
     if parts.len() > 1 { carry.workers.map(peers, task) } else { peers.map(task).collect() }
 }
 
-/// All of a side's slots, in the plan's order. A hub's mirror is not shared out, since its slot takes one sum.
+/// All of a side's slots, in the plan's order.
 fn every_slot(carry: &Carry, side: usize) -> Vec<Task> {
-    let members = &carry.layout.sides[side].members;
     let mut tasks = Vec::new();
     for span in &carry.plan.spans[side] {
-        let is_first = span.mirrors.entries.start == members.span(span.mirrors.rows.clone()).start;
         for stretch in Stretch::all(carry.layout, side, span.peer) {
             let ends = if stretch.has_mirrors { &span.mirrors.rows } else { &span.terminals };
             let first = stretch.end(stretch.slots.start);
             let slot = |end: usize| stretch.slots.start + end.saturating_sub(first).min(stretch.slots.len());
             let slots = slot(ends.start)..slot(ends.end);
-            if !slots.is_empty() && (is_first || !stretch.has_mirrors) {
+            let is_of_hub = stretch.has_mirrors && span.mirrors.partial;
+            if !slots.is_empty() && !is_of_hub {
                 tasks.push(Task::Every(span.peer, Stretch { slots, ..stretch }));
             }
         }
@@ -236,6 +260,9 @@ impl Traffic for Crossing<'_> {
         let peer = task.peer();
         let envelope = Envelope { peer, format: self.format, exchange };
         arrays.with_scratch(|Scratch { chunk, letters, .. }| {
+            if let Task::Hubs(_) = task {
+                self.hubs[self.party.side].send(letters, envelope);
+            }
             let mut take = |links: &[Link]| match self.format {
                 Some(_) => with_rows!(arrays.numbers, |rows| merge(rows, links, letters, envelope)),
                 None => merge_lanes(links, letters, envelope),
@@ -250,12 +277,18 @@ impl Traffic for Crossing<'_> {
 
     fn consume(&self, peer: usize, bytes: &[u8], (): &mut (), is_alone: bool) {
         self.carry.arrays.with_scratch(|Scratch { chunk, held, letters }| {
-            let request = Request { peer, slots: letters.read(bytes).expect("a batch is as it was written") };
+            let mut request =
+                Request { peer, slots: letters.read(bytes).expect("a batch is as it was written") };
             if self.format.is_some() {
+                self.hubs[self.carry.targets.side].take_over(&mut request, Some(&letters.numbers));
                 return self.absorb(request, chunk, self.carry.push(&letters.numbers, held, is_alone));
             }
             self.requests.lock().push(request);
             0
         });
+    }
+
+    fn meanwhile(&self) -> bool {
+        self.local.add_for_a_while()
     }
 }

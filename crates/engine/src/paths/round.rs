@@ -9,9 +9,12 @@ use super::arrays::{Lanes, Member};
 use super::carry::{Carry, Party, ROW_WEIGHT, sample, weight_of};
 use super::course::{Course, IN, OUT, Phase, STEPS_ALONE, Survey};
 use super::formats::Format;
+use super::hubs::Hubs;
 use super::levels::Levels;
+use super::local::Local;
 use super::narrowing::{NONE_SETTLED, Owed};
 use super::record::Record;
+use super::remote::Crossing;
 use super::settle::Unsettled;
 use super::slots::Request;
 use super::tail::Tails;
@@ -41,6 +44,8 @@ pub(super) struct Rounds {
     /// The sums of each job that has begun and not been answered, by master.
     pub totals: Vec<Option<Arc<Words>>>,
     pub arrays: Arrays,
+    /// Those of each side.
+    pub hubs: [Hubs; 2],
     pub levels: Levels,
     pub record: Record,
     /// The tails that are being searched.
@@ -208,7 +213,6 @@ impl Rounds {
         let targets = Party { masks: &self.arrays.targets, members: None, side: IN, weight };
         let carry =
             Carry { record: Some(&self.record), ..self.carry(&context, &plan, lanes, senders, targets) };
-        carry.add_locally();
         let (total, arrivals) = self.cross(engine, &carry, Format::Count, None, survey).await?;
         let steps = self.course.steps.len();
         self.course.advance(&{ total.value }, layout.numbering.nodes(), self.tails_at_once);
@@ -280,9 +284,11 @@ impl Rounds {
         let senders = Party { members: Some(top), ..party(&self.arrays.senders, top, IN) };
         let targets = Party { members: Some(level), ..party(&self.arrays.targets, level, OUT) };
         let carry = self.carry(&context, &plan, lanes & open, senders, targets);
-        carry.add_locally();
         let total = match last {
-            Some(total) => total,
+            Some(total) => {
+                Local::new(&carry).finish();
+                total
+            }
             None => {
                 let lacks_record = self.course.later_heavy_level().is_some_and(|it| !self.record.has(it));
                 let survey = Survey { lacks_record: lacks_record.into(), ..Survey::default() };
@@ -326,7 +332,7 @@ impl Rounds {
         }
     }
 
-    /// Adds up the numbers that cross between nodes. Gives the barrier's tally, and how many slots brought any of use.
+    /// Makes a level's sums, with those that cross between nodes. Gives the barrier's tally, and how many slots brought any of use.
     async fn cross(
         &self,
         engine: &mut Engine,
@@ -335,15 +341,16 @@ impl Rounds {
         mut requests: Option<Vec<Request>>,
         survey: Survey,
     ) -> Result<(Tally<Survey>, usize)> {
+        let local = Local::new(carry);
         if self.course.asks && carry.layout.numbering.nodes() > 1 {
-            let asking = carry.ask();
+            let asking = Crossing::new(carry, &local, &self.hubs, None, None);
             engine.channel.exchange::<Survey>(&asking, &[]).await?;
             requests = Some(asking.requests.into_inner());
         }
-        let sending = carry.send(format, requests);
+        let sending = Crossing::new(carry, &local, &self.hubs, Some(format), requests);
         let tally = engine.tally(survey);
         let total = engine.channel.exchange(&sending, &[tally]).await?;
-        Ok((total[0], sending.arrivals.into_inner()))
+        Ok((total[0], sending.finish()))
     }
 
     /// A bit for each job that has begun and not been answered.

@@ -92,7 +92,7 @@ impl<'a> Scan<'a> {
             return;
         }
         lists.for_rows(members, row, identity, |i, mut entries| {
-            while !entries.is_empty() {
+            while members[i].lanes != 0 && !entries.is_empty() {
                 let len = entries.unpack(&mut self.chunk.sieve.entries[self.filled.entries..]);
                 self.end_row(named(i), len);
             }
@@ -123,11 +123,21 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Reads those rows of a piece whose mask has any lane that takes part.
-    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks) {
+    /// Reads those rows of a piece whose mask has any lane that takes part. They may have been `listed` already.
+    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks, listed: Option<&[Member]>) {
         let all = masks.all();
         let lanes = self.lanes;
         let member = |row: usize| Member::new(row, all[row].load(Relaxed) & lanes);
+        let read = |scan: &mut Self, chosen: &[Member]| {
+            if chosen.len() == piece.rows.len() || is_dense(chosen.len(), piece) {
+                scan.sweep(lists, piece, member);
+            } else {
+                scan.rows(lists, chosen, 0, |i| chosen[i].number);
+            }
+        };
+        if let Some(listed) = listed {
+            return read(self, listed);
+        }
         self.work += piece.rows.len();
         let sampled =
             piece.rows.clone().step_by(SAMPLED_ONE_IN).filter(|&row| member(row).lanes != 0).count();
@@ -136,11 +146,7 @@ impl<'a> Scan<'a> {
         }
         let mut chosen = take(&mut self.chunk.chosen);
         keep_busy(piece.rows.clone().map(member), &mut chosen);
-        if chosen.len() == piece.rows.len() || is_dense(chosen.len(), piece) {
-            self.sweep(lists, piece, member);
-        } else {
-            self.rows(lists, &chosen, 0, |i| chosen[i].number);
-        }
+        read(self, &chosen);
         self.chunk.chosen = chosen;
     }
 
