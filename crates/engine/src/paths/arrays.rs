@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
+use phantom_format::groups::Group;
 use phantom_runtime::Workers;
 
 use crate::bits::Bits;
@@ -97,6 +98,13 @@ impl Masks {
         unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters) }
     }
 
+    /// The address of the first mask. They go on for one beyond the last master's.
+    #[cfg(all(target_arch = "x86_64", not(miri)))]
+    #[inline]
+    pub fn start(&self) -> *const Lanes {
+        self.words.as_ptr().cast()
+    }
+
     /// Gives each master the lanes of the sets that it is in, and no others.
     pub fn fill(&self, sets: &[(&Bits, Lanes)], workers: &Workers) {
         workers.map(self.all().chunks(LIGHT_WORK).enumerate(), |(part, masks)| {
@@ -114,6 +122,20 @@ impl Masks {
     #[inline]
     pub fn get(&self, master: usize) -> Lanes {
         self.all()[master].load(Relaxed)
+    }
+
+    /// The masks of a group of masters, each in the low half of a number. No thread may be changing any mask.
+    #[inline(always)]
+    pub fn of_group(&self, masters: Group) -> Group {
+        #[cfg(all(target_feature = "avx2", not(miri)))]
+        // SAFETY: a master's number has 31 bits, and the words go on for a mask beyond the last master's.
+        return unsafe {
+            let places = masters.map(|master| master.min(self.masters.saturating_sub(1) as u32));
+            let masks = self.start().cast();
+            bytemuck::cast(std::arch::x86_64::_mm256_i32gather_epi32::<2>(masks, bytemuck::cast(places)))
+        };
+        #[cfg(not(all(target_feature = "avx2", not(miri))))]
+        masters.map(|master| self.get(master as usize).into())
     }
 
     #[inline]

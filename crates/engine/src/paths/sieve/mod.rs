@@ -7,10 +7,10 @@
 mod wide;
 
 use std::mem::take;
-use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_format::groups::{self, GROUP, Group};
 use phantom_layout::{Entry, Sweep};
+use phantom_runtime::prefetch_far;
 
 use super::arrays::{Lanes, Masks};
 
@@ -18,6 +18,12 @@ pub(super) const CHUNK: usize = Sweep::CHUNK;
 
 /// The most entries that are sifted at once.
 const STEP: usize = 16;
+
+/// So many masks are on their way from memory before the first is read.
+const MASKS_AHEAD: usize = 96;
+
+/// The masks of so many masters stay in a core's own cache.
+const CACHED_MASTERS: usize = 1 << 18;
 
 /// A row's position among those of the chunk, above some of its lanes.
 pub(super) type Tag = u32;
@@ -29,14 +35,12 @@ pub(super) struct Sieve {
     /// The entries that have come through so far, each with its tag.
     masters: [u32; CHUNK + STEP],
     tags: [Tag; CHUNK + STEP],
-    /// The masks of those that have come through the first stage.
-    found: [Lanes; CHUNK + STEP],
     pub entries: [Entry; CHUNK + GROUP],
 }
 
 impl Default for Sieve {
     fn default() -> Self {
-        Self { steps: [0; _], masters: [0; _], tags: [0; _], found: [0; _], entries: [Entry::default(); _] }
+        Self { steps: [0; _], masters: [0; _], tags: [0; _], entries: [Entry::default(); _] }
     }
 }
 
@@ -51,7 +55,7 @@ impl Sieve {
             let len = unsafe {
                 let wanted = self.keep_masters_widely(entries, masks.all().len(), lanes);
                 self.prepare_to_match(wanted, masks);
-                self.keep_matching_widely(wanted)
+                self.keep_matching_widely(wanted, masks)
             };
             return (&self.masters[..len], &self.tags[..len]);
         }
@@ -61,7 +65,7 @@ impl Sieve {
     fn sift_in_groups(&mut self, entries: usize, lanes: Lanes, masks: &Masks) -> (&[u32], &[Tag]) {
         let wanted = self.keep_masters(entries, masks.all().len(), lanes);
         self.prepare_to_match(wanted, masks);
-        let len = self.keep_matching(wanted);
+        let len = self.keep_matching(wanted, masks);
         (&self.masters[..len], &self.tags[..len])
     }
 
@@ -80,27 +84,31 @@ impl Sieve {
         len
     }
 
-    /// Fills up the last step of so many masters, and reads their masks. In a loop that does nothing else the loads overlap,
-    /// and take less time than the gather instruction does.
+    /// Fills up the last step of so many masters, and starts loading the first masks.
     #[inline(always)]
     fn prepare_to_match(&mut self, wanted: usize, masks: &Masks) {
         self.tags[wanted..wanted + STEP].fill(0);
         self.masters[wanted..wanted + STEP].fill(0);
-        let masks = masks.all();
-        let masters = &self.masters.as_chunks::<GROUP>().0[..wanted.div_ceil(GROUP)];
-        for (found, masters) in self.found.as_chunks_mut::<GROUP>().0.iter_mut().zip(masters) {
-            (0..GROUP).for_each(|i| found[i] = masks[masters[i] as usize].load(Relaxed));
+        prefetch_masks(&self.masters[..wanted.min(MASKS_AHEAD)], masks);
+    }
+
+    /// Starts loading `count` masks, well beyond a position among the `wanted` masters.
+    #[inline(always)]
+    fn look_ahead(&self, position: usize, count: usize, wanted: usize, masks: &Masks) {
+        if position + MASKS_AHEAD < wanted {
+            prefetch_masks(&self.masters[position + MASKS_AHEAD..][..count], masks);
         }
     }
 
     /// Of so many masters, keeps those whose mask has any lane of their tag, with just those lanes. Says how many.
     #[inline(always)]
-    fn keep_matching(&mut self, wanted: usize) -> usize {
+    fn keep_matching(&mut self, wanted: usize, masks: &Masks) -> usize {
         let mut len = 0;
         for group in 0..wanted.div_ceil(GROUP) {
+            self.look_ahead(group * GROUP, GROUP, wanted, masks);
             let numbers = self.masters.as_chunks().0[group];
             let tags: Group = self.tags.as_chunks().0[group];
-            let found = self.found.as_chunks::<GROUP>().0[group].map(Tag::from);
+            let found = masks.of_group(numbers);
             let common = std::array::from_fn(|i| tags[i] & (found[i] | !Tag::from(Lanes::MAX)));
             len = self.keep(len, numbers, common, u8::MAX);
         }
@@ -114,6 +122,13 @@ impl Sieve {
         self.masters[len..len + GROUP].copy_from_slice(&groups::keep(masters, kept));
         self.tags[len..len + GROUP].copy_from_slice(&groups::keep(tags, kept));
         len + kept.count_ones() as usize
+    }
+}
+
+#[inline(always)]
+fn prefetch_masks(masters: &[u32], masks: &Masks) {
+    if masks.all().len() > CACHED_MASTERS {
+        masters.iter().for_each(|&master| prefetch_far(masks.all(), master as usize));
     }
 }
 

@@ -6,7 +6,7 @@ use bytemuck::cast;
 use phantom_layout::Entry;
 
 use super::{STEP, Sieve};
-use crate::paths::arrays::Lanes;
+use crate::paths::arrays::{Lanes, Masks};
 
 /// Whether this processor has the instructions.
 pub(super) fn is_available() -> bool {
@@ -46,12 +46,16 @@ impl Sieve {
 
     /// As [`keep_matching`](Self::keep_matching).
     #[target_feature(enable = "avx512f")]
-    pub(super) fn keep_matching_widely(&mut self, wanted: usize) -> usize {
+    pub(super) fn keep_matching_widely(&mut self, wanted: usize, masks: &Masks) -> usize {
         let lanes = _mm512_set1_epi32(Lanes::MAX.into());
+        let last = _mm512_set1_epi32(masks.all().len().saturating_sub(1) as i32);
         let mut len = 0;
         for step in 0..wanted.div_ceil(STEP) {
+            self.look_ahead(step * STEP, STEP, wanted, masks);
             let numbers = cast(self.masters.as_chunks::<STEP>().0[step]);
-            let found = _mm512_cvtepu16_epi32(cast(self.found.as_chunks::<STEP>().0[step]));
+            // SAFETY: a master's number has 31 bits, and a mask can be read beyond the last master's.
+            let found =
+                unsafe { _mm512_i32gather_epi32::<2>(_mm512_min_epu32(numbers, last), masks.start().cast()) };
             let missing = _mm512_andnot_si512(found, lanes);
             let tags = _mm512_andnot_si512(missing, cast(self.tags.as_chunks::<STEP>().0[step]));
             len = self.keep_widely(len, numbers, tags, _mm512_test_epi32_mask(tags, lanes));
