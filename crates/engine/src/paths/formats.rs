@@ -15,11 +15,11 @@
 
 use std::array::from_fn;
 
-use phantom_format::groups::{self, GROUP, WINDOW};
+use phantom_format::groups::{self, GROUP, Group};
 
 use super::arrays::Lanes;
 use super::numbers::Rows;
-use super::repeats;
+use super::packing::{pack, pack_named, unpack, unpack_named};
 use crate::lanes::ones;
 
 /// The most levels of a round whose backward messages may be narrow.
@@ -30,7 +30,8 @@ pub(super) const NARROW_LEVELS: usize = 24;
 pub(super) enum Format {
     /// Whole numbers below 2^32, exactly, in as many bits as the largest of each eight needs.
     Count,
-    /// In 32 bits: 7 of exponent and 25 of fraction. [Repeats](repeats) take 8.
+    /// In 32 bits: 7 of exponent and 25 of fraction. A vertex at which all its paths end passes back 1 / σ. About half do,
+    /// and σ then travels in place of the code.
     Narrow,
     Double,
 }
@@ -57,10 +58,9 @@ impl Format {
         };
         let format = if fits { self } else { Self::Double };
         out.push(format as u8);
-        codes.resize(codes.len().next_multiple_of(GROUP), 0);
         match format {
             Self::Count => pack(codes, out),
-            Self::Narrow => repeats::put(codes.as_chunks_mut().0, out),
+            Self::Narrow => pack_named(codes, denominators, out),
             Self::Double => {
                 for (row, &lanes) in lanes.iter().enumerate() {
                     let numbers = rows.read(row, lanes);
@@ -79,16 +79,16 @@ impl Format {
     ) -> Option<()> {
         let (&format, mut bytes) = bytes.split_first()?;
         let len = lanes.iter().map(|lanes| lanes.count_ones() as usize).sum::<usize>();
-        codes.resize(len + GROUP, 0);
         match [Self::Count, Self::Narrow, Self::Double].get(usize::from(format))? {
             Self::Count => {
-                unpack(bytes, &mut codes[..len.next_multiple_of(GROUP)])?;
+                codes.resize(len + GROUP, 0);
+                unpack(&mut bytes, &mut codes.as_chunks_mut().0[..len.div_ceil(GROUP)])?;
                 lengthen(codes, rows, lanes, |code| {
                     f64::from_bits(u64::from(code) | WHOLE.to_bits()) - WHOLE
                 });
             }
             Self::Narrow => {
-                repeats::read(bytes, &mut codes.as_chunks_mut().0[..len.div_ceil(GROUP)])?;
+                unpack_named(bytes, len, unit_fractions, codes)?;
                 lengthen(codes, rows, lanes, |code| NARROW.lengthen(code));
             }
             Self::Double => {
@@ -142,25 +142,18 @@ fn lengthen<const W: usize>(mut codes: &[u32], rows: Rows<W>, lanes: &[Lanes], n
     }
 }
 
-/// Writes each group of codes after its width.
-fn pack(codes: &[u32], out: &mut Vec<u8>) {
-    for group in codes.as_chunks().0 {
-        let width = groups::width(group);
-        let start = out.len() + 1;
-        out.extend([width as u8; 1 + WINDOW]);
-        groups::pack(group, width, out.last_chunk_mut().expect("the window was just added"));
-        out.truncate(start + width);
-    }
+/// The narrow code of 1 / n, for each n.
+#[inline(always)]
+fn unit_fractions(denominators: Group) -> Group {
+    from_fn(|i| NARROW.shorten(1.0 / f64::from(denominators[i] as i32)) as u32)
 }
 
-fn unpack(mut bytes: &[u8], codes: &mut [u32]) -> Option<()> {
-    for group in codes.as_chunks_mut::<GROUP>().0 {
-        let width = usize::from(*bytes.split_off_first()?);
-        let window = bytes.first_chunk().copied().unwrap_or_else(|| from_fn(|i| *bytes.get(i).unwrap_or(&0)));
-        bytes = bytes.get(width..).filter(|_| width <= WINDOW)?;
-        *group = groups::unpack(&window, width);
-    }
-    Some(())
+/// For each narrow code, an n of up to 20 bits for which it is that of 1 / n, or else zero.
+#[inline(always)]
+fn denominators(codes: Group) -> Group {
+    let nearest = from_fn(|i| (1.0 / NARROW.lengthen(codes[i]) + WHOLE).to_bits() as u32 % (1 << 20));
+    let fractions = unit_fractions(nearest);
+    from_fn(|i| if fractions[i] == codes[i] { nearest[i] } else { 0 })
 }
 
 /// A count of paths in 32 bits, for while its place is taken by the backward pass's sum.
@@ -220,6 +213,15 @@ mod tests {
         Format::read(&bytes, after.rows::<16>(), &lanes, &mut Vec::new()).unwrap();
         assert!(ones(lanes[0]).all(|lane| after.get(0, lane) == 3.0));
         after.get(1, 9)
+    }
+
+    #[test]
+    fn what_the_ends_of_paths_pass_back_takes_about_as_many_bits_as_their_counts() {
+        let numbers = Numbers::new(255, 16);
+        (0..255).for_each(|row| numbers.rows().write(row, [1.0 / (1 + row) as f64; 16]));
+        let mut bytes = Vec::new();
+        Format::Narrow.put(numbers.rows::<16>(), &[1 << 9; 255], &mut Vec::new(), &mut bytes);
+        assert!(bytes.len() * 8 < 255 * 10, "{} bytes", bytes.len());
     }
 
     #[test]

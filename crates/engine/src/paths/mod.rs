@@ -10,7 +10,7 @@
 //! - `carry` is one level: a `scan` finds its edges with a `sieve`, and `sums` adds along them. Its `local` half fills the waits
 //!   of its `remote` half, which sends `letters` down the message `slots`. All threads share the slots of `hubs`. The backward
 //!   pass sends only down those in the forward pass's `record`.
-//! - Numbers travel in one of the `formats`, where the error bound is proved. `repeats` shortens those that are alike.
+//! - Numbers travel in one of the `formats`, where the error bound is proved. `packing` makes bytes of their codes.
 //! - `room` says what memory all that takes, and how many jobs a round can therefore have.
 //! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels. It keeps `visits` in place of
@@ -26,10 +26,10 @@ mod levels;
 mod local;
 mod narrowing;
 mod numbers;
+mod packing;
 mod persist;
 mod record;
 mod remote;
-mod repeats;
 mod room;
 mod round;
 mod saved_tails;
