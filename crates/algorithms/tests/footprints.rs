@@ -222,6 +222,22 @@ async fn betweenness_resumes_in_the_memory_that_was_reserved_for_it() {
 }
 
 #[tokio::test]
+async fn betweenness_takes_most_of_what_is_reserved_for_it_and_no_more_whenever_it_saves() {
+    let _turn = take_turn().await;
+    let rig = Rig::new(&uniform(400_000, 4_000_000), ONE_NODE);
+    let job = json!({"name": "wide", "algorithm": "betweenness", "sources": Vec::from_iter(0..16)});
+    let jobs = [serde_json::from_value(job).unwrap()];
+    let supersteps =
+        rig.run(&jobs, Cadence::Every(u64::MAX), None, &Arc::default()).await[0].report.supersteps;
+    let mut most = 0;
+    for superstep in supersteps / 2 + 1..supersteps {
+        most = most.max(taken_by(&rig, &jobs, Cadence::Every(superstep), None).await.0);
+    }
+    let reserved = rig.budget(&jobs).bytes;
+    assert!((reserved * 7 / 10..=reserved).contains(&most), "it took {most} bytes of {reserved}");
+}
+
+#[tokio::test]
 async fn components_are_joined_in_their_footprint_when_the_search_misses_the_giant() {
     const VERTICES: u64 = 1_200_000;
     const NODES: usize = 12;

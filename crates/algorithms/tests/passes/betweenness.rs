@@ -81,6 +81,24 @@ async fn numbers_travel_only_along_shortest_paths() {
 }
 
 #[tokio::test]
+async fn hubs_with_more_members_than_one_thread_takes_are_summed_once_in_each_direction() {
+    // Each hub pays some of the accounts and is paid by others, so lanes come to it at different levels.
+    let accounts = |hub: i64, rest: i64| (0..8 * CORE).filter(move |v| v % (1 + hub * hub) == rest);
+    let spokes =
+        |hub| accounts(hub, 0).map(move |v| (-hub, v)).chain(accounts(hub, 1).map(move |v| (v, -hub)));
+    let edges = Vec::from_iter((1..5).flat_map(spokes).chain(core()));
+    let mut filtered = from([0]);
+    filtered["where"] = json!("bucket < 7");
+    let jobs = pass([from(-4..10), filtered]);
+    for shape in [SHAPES[1], SHAPES[3], SHAPES[4]] {
+        let rig = Rig::new(&edges, shape);
+        let (report, saved) = rig.check(&jobs, Cadence::Every(1), None).await;
+        // With no record of the forward pass, the targets ask.
+        rig.check(&jobs, Cadence::Adaptive, Some(&saved[&(report.supersteps / 2)])).await;
+    }
+}
+
+#[tokio::test]
 async fn a_rough_graph_resumes_from_any_superstep_on_any_layout() {
     let edges = rough();
     let rigs = SHAPES.map(|shape| Rig::placed(&edges, shape));
