@@ -1,0 +1,59 @@
+# Betweenness on real machines: memory, bytes and waiting
+
+## The problem
+
+On [the tenth](the-tenth.md), a pass of betweenness reserved 380 to 430 bytes a master, sent 80 GB, and waited at barriers for one to four times as long as it computed.
+We traced each superstep of the night's 20 jobs on `lifted` at 1e8 edges and 16 × 1. They are 209 sources in 13 rounds.
+
+| supersteps | how many | core-s | MB sent |
+|---|---|---|---|
+| heavy, forward | 50 | 14.7 | 323 |
+| heavy, backward | 39 | 12.0 | 523 |
+| thin, with those in which a hub floods a fifth of the graph | 278 | 6.3 | 28 |
+| tails | 182 | 4.2 | 9 |
+
+The profile is flat: scanning 28%, adding and settling 26%, the kernel 17%. The host's load average was 70 to 110, and one build's core-seconds varied from 38 to 64.
+So below, only bytes, counts and shares of a profile are compared.
+
+## Memory
+
+The room for a checkpoint was 97 bytes a master, as if all numbers and the longest possible levels were saved whole. But the counts of earlier levels are only ever read through
+their 32-bit form, so saving that form loses nothing. Members are saved by their gaps.
+
+| bytes a master, with 5 jobs' sums and 1.7 slots | before | after |
+|---|---|---|
+| 16 lanes | 386 | 325 |
+
+The tenth's 432 also had 9% of unused master numbers, and the filters. One job of 16 sources on a uniform graph now reserves 276 and takes 231 at most, whenever it saves.
+
+Worked out and not built:
+
+| option | why not |
+|---|---|
+| Less room for the levels, and giving lanes back when it fills | Shallow graphs use 15 bytes of the 100 for members, but 50 for the counts that are set aside |
+| Rows of 32 bits that only pull, from an inbox by slot | 64 + 19 + 45 bytes at the real size, against 128 + 50. Deep searches would need the old rows as well |
+| No checkpoint within a round | A round on a road graph may last for minutes |
+
+## Bytes
+
+Numbers on their way back were 52% of all bytes, at 32 bits each.
+
+| | bits a number | the pass's MB |
+|---|---|---|
+| before | 32 | 883 |
+| a byte for a code that has come lately (5499b632) | 25.4 | 786 |
+| **the count in place of its reciprocal** | 20.5 | 715 |
+
+We had guessed that seven in ten would be repeats, since lanes meet at hubs. Three were, and only one in twenty equals another lane's. A dump showed what they are instead:
+51% are exactly 1 / σ, from a vertex at which all paths end, and such a σ has 5 bits on average. The name is used only if it gives back the same code, so the error bound is untouched.
+
+## Waiting
+
+- **One thread served all of a hub's mirror,** which at the real size has millions of members, and two or three levels of each round are little else. All threads now merge such a slot before the exchange,
+  and spread what it brings afterwards. A listed level is shared out by the plan's pieces, and no longer by its number of members, so a hub's own row is shared too.
+- **Local sums came before the exchange,** with the link idle, and then the cores idled behind the link and at the barrier. They are now done in place of those waits, 2 ms at a time. Pulling takes no lock,
+  so it cannot run beside the adding of what arrives. Taking turns with it needs none either.
+
+## The sieve
+
+Three fifths of its second stage is the gather instruction. Reading the masks in a plain loop of their own (a9c8553c) took 11.0% of the profile against 8.6%: the wait is for memory, which prefetching hides better.
