@@ -113,36 +113,15 @@ impl Registry {
 fn digest(jobs: &[&Job]) -> JobsDigest {
     let mut hasher = blake3::Hasher::new();
     for job in jobs {
-        // Every field is named, so that a new one cannot be left out by mistake.
-        let Job {
-            name: _,
-            user: _,
-            uses: _,
-            algorithm,
-            filter,
-            edge_where,
-            sources,
-            sources_where,
-            missing_sources,
-            stop_where,
-            used,
-            share,
-            reads_stored_rows: _,
-            rows_per_hundred_edges: _,
-            params,
-        } = job;
-        let question = (
-            algorithm,
-            filter,
-            edge_where,
-            sources,
-            sources_where,
-            missing_sources,
-            stop_where,
-            used,
-            share,
-            params,
-        );
+        // Only what cannot change the answer is left out, so a new field counts unless it is named here.
+        let question = Job {
+            name: String::new(),
+            user: None,
+            uses: Default::default(),
+            reads_stored_rows: false,
+            rows_per_hundred_edges: None,
+            ..Job::clone(job)
+        };
         serde_json::to_writer(&mut hasher, &question).expect("a job is JSON");
     }
     let mut digest = JobsDigest::default();
