@@ -27,10 +27,30 @@ A join at load would decode and shuffle every column again. Instead each table's
 Whoever reshapes a column sets those aside, and puts their values into the chunks. The load must still refuse two values for one cell, so the ids travel with a bit
 for their table, and one for each column that several tables have.
 
+## Against the libraries' own reading
+
+Seventeen kinds of value as columns and as partitions under every transform, with filters on each, and twenty or more steps in a table's life under each setting that
+`deltalake` 1.8 and `pyiceberg` 0.12 can write, each loaded `--like` the last. These differed:
+
+| | what Phantom did | why |
+|---|---|---|
+| An Iceberg partition named `pay day` | **`--edge-where` silently lost all its files** | Writers respell the name for Avro, and the `iceberg` crate gives NULL for a field that it does not find. Manifests are now read with the Avro crate itself, by position |
+| A Delta partition of 32-bit floats | **0.1 for 0.10000000149** | The log's text was read in 64 bits |
+| A manifest cut between two blocks | **lost those files** | Avro has no end mark. The list's counts are now compared |
+| A partition named `länd`, one of times before 1970, a column added with a default | refused the table | The crate is stricter than pyiceberg, or panics |
+| `file://`, as catalogues spell a path | refused | |
+
+The first test of odd names passed, because its filter also kept NULL. `READERS_VERSION` stays, since each mend changes the plan's files or entries wherever it changes rows.
+An empty string in a Delta partition is NULL, as the protocol and `to_pyarrow_table` have it, though `deltalake`'s SQL gives the string.
+
+**Equality deletes** become row numbers before a split is read: its key columns are read once more, against as many deleted keys as fit in half of its allowance.
+So the reader knows one kind of delete, and memory is bounded. Filtering the rows as they pass would spare that reading, but needs all keys at once.
+
 ## What is left
 
-- Equality deletes are refused. Iceberg's vectors in Puffin files, its default values and Delta's inline vectors are written but untested, since neither Python library writes them.
-- Tests of Delta's vectors and column mapping, and of Iceberg's deletes by position, add those to the libraries' tables by hand.
+- Each split reads all the equality deletes that concern it.
+- Iceberg's vectors in Puffin files and Delta's inline vectors are written but untested, since neither Python library writes them.
+- Tests of Delta's vectors and column mapping, and of Iceberg's deletes, add those to the libraries' tables by hand.
 - [One kind of failed commit](iceberg-commits.md#what-cannot-be-decided) cannot be told from a real one.
 - All of a table's folder is listed, even if the filter keeps one day.
 - With `--like`, a spec's table is read again whenever its `where` changes.

@@ -10,6 +10,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -93,7 +94,7 @@ def test_every_version_of_a_delta_table_has_its_own_rows(cluster: phantom.Cluste
         check(cluster, f"{path}@{version}", DeltaTable(path, version=version).to_pyarrow_table())
     graph = check(cluster, path, DeltaTable(path).to_pyarrow_table())
     assert graph.source and graph.source["versions"] == {str(path): 4}
-    with pytest.raises(phantom.InvalidInput, match="Delta table cannot be read"):
+    with pytest.raises(phantom.InvalidInput, match="Delta table cannot be read.*version 9"):
         load(cluster, f"{path}@9")
     with pytest.raises(phantom.InvalidInput, match="give the path of the table itself"):
         load(cluster, path / "country=GB")
@@ -220,22 +221,31 @@ class DeletesWriter(manifest.ManifestWriterV2):
         return {**super()._meta, "content": "deletes"}
 
 
-def add_deletes(table: Table, folder: Path, content: manifest.DataFileContent, rows: pa.Table) -> None:
-    """Adds a file of deletes to the current snapshot."""
+def add_deletes(table: Table, folder: Path, rows: pa.Table, *partition: str) -> None:
+    """Adds a file of deletes to the current snapshot: by position, or else by the columns of `rows`."""
     path = folder / f"data/{uuid.uuid4()}.parquet"
+    content = manifest.DataFileContent.POSITION_DELETES
+    ids = None
+    if "pos" not in rows.column_names:
+        content = manifest.DataFileContent.EQUALITY_DELETES
+        key = table.schema().select(*rows.column_names)
+        ids = [field.field_id for field in key.fields]
+        rows = rows.cast(key.as_arrow())
     pq.write_table(rows, path)
     file = manifest.DataFile.from_args(
         content=content,
         file_path=path.as_uri(),
         file_format=manifest.FileFormat.PARQUET,
-        partition=Record(),
+        partition=Record(*partition),
+        equality_ids=ids,
         record_count=len(rows),
         file_size_in_bytes=path.stat().st_size,
     )
     snapshot = table.current_snapshot()
     assert snapshot
     output = table.io.new_output(f"{table.location()}/metadata/{uuid.uuid4()}-m0.avro")
-    with DeletesWriter(table.spec(), table.schema(), output, snapshot.snapshot_id, "null") as writer:
+    spec = table.spec() if partition else table.specs()[0]
+    with DeletesWriter(spec, table.schema(), output, snapshot.snapshot_id, "null") as writer:
         writer.add(
             manifest.ManifestEntry.from_args(status=manifest.ManifestEntryStatus.ADDED, data_file=file)
         )
@@ -250,17 +260,122 @@ def add_deletes(table: Table, folder: Path, content: manifest.DataFileContent, r
         out.add_manifests(listed)
 
 
-def test_iceberg_deletes_by_position_are_applied_and_those_by_equality_refused(
-    cluster: phantom.Cluster, tmp_path: Path
-) -> None:
+def test_iceberg_deletes_by_position_are_applied(cluster: phantom.Cluster, tmp_path: Path) -> None:
     table, path = iceberg_table(tmp_path)
     table.append(accounts(range(20)))
     (data,) = path.glob("data/*.parquet")
     positions = pa.table({"file_path": [data.as_uri(), data.as_uri(), "file:///other"], "pos": [0, 19, 5]})
-    add_deletes(table, path, manifest.DataFileContent.POSITION_DELETES, positions)
+    add_deletes(table, path, positions)
     check(cluster, path, accounts(range(1, 19)))
-    add_deletes(table, path, manifest.DataFileContent.EQUALITY_DELETES, pa.table({"id": [3]}))
-    with pytest.raises(phantom.InvalidInput, match="equality deletes"):
+
+
+def test_iceberg_deletes_by_equality_remove_only_earlier_rows_of_their_partition(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, path = iceberg_table(tmp_path)
+    table.append(accounts(range(10)))
+    before = load(cluster, path)
+    with table.update_spec() as spec:
+        spec.add_identity("country")
+    table.append(accounts(range(10, 20)))
+    table.append(accounts(range(19, 22)))
+    add_deletes(table, path, pa.table({"id": [1, 11, 19, 20]}))
+    add_deletes(table, path, pa.table({"id": [5, 10, 12]}), "GB")
+    add_deletes(table, path, pa.table({"country": [None, "007"], "visits": [None, 16]}))
+    with table.update_schema() as schema:
+        schema.update_column("visits", LongType()).rename_column("country", "land")
+    left = accounts(range(22)).filter([n not in [1, 3, 4, 10, 11, 18] for n in range(22)])
+    check(cluster, path, left.rename_columns({"country": "land"}))
+    assert load(cluster, path, like=before).edges == len(left)
+    assert load(cluster, path, string_ids=True, edge_columns=["visits"]).rows == len(left)
+    with table.update_schema() as schema:
+        schema.delete_column("visits")
+    with pytest.raises(phantom.InvalidInput, match="equality deletes by a column that has been dropped"):
+        load(cluster, path)
+
+
+def test_more_equality_deletes_than_fit_in_memory_are_applied_to_every_split(tmp_path: Path) -> None:
+    table, path = iceberg_table(tmp_path, **{"write.parquet.row-group-limit": "500000"})
+    ids = np.arange(4_000_000)
+    table.append(pa.table({"id": ids, "payee": ids + 1}))
+    with table.update_schema() as schema:
+        schema.add_column("closed", LongType())
+    table.append(accounts(range(1)))
+    add_deletes(table, path, pa.table({"id": ids[ids % 100_000 != 7]}))
+    with phantom.local(nodes=2, threads=1, memory="128MiB") as cluster:
+        assert payers(load(cluster, path), []) == [{"id": n} for n in [0, *range(7, len(ids), 100_000)]]
+        add_deletes(table, path, pa.table({"closed": [None]}))
+        assert payers(load(cluster, path), []) == [{"id": 0}]
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+@pytest.mark.parametrize("column", ["home country", "1st-land", "länd"])
+def test_an_iceberg_partition_may_have_a_name_that_avro_forbids(
+    cluster: phantom.Cluster, tmp_path: Path, column: str, format_version: str
+) -> None:
+    table, path = iceberg_table(tmp_path, **{"format-version": format_version})
+    with table.update_schema() as schema:
+        schema.rename_column("country", column)
+    with table.update_spec() as spec:
+        spec.add_identity(column)
+    table.append(accounts(range(10)).rename_columns({"country": column}))
+    graph = load(cluster, path, edge_where=f"\"{column}\" = 'GB'", allow_empty=True)
+    assert payers(graph, []) == [{"id": 0}, {"id": 5}]
+
+
+PARTITIONS = {
+    "value = 0.1": pa.array([0.1, 1e20, None], pa.float32()),
+    "value < -0.3": pa.array(
+        [decimal.Decimal("-1.50"), decimal.Decimal("-0.25"), None], pa.decimal128(12, 2)
+    ),
+    "value < '1970-01-01'": pa.array([-999_995, 0, None], pa.timestamp("us", "UTC")),
+    "value > '2026-03-01'": pa.array([datetime.date.max, datetime.date.min, None]),
+    "value = '%41 a=b'": pa.array(["%41 a=b", "NULL", None]),
+    "NOT value": pa.array([False, True, None]),
+}
+
+
+@pytest.mark.parametrize("first_only", PARTITIONS)
+def test_partitions_of_any_type_give_their_values_and_rule_out_no_other(
+    cluster: phantom.Cluster, tmp_path: Path, first_only: str
+) -> None:
+    rows = accounts(range(3)).append_column("value", PARTITIONS[first_only])
+    write_deltalake(tmp_path / "delta", rows, partition_by="value")
+    table, path = iceberg_table(tmp_path)
+    with table.update_schema() as schema:
+        schema.union_by_name(rows.schema)
+    with table.update_spec() as spec:
+        spec.add_identity("value")
+    table.append(rows)
+    for folder in [tmp_path / "delta", path]:
+        values = [row["value"] for row in payers(load(cluster, folder, vertices=folder), ["value"])]
+        assert values == [*map(plain, rows["value"].to_pylist())]
+        assert payers(load(cluster, folder, edge_where=first_only), []) == [{"id": 0}]
+
+
+def test_older_iceberg_files_have_the_default_of_an_added_column(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, _ = iceberg_table(tmp_path)
+    table.append(accounts(range(3)))
+    with table.update_schema() as schema:
+        schema.add_column("tier", LongType(), default_value=7)
+    table.append(accounts(range(3, 5)).append_column("tier", pa.array([1, None])))
+    assert table.metadata_location.startswith("file://")
+    check(cluster, table.metadata_location, table.scan().to_arrow())
+
+
+def test_a_manifest_that_was_cut_between_two_blocks_is_refused(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, path = iceberg_table(tmp_path)
+    with table.update_spec() as spec:
+        spec.add_identity("country")
+    table.append(accounts(range(10)))
+    (file,) = path.glob("metadata/*-m0.avro")
+    whole = file.read_bytes()
+    file.write_bytes(whole[: whole.rindex(whole[-16:], 0, -16) + 16])
+    with pytest.raises(phantom.InvalidInput, match="cut short"):
         load(cluster, path)
 
 

@@ -121,8 +121,12 @@ impl Tables {
         let mut files = Files {
             edge_tables: Vec::new(),
             vertex_tables: Vec::new(),
-            edges: edges.iter().map(|path| absolute_path(path)).collect::<Result<_>>()?,
-            vertices: self.vertices.iter().map(|path| absolute_path(path)).collect::<Result<_>>()?,
+            edges: edges.iter().map(|path| absolute_path(path, Path::new(""))).collect::<Result<_>>()?,
+            vertices: self
+                .vertices
+                .iter()
+                .map(|path| absolute_path(path, Path::new("")))
+                .collect::<Result<_>>()?,
             src_column: self.src,
             dst_column: self.dst,
             id_column: self.id,
@@ -166,15 +170,16 @@ fn read_spec(path: &Path, files: &mut Files) -> Result<()> {
     files.undirected |= spec.undirected;
     files.edge_tables = spec.edges;
     files.vertex_tables = spec.vertices;
-    for table in files.paths_mut().filter(|table| !table.contains("://")) {
-        *table = std::path::absolute(path.with_file_name(&*table))?.display().to_string();
+    for table in files.paths_mut() {
+        *table = absolute_path(table, &path.with_file_name(""))?;
     }
     Ok(())
 }
 
-/// Nodes do not share the client's working folder.
-fn absolute_path(path: &str) -> Result<String> {
-    Ok(if path.contains("://") { path.to_owned() } else { std::path::absolute(path)?.display().to_string() })
+/// Nodes do not share the client's working folder, in which `base` lies. A catalogue may spell a place as `file:` or `s3a:`.
+fn absolute_path(path: &str, base: &Path) -> Result<String> {
+    let path = phantom_tables::path_of(path).unwrap_or_else(|_| path.to_owned());
+    Ok(if path.contains("://") { path } else { std::path::absolute(base.join(path))?.display().to_string() })
 }
 
 fn parse_pair(text: &str) -> Result<(String, String), &'static str> {

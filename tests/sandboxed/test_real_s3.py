@@ -4,6 +4,7 @@ import io
 import json
 import os
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import boto3
@@ -11,6 +12,8 @@ import botocore.exceptions
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
+from pyiceberg.catalog.sql import SqlCatalog
 
 from .rigs import SCRATCH, Cluster, until
 
@@ -76,6 +79,7 @@ def test_a_night_on_a_real_server() -> None:
     # Two servers at once would share their sockets in /tmp.
     lake = Lake()
     check_partitions_and_results(lake)
+    check_tables_with_logs()
     check_a_reader_who_may_not_list(lake)
 
 
@@ -104,6 +108,55 @@ def check_partitions_and_results(lake: Lake) -> None:
     assert "Delta table" in refused.stderr and "rank" in lake.table("out/a").column_names, (
         "the table was changed"
     )
+
+
+def check_tables_with_logs() -> None:
+    """Each library writes to the server itself, and every version is loaded like the last."""
+    places = ["a b", "a/b", "100%", "%41", "a+b=c", "ü?#", "NULL", None]
+    endpoint = "http://127.0.0.1:8333"
+    keys = {"access_key_id": "admin", "secret_access_key": "admin-secret", "region": "us-east-1"}
+    options = {**keys, "endpoint": endpoint, "allow_http": "true"}
+    settings = {f"s3.{name.replace('_', '-')}": value for name, value in options.items()}
+
+    def payments(first: int) -> pa.Table:
+        return pa.table({"src": range(first, first + 16), "dst": [0] * 16, "pay place": places * 2})
+
+    def write(rows: pa.Table) -> None:
+        write_deltalake(
+            "s3://lake/delta", rows, mode="append", partition_by="pay place", storage_options=options
+        )
+
+    def delta() -> DeltaTable:
+        return DeltaTable("s3://lake/delta", storage_options=options)
+
+    catalog = SqlCatalog("lake", uri="sqlite:///:memory:", warehouse="s3://lake/iceberg", **settings)
+    catalog.create_namespace("bank")
+    iceberg = catalog.create_table("bank.payments", payments(0).schema)
+    iceberg.append(payments(100))
+    iceberg.update_spec().add_identity("pay place").commit()
+    steps: list[Callable[[], object]] = [
+        lambda: write(payments(200)),
+        lambda: iceberg.append(payments(300)),
+        lambda: write(payments(400)),
+        lambda: (delta().delete("src % 3 = 0"), delta().create_checkpoint()),
+        lambda: iceberg.delete("src > 110 AND src < 303"),
+        lambda: (delta().optimize.compact(), delta().vacuum(0, False, False)),
+    ]
+    where = "where = '''\"pay place\" <> '100%' '''"
+    spec = SCRATCH / "spec.toml"
+    paths = ["s3://lake/delta", iceberg.location()]
+    spec.write_text("".join(f'[[edges]]\npath = "{path}"\n{where}\n' for path in paths))
+    cluster = Cluster(2)
+    for night, step in enumerate(steps, 1):
+        step()
+        graph = cluster.json("load", f"n{night}", "--spec", spec, "--like", f"n{night - 1}")
+        assert (graph["reused"]["input_bytes"] > 0) == (night > 1), f"night {night} read unchanged files"
+        out = SCRATCH / f"night-{night}"
+        cluster.run("submit", f"n{night}", cluster.batch({"name": "a", "algorithm": "degree"}), "--out", out)
+        rows = delta().to_pyarrow_table().to_pylist() + iceberg.scan().to_arrow().to_pylist()
+        payers = [row["src"] for row in rows if row["pay place"] not in ("100%", None)]
+        loaded = pq.read_table(out / "a")["id"].to_pylist()
+        assert sorted(loaded) == [0, *sorted(payers)], f"night {night} has other rows than the libraries read"
 
 
 def check_a_reader_who_may_not_list(lake: Lake) -> None:

@@ -11,6 +11,7 @@ mod storage;
 mod vectors;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use phantom_format::columns::Kind;
 use phantom_store::Error;
@@ -18,7 +19,7 @@ use phantom_store::file::File;
 pub use roaring::RoaringTreemap as RowSet;
 use serde::{Deserialize, Serialize};
 
-pub use self::storage::Storage;
+pub use self::storage::{Storage, path_of};
 pub use self::vectors::{read_inline_vector, read_vector};
 
 /// One version of a table.
@@ -86,6 +87,19 @@ pub enum Deletion<F = File> {
     Vector(F, (u64, u64)),
     /// A Parquet file of `file_path` and `pos`, and how that spells the data file's path.
     Positions(F, String),
+    /// A Parquet file of these columns. Every row that equals one of its rows in them is deleted.
+    Equal(F, Arc<[KeyColumn]>),
+}
+
+/// One of the columns by which equal rows are deleted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyColumn {
+    /// Its field id.
+    pub id: i32,
+    /// What the table calls it now.
+    pub name: String,
+    /// What it is compared as.
+    pub kind: Kind,
 }
 
 impl<F> Deletion<F> {
@@ -95,6 +109,7 @@ impl<F> Deletion<F> {
             Self::Inline(bytes) => Deletion::Inline(bytes.clone()),
             Self::Vector(file, range) => Deletion::Vector(rename(file)?, *range),
             Self::Positions(file, path) => Deletion::Positions(rename(file)?, path.clone()),
+            Self::Equal(file, key) => Deletion::Equal(rename(file)?, key.clone()),
         })
     }
 }

@@ -105,7 +105,7 @@ impl Storage {
 }
 
 /// A place as a log spells it, without any escapes, as a path or `s3://bucket/key`.
-pub(crate) fn path_of(location: &str) -> Result<String, Reason> {
+pub fn path_of(location: &str) -> Result<String, Reason> {
     match location.split_once(":/") {
         _ if location.starts_with('/') => Ok(location.to_owned()),
         Some(("file", path)) => Ok(format!("/{}", path.trim_start_matches('/'))),

@@ -50,7 +50,7 @@ pub use lake::{LOG_NAMES, logged_table_among};
 pub use notes::Notes;
 pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
-pub use phantom_lake::split_version;
+pub use phantom_lake::{path_of, split_version};
 pub use phantom_store::{Digest, Error};
 pub use spec::{Join, SpecTable};
 pub use split::Split;

@@ -164,7 +164,8 @@ impl Split {
             Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect)?),
             Format::Logged(entry) => {
-                Box::new(parquet::Reader::open(&pinned, allowance)?.without(entry.deleted_rows(allowance)?))
+                let deleted = entry.deleted_rows(&pinned, allowance)?;
+                Box::new(parquet::Reader::open(&pinned, allowance)?.without(deleted))
             }
         };
         let constant = |field: &Field| match self.entry() {

@@ -6,7 +6,7 @@ use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{DataType, PrimitiveType, StructField};
 use delta_kernel::table_features::ColumnMappingMode;
-use delta_kernel::{Engine, Snapshot};
+use delta_kernel::{Engine, KernelError, Snapshot};
 use phantom_format::columns::Kind;
 use url::Url;
 
@@ -17,6 +17,18 @@ use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
 pub const LOG_FOLDER: &str = "_delta_log";
 
 pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+    replay(path, version, storage).map_err(|reason| {
+        let Some(delta_kernel::Error::Kernel(error)) = reason.downcast_ref() else { return reason };
+        match (error.without_backtrace(), version) {
+            (KernelError::EmptyLog | KernelError::MissingVersion(_), Some(version)) => {
+                format!("its log does not reach version {version}, or has been cleaned up since").into()
+            }
+            (error, _) => error.to_string().into(),
+        }
+    })
+}
+
+fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
     let engine = StoreEngine(storage.clone());
     let root = url_of(&format!("{path}/"))?;
     let mut builder = Snapshot::builder_for(&root);
@@ -44,7 +56,11 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         let value = |field: &StructField| {
             let text =
                 file.partition_values.get(field.physical_name(mapping)).filter(|text| !text.is_empty());
-            (field.name().clone(), text.cloned())
+            // The shortest spelling of 32 bits means another number in 64.
+            let narrow = text.filter(|_| type_of(field.data_type()) == Type::Float32);
+            let widened =
+                narrow.and_then(|text| text.parse::<f32>().ok()).map(|it| f64::from(it).to_string());
+            (field.name().clone(), widened.or(text.cloned()))
         };
         Ok::<_, Reason>(DataFile {
             path: path_at(&root.join(&file.path)?)?,

@@ -1,9 +1,12 @@
 //! Reads a table's files of metadata. Each attempt to commit writes one, and `current` says which counts.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 
 use bytes::Bytes;
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{Schema, TableMetadata};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::storage::LARGEST_WHOLE;
 use crate::{Reason, Storage};
@@ -25,20 +28,33 @@ pub fn table_of(file: &str) -> Option<&str> {
     file.rsplit_once('/')?.0.strip_suffix("/metadata")
 }
 
-pub fn read(file: &str, storage: &Storage) -> Result<TableMetadata, Reason> {
-    #[derive(serde::Deserialize)]
-    #[serde(rename_all = "kebab-case")]
-    struct Head {
-        format_version: u64,
-    }
-
+/// Also returns the schemas with their default values. pyiceberg writes those in any format, and the crate allows them only in the third.
+pub fn read(file: &str, storage: &Storage) -> Result<(TableMetadata, Vec<Schema>), Reason> {
     let json = json_in(file, storage.read(file)?)?;
-    match serde_json::from_slice(&json)? {
-        Head { format_version: ..=LATEST_FORMAT } => Ok(serde_json::from_slice(&json)?),
-        Head { format_version } => {
-            Err(format!("it has format version {format_version}, and Phantom reads up to {LATEST_FORMAT}")
-                .into())
+    let mut parts: BTreeMap<String, Box<RawValue>> = serde_json::from_slice(&json)?;
+    let format: u64 =
+        parts.get("format-version").ok_or("its metadata has no format version")?.get().parse()?;
+    if format > LATEST_FORMAT {
+        return Err(format!("it has format version {format}, and Phantom reads up to {LATEST_FORMAT}").into());
+    }
+    let mut schemas = Vec::new();
+    if let Some(part) = parts.get_mut("schemas") {
+        schemas = serde_json::from_str(part.get())?;
+        let mut bare = serde_json::from_str(part.get())?;
+        remove_defaults(&mut bare);
+        *part = serde_json::value::to_raw_value(&bare)?;
+    }
+    Ok((serde_json::from_slice(&serde_json::to_vec(&parts)?)?, schemas))
+}
+
+fn remove_defaults(json: &mut Value) {
+    match json {
+        Value::Array(items) => items.iter_mut().for_each(remove_defaults),
+        Value::Object(fields) => {
+            fields.remove("initial-default");
+            fields.values_mut().for_each(remove_defaults);
         }
+        _ => {}
     }
 }
 

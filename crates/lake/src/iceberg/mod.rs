@@ -1,37 +1,42 @@
-//! Apache Iceberg, from its files alone. The `iceberg` crate parses the metadata and the manifests of versions 1 to 3.
+//! Apache Iceberg, from its files alone. The `iceberg` crate parses the metadata and the lists of manifests of versions 1 to 3.
 //!
-//! Rows may be deleted by position or by vector. Deletes by equality, encryption, and data in other formats than Parquet are refused.
+//! Rows may be deleted by position, by vector or by equality. Encryption, and data in other formats than Parquet are refused.
 
 mod current;
+mod manifest;
 mod metadata;
 mod pointers;
 mod values;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use iceberg::spec::{
-    self, DataContentType, DataFileFormat, Manifest, ManifestList, NameMapping, NestedFieldRef,
-    PrimitiveLiteral, Schema, Struct, TableMetadata, Transform,
+    self, DataContentType, DataFileFormat, ManifestList, NameMapping, NestedFieldRef, Schema, Struct,
+    TableMetadata, Transform,
 };
+use phantom_format::columns::Kind;
 
 use self::current::Current;
+use self::manifest::Listed;
 pub use self::metadata::is_metadata;
 use self::values::{bounds_of, text_of, type_of};
 use crate::storage::path_of;
-use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
+use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, range_at};
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
-/// The field id of `file_path` in a file of deleted positions.
-const FILE_PATH_ID: i32 = 2_147_483_546;
 const MANIFESTS_AT_ONCE: usize = 8;
+/// The most pairs of a data file and a file of equality deletes. Each is in the plan, and costs a reading of the deletes.
+const MOST_EQUALITY_PAIRS: usize = 200_000;
 
 pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+    manifest::allow_any_name();
     let current = match is_metadata(path) {
         true => Current { path: path.to_owned(), is_confirmed: true },
         false => current::find(path, version, storage)?,
     };
     let root = metadata::table_of(&current.path);
-    let metadata = metadata::read(&current.path, storage)?;
+    let (metadata, schemas) = metadata::read(&current.path, storage)?;
     let snapshot = match version {
         Some(id) => {
             Some(metadata.snapshot_by_id(id).ok_or_else(|| format!("it has no snapshot with the id {id}"))?)
@@ -43,6 +48,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         Some(snapshot) => snapshot.schema(&metadata)?,
         None => metadata.current_schema().clone(),
     };
+    let schema = schemas.iter().find(|it| it.schema_id() == schema.schema_id()).unwrap_or(&schema);
     let mapping: Option<NameMapping> =
         metadata.properties().get(NAME_MAPPING).map(|it| serde_json::from_str(it)).transpose()?;
     let column = |field: &NestedFieldRef| {
@@ -57,7 +63,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
             stored_names: mapping.as_ref().map_or_else(|| vec![field.name.clone()], mapped),
         }
     };
-    let log = Log { root, metadata: &metadata, schema: &schema, storage };
+    let log = Log { root, metadata: &metadata, schema, storage };
     Ok(Table {
         version: snapshot.map(|snapshot| snapshot.snapshot_id()),
         columns: schema.as_struct().fields().iter().map(column).collect(),
@@ -80,11 +86,12 @@ struct Log<'a> {
     storage: &'a Storage,
 }
 
-/// Which data files a file of deletes may concern: one with this path, or all in a partition of the spec with this id.
+/// Which data files a file of deletes may concern: one with this path, those in a partition of the spec with this id, or all.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Scope {
     File(String),
     Partition(i32, Struct),
+    Table,
 }
 
 /// What is kept of a live entry of a manifest, after its sequence number.
@@ -118,57 +125,72 @@ impl Log<'_> {
                 }
             }
         }
-        let with_deletions = |(written, file, spelled, partition): (i64, DataFile, String, Scope)| {
-            let scopes = [Scope::File(spelled.clone()), partition];
-            let later = scopes
-                .iter()
-                .filter_map(|scope| deletes.get(scope))
-                .flatten()
-                .filter(|(at, _)| *at >= written);
-            let deletions = later.map(|(_, deletion)| match deletion {
-                Deletion::Positions(path, _) => Deletion::Positions(path.clone(), spelled.clone()),
-                vector => vector.clone(),
-            });
-            DataFile { deletions: deletions.collect(), ..file }
-        };
-        Ok(files.into_iter().map(with_deletions).collect())
-    }
-
-    fn entries(&self, listed: &spec::ManifestFile) -> Result<Vec<(i64, Entry)>, Reason> {
-        let manifest = Manifest::parse_avro(&self.storage.read(&self.locate(&listed.manifest_path)?)?)?;
-        let live = manifest.entries().iter().filter(|entry| entry.is_alive());
-        // An entry that was added with its manifest has that one's number.
-        live.map(|entry| {
-            let sequence = entry.sequence_number().unwrap_or(listed.sequence_number);
-            Ok((sequence, self.entry(entry.data_file(), listed.partition_spec_id)?))
-        })
-        .collect()
-    }
-
-    fn entry(&self, file: &spec::DataFile, spec_id: i32) -> Result<Entry, Reason> {
-        let path = self.locate(file.file_path())?;
-        let partition = Scope::Partition(spec_id, file.partition().clone());
-        let scope = || only_file_named_by(file).map_or(partition.clone(), Scope::File);
-        Ok(match (file.content_type(), file.file_format()) {
-            _ if file.key_metadata().is_some_and(|key| !key.is_empty()) => {
-                return Err("it is encrypted".into());
+        let mut equality_pairs = 0;
+        let with_deletions = |(written, mut file, spelled, partition): (i64, DataFile, String, Scope)| {
+            let scopes = [Scope::File(spelled.clone()), partition, Scope::Table];
+            for (deleted, deletion) in scopes.iter().filter_map(|scope| deletes.get(scope)).flatten() {
+                let is_equality = matches!(deletion, Deletion::Equal(..));
+                // An upsert deletes a key and writes its new row in one commit.
+                if *deleted < written || (*deleted == written && is_equality) {
+                    continue;
+                }
+                equality_pairs += usize::from(is_equality);
+                file.deletions.push(match deletion {
+                    Deletion::Positions(path, _) => Deletion::Positions(path.clone(), spelled.clone()),
+                    other => other.clone(),
+                });
             }
+            match equality_pairs {
+                ..=MOST_EQUALITY_PAIRS => Ok(file),
+                _ => Err(format!(
+                    "its equality deletes would have to be read more than {MOST_EQUALITY_PAIRS} times; compact the table first"
+                )
+                .into()),
+            }
+        };
+        files.into_iter().map(with_deletions).collect()
+    }
+
+    fn entries(&self, manifest: &spec::ManifestFile) -> Result<Vec<(i64, Entry)>, Reason> {
+        let files = manifest::read(&self.storage.read(&self.locate(&manifest.manifest_path)?)?)?;
+        // Avro has no mark at its end, so a manifest that is cut between two blocks looks whole.
+        let counts = manifest.added_files_count.zip(manifest.existing_files_count);
+        if counts.is_some_and(|(added, existing)| files.len() < added as usize + existing as usize) {
+            return Err(format!("{} has been cut short", manifest.manifest_path).into());
+        }
+        let entry = |file: &Listed| {
+            let sequence = file.sequence.unwrap_or(manifest.sequence_number);
+            Ok((sequence, self.entry(file, manifest.partition_spec_id)?))
+        };
+        files.iter().map(entry).collect()
+    }
+
+    fn entry(&self, file: &Listed, spec_id: i32) -> Result<Entry, Reason> {
+        let path = self.locate(&file.path)?;
+        let spec = self.metadata.partition_spec_by_id(spec_id);
+        let spec = spec.filter(|spec| spec.fields().len() == file.partition.fields().len());
+        let spec = spec.ok_or("a manifest has an unknown partition spec")?;
+        let partition = Scope::Partition(spec_id, file.partition.clone());
+        let only_for = file.only_for.clone().map(Scope::File);
+        Ok(match (file.content, file.format) {
+            _ if file.is_encrypted => return Err("it is encrypted".into()),
             (DataContentType::Data, DataFileFormat::Parquet) => {
-                Entry::Data(self.data_file(path, file, spec_id)?, file.file_path().to_owned(), partition)
+                Entry::Data(self.data_file(path, file, spec)?, file.path.clone(), partition)
             }
             (DataContentType::PositionDeletes, DataFileFormat::Parquet) => {
-                Entry::Deletes(Deletion::Positions(path, String::new()), scope())
+                Entry::Deletes(Deletion::Positions(path, String::new()), only_for.unwrap_or(partition))
             }
             (DataContentType::PositionDeletes, DataFileFormat::Puffin) => {
-                let place =
-                    file.content_offset().zip(file.content_size_in_bytes()).zip(file.referenced_data_file());
-                let ((offset, length), of) = place.ok_or("a deletion vector has no place or no file")?;
-                Entry::Deletes(Deletion::Vector(path, range_at(offset, length)?), Scope::File(of))
+                let ((offset, length), scope) =
+                    file.place.zip(only_for).ok_or("a deletion vector has no place or no file")?;
+                Entry::Deletes(Deletion::Vector(path, range_at(offset, length)?), scope)
             }
-            (DataContentType::EqualityDeletes, _) => {
-                return Err(
-                    "it has equality deletes, which Phantom does not apply; compact the table first".into()
-                );
+            (DataContentType::EqualityDeletes, DataFileFormat::Parquet) => {
+                let key = self.key(&file.equality_ids).ok_or(
+                    "it has equality deletes by a column that has been dropped, is nested or has fractions; compact the table first",
+                )?;
+                let scope = if spec.is_unpartitioned() { Scope::Table } else { partition };
+                Entry::Deletes(Deletion::Equal(path, key), scope)
             }
             (_, format) => {
                 return Err(format!("{path} is {format}, and Phantom reads only tables of Parquet").into());
@@ -176,8 +198,27 @@ impl Log<'_> {
         })
     }
 
-    fn data_file(&self, path: String, listed: &spec::DataFile, spec_id: i32) -> Result<DataFile, Reason> {
-        let mut file = DataFile { path, len: listed.file_size_in_bytes(), ..DataFile::default() };
+    /// The columns with these field `ids`, if all can be compared exactly.
+    fn key(&self, ids: &[i32]) -> Option<Arc<[KeyColumn]>> {
+        let column = |&id: &i32| {
+            let field = self.schema.as_struct().field_by_id(id)?;
+            let kind = match type_of(&field.field_type) {
+                Type::Plain(kind) if kind != Kind::Float => kind,
+                Type::Uuid => Kind::Text,
+                _ => return None,
+            };
+            Some(KeyColumn { id, name: field.name.clone(), kind })
+        };
+        ids.iter().map(column).collect::<Option<_>>().filter(|_| !ids.is_empty())
+    }
+
+    fn data_file(
+        &self,
+        path: String,
+        listed: &Listed,
+        spec: &spec::PartitionSpec,
+    ) -> Result<DataFile, Reason> {
+        let mut file = DataFile { path, len: listed.len, ..DataFile::default() };
         let is_read = |column: &&NestedFieldRef| type_of(&column.field_type) != Type::Unsupported;
         let columns = self.schema.as_struct();
         for column in columns.fields().iter().filter(is_read) {
@@ -189,9 +230,7 @@ impl Log<'_> {
                 file.defaults.insert(column.name.clone(), text);
             }
         }
-        let spec =
-            self.metadata.partition_spec_by_id(spec_id).ok_or("a manifest has an unknown partition spec")?;
-        for (field, value) in spec.fields().iter().zip(listed.partition().iter()) {
+        for (field, value) in spec.fields().iter().zip(listed.partition.iter()) {
             let Some(column) = columns.field_by_id(field.source_id).filter(is_read) else { continue };
             let name = column.name.clone();
             match (field.transform, value) {
@@ -216,14 +255,5 @@ impl Log<'_> {
             Some((root, below)) => Ok(format!("{root}{below}")),
             None => path_of(location),
         }
-    }
-}
-
-/// The data file that all of a file's deleted positions are in, if the manifest shows that there is only one.
-fn only_file_named_by(deletes: &spec::DataFile) -> Option<String> {
-    let least = deletes.lower_bounds().get(&FILE_PATH_ID);
-    match least.filter(|_| least == deletes.upper_bounds().get(&FILE_PATH_ID)).map(spec::Datum::literal) {
-        Some(PrimitiveLiteral::String(path)) => Some(path.clone()),
-        _ => deletes.referenced_data_file(),
     }
 }

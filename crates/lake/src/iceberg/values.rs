@@ -27,10 +27,14 @@ pub fn type_of(declared: &spec::Type) -> Type {
 
 /// A value as a text file would have it. Bytes have no such form.
 pub fn text_of(value: &Literal, declared: &spec::Type) -> Option<String> {
-    match value.as_primitive_literal()? {
-        PrimitiveLiteral::Binary(_) => None,
-        PrimitiveLiteral::Float(number) => Some(f64::from(number.0).to_string()),
-        PrimitiveLiteral::Double(number) => Some(number.to_string()),
+    match (value.as_primitive_literal()?, declared.as_primitive_type()?) {
+        (PrimitiveLiteral::Binary(_), _) => None,
+        (PrimitiveLiteral::Float(number), _) => Some(f64::from(number.0).to_string()),
+        (PrimitiveLiteral::Double(number), _) => Some(number.to_string()),
+        // The column has been widened since.
+        (PrimitiveLiteral::Int(number), PrimitiveType::Long) => Some(number.to_string()),
+        // The crate panics at such a time before 1970.
+        (PrimitiveLiteral::Long(micros), PrimitiveType::Timestamptz) => Some(time::format_timestamp(micros)),
         _ => match value.clone().try_into_json(declared).ok()? {
             Value::String(text) => Some(text),
             other => Some(other.to_string()),

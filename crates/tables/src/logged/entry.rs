@@ -9,7 +9,7 @@ use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
 use crate::csv::value;
-use crate::{Error, parquet};
+use crate::{Error, Split, parquet};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entry {
@@ -32,6 +32,11 @@ impl Entry {
         })
     }
 
+    /// That of a file whose columns have these `names`, and to which nothing else is added.
+    pub fn renaming(names: Vec<String>) -> Self {
+        Self { names: Arc::new(names), constants: BTreeMap::new(), deletions: Vec::new() }
+    }
+
     /// The value of a `field` that its `file` lacks, as one row, if the log gives one.
     pub fn constant(&self, file: &File, field: &Field) -> Result<Option<Column>, Error> {
         let name = decimal::owner(&field.name).unwrap_or(&field.name);
@@ -50,15 +55,20 @@ impl Entry {
         !self.deletions.is_empty()
     }
 
-    /// The numbers of the file's rows that do not count.
-    pub fn deleted_rows(&self, allowance: usize) -> Result<RowSet, Error> {
+    /// The numbers in the file of those rows of one `split` that do not count, and perhaps of others.
+    pub fn deleted_rows(&self, split: &Split, allowance: usize) -> Result<RowSet, Error> {
         let mut rows = RowSet::new();
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
         for deletion in &self.deletions {
-            rows |= match deletion.clone() {
-                Deletion::Inline(bytes) => read_inline_vector(&bytes),
-                Deletion::Vector(file, range) => read_vector(&file, range)?,
-                Deletion::Positions(file, of) => read_positions(file, &of, allowance)?,
-            };
+            match deletion {
+                Deletion::Inline(bytes) => rows |= read_inline_vector(bytes),
+                Deletion::Vector(file, range) => rows |= read_vector(file, *range)?,
+                Deletion::Positions(file, of) => rows |= read_positions(file.clone(), of, allowance)?,
+                Deletion::Equal(file, key) => by_key.entry(key).or_default().push(file),
+            }
+        }
+        for (key, files) in by_key {
+            rows |= super::equality::deleted_rows(split, self, key, &files, allowance)?;
         }
         Ok(rows)
     }

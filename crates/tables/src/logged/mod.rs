@@ -4,6 +4,7 @@
 //! are called now, the values of those that it lacks, and which of its rows are deleted. The log's schema is the table's.
 
 mod entry;
+mod equality;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

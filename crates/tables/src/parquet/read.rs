@@ -79,6 +79,11 @@ impl Reader {
         Self { deleted, ..self }
     }
 
+    /// The number in the file of the row that it gives next.
+    pub fn next_row(&self) -> usize {
+        self.row
+    }
+
     fn begin_group(&mut self, group: usize) -> Result<(), Error> {
         self.columns.clear();
         self.rows_left = self.open.rows_in(group)?;
