@@ -37,7 +37,7 @@ Seventeen kinds of value as columns and as partitions under every transform, wit
 | An Iceberg partition named `pay day` | **`--edge-where` silently lost all its files** | Writers respell the name for Avro, and the `iceberg` crate gives NULL for a field that it does not find. Manifests are now read with the Avro crate itself, by position |
 | A Delta partition of 32-bit floats | **0.1 for 0.10000000149** | The log's text was read in 64 bits |
 | A manifest cut between two blocks | **lost those files** | Avro has no end mark. The list's counts are now compared |
-| A partition named `länd`, one of times before 1970, a column added with a default | refused the table | The crate is stricter than pyiceberg, or panics |
+| A partition named `länd`, one of UUIDs or of times before 1970, one whose column was dropped, a column added with a default | refused the table | The crates are stricter than the writers, or wrong |
 | `file://`, as catalogues spell a path | refused | |
 
 The first test of odd names passed, because its filter also kept NULL. `READERS_VERSION` stays, since each mend changes the plan's files or entries wherever it changes rows.
@@ -45,11 +45,13 @@ An empty string in a Delta partition is NULL, as the protocol and `to_pyarrow_ta
 
 **Equality deletes** become row numbers before a split is read: its key columns are read once more, against as many deleted keys as fit in half of its allowance.
 So the reader knows one kind of delete, and memory is bounded. Filtering the rows as they pass would spare that reading, but needs all keys at once.
+Ten tables that Iceberg's Java library 1.12 wrote, in formats 2 and 3, with equality deletes by three keys beside deletes by position or vectors, gave the rows that it reads itself.
 
 ## What is left
 
 - Each split reads all the equality deletes that concern it.
-- Iceberg's vectors in Puffin files and Delta's inline vectors are written but untested, since neither Python library writes them.
+- Manifests compressed with bzip2, which only pyiceberg offers, are refused.
+- Iceberg's vectors in Puffin files and Delta's inline vectors have no test in the suite, since neither Python library writes them.
 - Tests of Delta's vectors and column mapping, and of Iceberg's deletes, add those to the libraries' tables by hand.
 - [One kind of failed commit](iceberg-commits.md#what-cannot-be-decided) cannot be told from a real one.
 - All of a table's folder is listed, even if the filter keeps one day.

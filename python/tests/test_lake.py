@@ -20,7 +20,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table import Table
 from pyiceberg.transforms import DayTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import LongType, StringType
+from pyiceberg.types import LongType, StringType, UUIDType
 from pyroaring import BitMap64
 
 import phantom
@@ -351,6 +351,31 @@ def test_partitions_of_any_type_give_their_values_and_rule_out_no_other(
         values = [row["value"] for row in payers(load(cluster, folder, vertices=folder), ["value"])]
         assert values == [*map(plain, rows["value"].to_pylist())]
         assert payers(load(cluster, folder, edge_where=first_only), []) == [{"id": 0}]
+
+
+def test_an_iceberg_partition_may_be_of_uuids_and_its_column_may_be_dropped(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, path = iceberg_table(tmp_path, **{"format-version": "1"})
+    table.update_schema().add_column("bank", UUIDType()).commit()
+    table.update_spec().add_identity("bank").commit()
+    bank = uuid.UUID("20000000-0000-0001-ffff-ffffffffffff")
+    # pyiceberg cannot divide rows by a UUID itself.
+    pq.write_table(accounts(range(3)), path / "rows.parquet")
+    file = manifest.DataFile.from_args(
+        content=manifest.DataFileContent.DATA,
+        file_path=f"{table.location()}/rows.parquet",
+        file_format=manifest.FileFormat.PARQUET,
+        partition=Record(bank.bytes),
+        record_count=3,
+        file_size_in_bytes=(path / "rows.parquet").stat().st_size,
+    )
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    assert load(cluster, path, edge_where=f"bank = '{bank}'").edges == 3
+    table.update_spec().remove_field("bank").commit()
+    table.update_schema().delete_column("bank").commit()
+    check(cluster, path, accounts(range(3)))
 
 
 def test_older_iceberg_files_have_the_default_of_an_added_column(

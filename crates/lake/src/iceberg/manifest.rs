@@ -47,7 +47,7 @@ pub fn allow_any_name() {
 /// The files that a manifest lists, without those that it removes.
 pub fn read(bytes: &[u8]) -> Result<Vec<Listed>, Reason> {
     let mut files = Vec::new();
-    for entry in apache_avro::Reader::new(bytes)? {
+    for entry in apache_avro::Reader::new(&without_uuids(bytes)[..])? {
         let entry = entry?;
         let status = number(&entry, "status").ok_or("an entry of a manifest has no status")?;
         if ManifestStatus::try_from(i32::try_from(status)?)? != ManifestStatus::Deleted {
@@ -55,6 +55,21 @@ pub fn read(bytes: &[u8]) -> Result<Vec<Listed>, Reason> {
         }
     }
     Ok(files)
+}
+
+/// The same file, with a schema in which UUIDs are plain bytes. The Avro crate would decode them as text.
+fn without_uuids(file: &[u8]) -> Vec<u8> {
+    // The header ends with the 16 bytes that end every block.
+    let header = file.windows(16).position(|mark| file.ends_with(mark)).unwrap_or(0);
+    let mut file = file.to_vec();
+    for spelling in [&br#""logicalType":"uuid""#[..], br#""logicalType": "uuid""#] {
+        for start in 0..header {
+            if file[start..].starts_with(spelling) {
+                file[start + 1] = b'_';
+            }
+        }
+    }
+    file
 }
 
 fn listed(entry: &Value) -> Option<Listed> {
@@ -98,7 +113,6 @@ fn literal(value: &Value) -> Option<Literal> {
         | &Value::LocalTimestampNanos(number) => Literal::long(number),
         &Value::Float(number) => Literal::float(number),
         &Value::Double(number) => Literal::double(number),
-        &Value::Uuid(uuid) => Literal::uuid(uuid),
         Value::String(text) => Literal::string(text),
         Value::Bytes(bytes) | Value::Fixed(_, bytes) => Literal::binary(bytes.iter().copied()),
         Value::Decimal(decimal) => {

@@ -5,8 +5,8 @@ use std::io::Read;
 
 use bytes::Bytes;
 use iceberg::spec::{Schema, TableMetadata};
-use serde_json::Value;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, json};
 
 use crate::storage::LARGEST_WHOLE;
 use crate::{Reason, Storage};
@@ -42,7 +42,14 @@ pub fn read(file: &str, storage: &Storage) -> Result<(TableMetadata, Vec<Schema>
         schemas = serde_json::from_str(part.get())?;
         let mut bare = serde_json::from_str(part.get())?;
         remove_defaults(&mut bare);
-        *part = serde_json::value::to_raw_value(&bare)?;
+        *part = to_raw_value(&bare)?;
+    }
+    if let Some(part) = parts.get_mut("partition-specs") {
+        // Only writers use the default spec, and the crate refuses one that names a dropped column, as it may in the first format.
+        let mut specs: Vec<Value> = serde_json::from_str(part.get())?;
+        specs.push(json!({"spec-id": i32::MAX, "fields": []}));
+        *part = to_raw_value(&specs)?;
+        parts.insert("default-spec-id".into(), to_raw_value(&i32::MAX)?);
     }
     Ok((serde_json::from_slice(&serde_json::to_vec(&parts)?)?, schemas))
 }

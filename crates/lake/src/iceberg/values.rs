@@ -28,6 +28,10 @@ pub fn type_of(declared: &spec::Type) -> Type {
 /// A value as a text file would have it. Bytes have no such form.
 pub fn text_of(value: &Literal, declared: &spec::Type) -> Option<String> {
     match (value.as_primitive_literal()?, declared.as_primitive_type()?) {
+        (PrimitiveLiteral::Binary(bytes), PrimitiveType::Uuid) => {
+            let uuid = PrimitiveLiteral::UInt128(u128::from_be_bytes(bytes.try_into().ok()?));
+            text_of(&Literal::Primitive(uuid), declared)
+        }
         (PrimitiveLiteral::Binary(_), _) => None,
         (PrimitiveLiteral::Float(number), _) => Some(f64::from(number.0).to_string()),
         (PrimitiveLiteral::Double(number), _) => Some(number.to_string()),
