@@ -23,6 +23,7 @@ mod id;
 mod index;
 mod pack;
 mod pack_store;
+mod race;
 mod replicas;
 mod scratch;
 mod scrub;

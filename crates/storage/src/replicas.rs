@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -14,14 +13,12 @@ use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
-use tokio::time::timeout;
 
+use crate::race::{FETCHED_AT_ONCE, Race};
 use crate::service::{self, Get, List, Operation, Verify};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
 
-/// How long one holder has to deliver a blob before the read is hedged by asking the next as well.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How many shards are copied or verified at once. Most are small, so one at a time would be bound by round trips.
 const COPIES_AT_ONCE: usize = 4;
 /// A repair puts no more blobs into one pack, unless one shard has more. The pack's table is in memory while it is written.
@@ -58,15 +55,16 @@ impl Replicas {
         match self.store.get_with_room(id).await {
             Ok(bytes) => Ok(bytes),
             Err(error) => {
-                let fetch = |holder| self.fetch_from(holder, id);
-                Ok(self.first_answer(holders, self.local_failure(error), fetch).await?.1)
+                let race = Race::default();
+                let fetch = |holder| self.fetch_from(holder, id, &race);
+                Ok(self.first_answer(holders, self.local_failure(error), &race, fetch).await?.1)
             }
         }
     }
 
-    /// A blob comes whole, unless its holder has no room for that.
-    async fn fetch_from(&self, holder: &Address, id: BlobId) -> Result<Bytes, Failure> {
-        let mut slice = self.slice_from(holder, Get { id, offset: 0, most: usize::MAX }).await?;
+    /// A large blob comes in slices, so that it is not taken for a slow holder's and fetched twice.
+    async fn fetch_from(&self, holder: &Address, id: BlobId, race: &Race) -> Result<Bytes, Failure> {
+        let mut slice = self.slice_from(holder, Get { id, offset: 0, most: FETCHED_AT_ONCE }).await?;
         if slice.next().is_none() {
             return Ok(slice.bytes);
         }
@@ -76,7 +74,8 @@ impl Replicas {
             bytes.extend_from_slice(&slice.bytes);
             checksum.add(&slice.bytes);
             let Some(offset) = slice.next() else { break };
-            slice = self.slice_from(holder, Get { id, offset, most: COPIED_AT_ONCE }).await?;
+            race.note(bytes.len()).await;
+            slice = self.slice_from(holder, Get { id, offset, most: FETCHED_AT_ONCE }).await?;
         }
         if checksum.value() == slice.checksum { Ok(bytes.into()) } else { Err(damaged_at(holder, id)) }
     }
@@ -93,6 +92,7 @@ impl Replicas {
         &self,
         holders: &'a [Address],
         mut failure: Failure,
+        race: &Race,
         ask: impl Fn(&'a Address) -> F,
     ) -> Result<(&'a Address, T), Failure> {
         let avoided = self.avoided.lock().clone();
@@ -102,11 +102,11 @@ impl Replicas {
         let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(holders.next().map(|holder| ask(holder).map_ok(move |answer| (holder, answer))));
-            match timeout(HEDGE_DELAY, asked.next()).await {
-                Ok(Some(Ok(answer))) => return Ok(answer),
+            match race.unless_stalled(asked.next()).await {
+                Some(Some(Ok(answer))) => return Ok(answer),
                 // A holder that could not be reached is the better explanation: it may still have the blob.
-                Ok(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
-                Ok(None) => return Err(failure),
+                Some(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
+                Some(None) => return Err(failure),
                 _ => {}
             }
         }
@@ -243,7 +243,7 @@ impl Replicas {
         let mut failure = self.local_failure(Error::Missing(id));
         loop {
             let begin = |holder| self.slice_from(holder, Get { id, offset: 0, most: COPIED_AT_ONCE });
-            let (holder, first) = self.first_answer(&holders, failure, begin).await?;
+            let (holder, first) = self.first_answer(&holders, failure, &Race::default(), begin).await?;
             if first.next().is_none() {
                 let write = self.store.write(epoch, vec![(id, first.bytes)]).await;
                 return write.map(|()| written.push(id)).map_err(|error| self.local_failure(error));

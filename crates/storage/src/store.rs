@@ -174,7 +174,7 @@ impl Store {
             return self.slice(id, offset, most).await;
         };
         let mut length = self.size(id).await?.saturating_sub(offset).min(most as u64);
-        if offset > 0 || !limit.holds(length) {
+        if !limit.holds(length) || (offset > 0 && !limit.holds(most as u64)) {
             length = length.min(COPIED_AT_ONCE as u64);
         }
         let room = limit.reserve(length).await;
