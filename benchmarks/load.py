@@ -48,6 +48,18 @@ def print_phases(log, samples):
         before = after
 
 
+def describe_balance(logs: Path) -> str:
+    """The emptiest and the fullest node against the mean, by each count of their layouts."""
+    text = "".join(log.read_text() for log in logs.glob("coordinator*.log"))
+    censuses = "".join(set(re.findall(r"Census \{.*?\}", text)))
+    description = ""
+    for name in ["vertices", "edge_ends", "slots"]:
+        counts = [int(count) for count in re.findall(rf"{name}: (\d+)", censuses)]
+        mean = max(sum(counts), 1) / len(counts)
+        description += f", {name} {min(counts) / mean:.2f} to {max(counts) / mean:.2f}"
+    return description
+
+
 def input_flags(data: str) -> list[str]:
     if Path(data).exists():
         return [f"--{table}={Path(data, table).resolve()}" for table in ["edges", "vertices"]]
@@ -90,6 +102,7 @@ def measure(options, binary, data, folder):
             run("submit", "g", jobs, "--wait", "--groups", 1)
             report = run("report")
             summary += f", {report['mirrors'] + report['phantoms']} message slots"
+            summary += describe_balance(Path(folder, "logs"))
         print_row(f"{Path(binary).name} {Path(data).name}: {summary}", samples[0], samples[-1])
     finally:
         run("down", "--dir", folder)

@@ -14,6 +14,7 @@
 //!
 //! This crate knows nothing of graphs, or of what the bytes mean.
 
+mod ascending;
 mod buckets;
 mod error;
 mod fragments;

@@ -9,8 +9,9 @@
 
 use parking_lot::Mutex;
 
+use crate::ascending::{read_band, write_band};
 use crate::buckets::Buckets;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::frame::{Frame, FrameReader};
 use crate::reduce::{Greatest, Sums};
 use crate::round::{Host, Outbox, Rounds};
@@ -191,51 +192,4 @@ impl<'a> Sorter<'a> {
     fn list(&self, local: usize, bin: usize, band: usize) -> u64 {
         ((local * self.bins_a_shard + bin) << self.band_bits | band) as u64
     }
-}
-
-/// Adds words from `least` up, which ascend but for their `low_bits`, and end in so many `zeros`. A bitmap has a bit for
-/// each, at its high bits plus its place in the list.
-fn write_band(frame: Frame, words: &[u64], least: u64, low_bits: u32, zeros: u32) -> Frame {
-    let bit_of = |place: usize| ((words[place] - least) >> low_bits) as usize + place;
-    let length = bit_of(words.len() - 1) / 8 + 1;
-    let write_bitmap = |bytes: &mut Vec<u8>| {
-        let start = bytes.len();
-        bytes.resize(start + length, 0);
-        let bitmap = &mut bytes[start..];
-        let mut current = 0;
-        let mut byte = 0;
-        for bit in (0..words.len()).map(bit_of) {
-            // Reading the byte back from memory would make each word wait for the last.
-            byte = std::hint::select_unpredictable(bit / 8 == current, byte, 0) | 1 << (bit % 8);
-            current = bit / 8;
-            bitmap[current] = byte;
-        }
-    };
-    let lows = words.iter().map(|word| ((word & ((1 << low_bits) - 1)) >> zeros) as i64);
-    frame.value((low_bits, zeros)).value(length).encoded(write_bitmap).numbers_below(lows, low_bits - zeros)
-}
-
-fn read_band(frame: &mut FrameReader, least: u64, words: &mut Vec<u64>) -> Result<()> {
-    let (low_bits, zeros): (u32, u32) = frame.value()?;
-    let bitmap = frame.bytes()?;
-    if zeros > low_bits || low_bits >= u64::BITS {
-        return Err(Error::malformed());
-    }
-    let lows = frame.packed_numbers()?;
-    let start = words.len();
-    words.resize(start + lows.count, 0);
-    let words = &mut words[start..];
-    lows.unpack(words, |low| least | (low as u64) << zeros);
-
-    let mut place = 0;
-    for (first, bytes) in (0..).step_by(64).zip(bitmap.chunks(8)) {
-        let mut bits = bytes.iter().rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
-        while bits != 0 {
-            let high = first + bits.trailing_zeros() as usize - place;
-            *words.get_mut(place).ok_or_else(Error::malformed)? |= (high as u64) << low_bits;
-            place += 1;
-            bits &= bits - 1;
-        }
-    }
-    if place == words.len() { Ok(()) } else { Err(Error::malformed()) }
 }

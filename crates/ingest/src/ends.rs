@@ -12,7 +12,7 @@ use crate::loader::{Loader, Rounds};
 /// How many ends ahead of the one in hand have their values fetched from memory.
 const LOOKAHEAD: usize = 96;
 
-/// A section's values take a ninth of the memory that its dictionary took.
+/// A section's values take at most a fifth of the memory that its dictionary took.
 const KEPT_SECTIONS: usize = 3;
 
 /// One value for each end of this node's edges.
@@ -98,6 +98,7 @@ impl<'a> EndValues<'a> {
         let ghosts = &self.ghosts[section];
         let mut values = ghosts.blank(loader);
         ghosts.fetch(loader, rounds, &self.own, &mut values).await?;
+        self.edges.unsort(loader, section, &mut values)?;
         let starts = ghosts
             .counts
             .iter()

@@ -12,7 +12,7 @@ use phantom_runtime::Pages;
 
 use crate::budget::Portion;
 use crate::edges::Edges;
-use crate::ids::IdList;
+use crate::ids::{IdList, KeyOrder};
 use crate::loader::{Loader, Rounds};
 use crate::vertices::VertexTables;
 
@@ -24,6 +24,9 @@ const GHOSTS_A_FRAME: usize = 4 << 10;
 
 /// Short lists of values for one node are joined into messages of at least this many bytes.
 const BYTES_A_MESSAGE: usize = 14 << 10;
+
+/// Fewer values than this do not repay the header of an ascending list.
+const FEWEST_ASCENDING: usize = 32;
 
 /// Both sides of one ghost exchange on a node.
 pub struct Ghosts {
@@ -53,13 +56,17 @@ pub async fn register_sections(
         let section = task / shards.count();
         let shard = shards.spread_over_nodes(task % shards.count());
         edges.for_ghosts(section, shard, |first, lists| {
-            shards.send(outbox, shard, |frame| frame.value((section, first)).encoded(|out| out.extend(lists)))
+            let header = (section, first, edges.is_sorted(section));
+            shards.send(outbox, shard, |frame| frame.value(header).encoded(|out| out.extend(lists)))
         })
     };
     let receive = |from: usize, message: &mut FrameReader| {
         let local = shards.recipient(message)?;
-        let (section, first): (usize, usize) = message.value()?;
-        let ids = IdList::read(loader, message)?;
+        let (section, first, is_sorted): (usize, usize, bool) = message.value()?;
+        let ids = match is_sorted {
+            true => IdList { hash_keys: KeyOrder::read(message)?, strings: None },
+            false => IdList::read(loader, message)?,
+        };
         let mut numbers = Vec::new();
         message.skewed(&mut numbers)?;
         if numbers.len() != ids.len() {
@@ -134,9 +141,7 @@ impl Ghosts {
         values: &[impl AsRef<[u32]> + Sync],
         fetched: &mut [u32],
     ) -> Result<()> {
-        let write = |message: Frame, wanted: &mut Vec<u32>| message.numbers(wanted.iter().copied());
-        let read = |message: &mut FrameReader, fetched: &mut [u32]| message.numbers_into_start(fetched);
-        self.exchange(loader, rounds, values, fetched, (), (write, read)).await
+        self.exchange(loader, rounds, values, fetched, (), (write_all, read_all)).await
     }
 
     /// As [`fetch`](Self::fetch), but values that are [`UNCHANGED`] are not sent, and stay in `fetched` as they were.
@@ -228,6 +233,24 @@ impl Ghosts {
         }
         if message.is_empty() { Ok(()) } else { outbox.send(node, &message) }
     }
+}
+
+/// Values that ascend take fewer bits, as the ranks of sorted ghosts do.
+fn write_all(message: Frame, values: &mut Vec<u32>) -> Frame {
+    match values.len() >= FEWEST_ASCENDING && values.is_sorted() {
+        true => message.value(true).ascending(&Vec::from_iter(values.drain(..).map(u64::from))),
+        false => message.value(false).numbers(values.iter().copied()),
+    }
+}
+
+fn read_all(message: &mut FrameReader, fetched: &mut [u32]) -> Result<()> {
+    if !message.value::<bool>()? {
+        return message.numbers_into_start(fetched);
+    }
+    let values = message.ascending()?;
+    let fetched = fetched.get_mut(..values.len()).ok_or_else(Error::malformed)?;
+    fetched.iter_mut().zip(values).for_each(|(fetched, value)| *fetched = value as u32);
+    Ok(())
 }
 
 /// Adds a bit for each value that says whether it has changed, and then those that have.

@@ -28,7 +28,7 @@
 //! | hash shard | The shard that an id hashes to. Any node can work it out, so that is where a vertex is looked up |
 //! | ghost | A vertex that a node's edges name. It is numbered among that node's ghosts from the same hash shard |
 //! | ordinal | A vertex's number within its hash shard, in order of arrival |
-//! | rank | Its number there in order of falling degree |
+//! | rank | Its number there in an order that does not depend on arrival |
 //! | position | Where placement wants a vertex to lie within its shard |
 //! | index | A vertex's final number within its shard |
 //! | location | Its final number among the vertices of all shards |

@@ -59,6 +59,13 @@ impl Numbering {
         shard
     }
 
+    /// The shard and the index of a placed vertex, whose location fits in 32 bits.
+    #[inline]
+    pub fn locate(&self, location: u32) -> (u32, u32) {
+        let shard = self.shard_at(location.into());
+        (shard as u32, self.index_in(shard, location.into()))
+    }
+
     /// The index of a location in the `shard` that it lies in.
     #[inline]
     pub fn index_in(&self, shard: usize, location: i64) -> u32 {

@@ -5,13 +5,11 @@ use phantom_bsp::{Error, Gathered, Host, Result, Sums};
 use phantom_transport::Exchange;
 use tracing::debug;
 
-use crate::ends::EndValues;
 use crate::load::Load;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::{self, Numbering};
 use crate::origins::{OriginPieces, Tally};
 use crate::output::Sink;
-use crate::partition::{self, End};
 use crate::placement::backup::Backup;
 use crate::placement::kept::{self, Earlier, NotKept};
 use crate::placement::migrate::{self, Migrated};
@@ -23,8 +21,8 @@ use crate::source::Table;
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
 use crate::vertex_ids;
-use crate::vertices::VertexTables;
-use crate::{blocks, carried, copies, ghosts};
+use crate::vertices::{HashShard, VertexTables};
+use crate::{blocks, carried, copies, ghosts, partition};
 
 /// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the input
 /// may be read, it gives `properties` the rest of the load, which may run beside this or after it.
@@ -108,10 +106,9 @@ async fn store_topology(
         None => None,
     };
     let (vertices, mut string_ids) = tables.rank(rounds).await?;
-    let graph = HashedGraph { vertices, edges, ghosts };
+    let mut graph = HashedGraph { vertices, edges, ghosts };
     debug!("the vertices are ranked");
 
-    let mut described_ends = None;
     let mut placement = None;
     let mut kept_from = None;
     let mut not_kept = None;
@@ -125,7 +122,7 @@ async fn store_topology(
         placement = kept.ok();
     }
     if placement.is_none() {
-        placement = search(loader, rounds, &graph, backup, &mut described_ends).await?;
+        placement = search(loader, rounds, &graph, backup).await?;
     }
     let mut weights = None;
     let mut migrated = None;
@@ -136,34 +133,34 @@ async fn store_topology(
     }
 
     let by_community = migrated.is_some();
-    let ranks = |local: usize, ordinal: usize| graph.vertices.local[local].ranks[ordinal];
     let (numbering, rows, (block_edges, inside)) = match migrated {
         Some(Migrated { numbering, locations }) => {
-            let location = |local, ordinal| locations[local][ranks(local, ordinal) as usize].into();
+            let location =
+                |local: usize, ordinal| locations[local][graph.vertices.rank(local, ordinal) as usize].into();
             let rows = requests.reply(loader, rounds, location).await?;
             let ends = graph.end_values(&loader.workers, |local, rank| locations[local][rank]);
             drop(locations);
-            let locate = |_, location: u32| {
-                let shard = numbering.shard_at(location.into());
-                (shard as u32, numbering.index_in(shard, location.into()))
-            };
+            let locate = |_, location| numbering.locate(location);
             let edges = blocks::shuffle(loader, rounds, &numbering, ends, locate).await?;
             (numbering, rows, edges)
         }
         None => {
+            loader.workers.map(&mut graph.vertices.local, HashShard::rank_by_degree);
             let numbering = Numbering::new(&graph.vertices.sizes);
-            let location =
-                |local, ordinal| numbering.location(loader.shards.local()[local], ranks(local, ordinal));
+            let location = |local: usize, ordinal| {
+                numbering.location(loader.shards.local()[local], graph.vertices.rank(local, ordinal))
+            };
             let rows = requests.reply(loader, rounds, location).await?;
             store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
-            let edges = shuffle_by_rank(loader, rounds, &numbering, &graph, described_ends.take()).await?;
+            let ranks = graph.end_values(&loader.workers, |_, rank| rank as u32);
+            let edges =
+                blocks::shuffle(loader, rounds, &numbering, ranks, |shard, rank| (shard, rank)).await?;
             (numbering, rows, edges)
         }
     };
     // A node that has failed to take some edges says so here, so either all go on to the properties or none.
     let [inside, all] = rounds.sum([inside, counts[0] - counts[1]]).await?;
     debug!("the edges have reached their blocks");
-    drop(described_ends);
     drop((graph, string_ids));
     if !edges.are_worth_keeping(loader) {
         edges.forget(loader);
@@ -192,16 +189,15 @@ async fn store_topology(
 }
 
 /// Searches for a placement, unless an earlier attempt has found one, and keeps it for the next attempt.
-async fn search<'a>(
+async fn search(
     loader: &Loader,
     rounds: &mut Rounds,
-    graph: &'a HashedGraph<'_>,
+    graph: &HashedGraph<'_>,
     backup: &mut Backup,
-    described_ends: &mut Option<EndValues<'a>>,
 ) -> Result<Option<Placement>> {
     let mut placement = backup.restore(loader, rounds, &graph.vertices).await?;
     if placement.is_none() {
-        placement = partition::place(loader, rounds, graph, described_ends).await?;
+        placement = partition::place(loader, rounds, graph).await?;
     }
     debug!(is_found = placement.is_some(), "the search for a placement has ended");
     if let Some(placement) = &placement {
@@ -225,21 +221,6 @@ async fn store_hashed_ids(
         loader.output.flush().await?;
     }
     Ok(())
-}
-
-/// Shuffles the edges of vertices that stay in their hash shards. Placement may have fetched their ranks already.
-async fn shuffle_by_rank<'a>(
-    loader: &'a Loader,
-    rounds: &mut Rounds,
-    numbering: &Numbering,
-    graph: &HashedGraph<'_>,
-    described_ends: Option<EndValues<'_>>,
-) -> Result<(blocks::Held<'a>, u64)> {
-    if let Some(ends) = described_ends {
-        return blocks::shuffle(loader, rounds, numbering, ends, |shard, end| (shard, End(end).rank())).await;
-    }
-    let ranks = graph.end_values(&loader.workers, |_, rank| rank as u32);
-    blocks::shuffle(loader, rounds, numbering, ranks, |shard, rank| (shard, rank)).await
 }
 
 /// The barrier that ends the topology. `counts` has the rows and the self-loops that this node read.

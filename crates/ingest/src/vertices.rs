@@ -1,13 +1,11 @@
 //! The vertices whose hash shards are on a node: key tables while they arrive, and then lists in order of rank.
 
-use std::cmp::Reverse;
-
 use parking_lot::Mutex;
 use phantom_bsp::{Gathered, Result};
 use phantom_tables::Ids;
 
 use crate::budget::Portion;
-use crate::ids::{IdList, IdTable, KeyEntry, KeyTable};
+use crate::ids::{IdList, IdTable, KeyEntry, KeyOrder, KeyTable};
 use crate::loader::{Loader, Rounds};
 use crate::source::Table;
 use crate::string_ids::StringIds;
@@ -18,8 +16,8 @@ pub struct VertexTables<'a> {
     tables: Vec<Mutex<IdTable>>,
 }
 
-/// One hash shard's vertices. Their *ranks* go by falling degree and then by key, and so do not depend on the order
-/// in which they arrived. If vertices stay in their hash shards, ranks are indices.
+/// One hash shard's vertices. Those with an edge have the first *ranks*, and both kinds are in [`KeyOrder`]. So ranks do not
+/// depend on the order in which vertices arrived.
 pub struct HashShard {
     /// By rank.
     pub keys: Vec<i64>,
@@ -37,6 +35,13 @@ pub struct Vertices {
     pub sizes: Vec<usize>,
     /// By shard, how many of those have an edge. They have the first ranks.
     pub linked: Vec<usize>,
+}
+
+impl Vertices {
+    #[inline]
+    pub fn rank(&self, local: usize, ordinal: usize) -> u32 {
+        self.local[local].ranks[ordinal]
+    }
 }
 
 impl<'a> VertexTables<'a> {
@@ -91,9 +96,9 @@ impl<'a> VertexTables<'a> {
             string_ids = Some(ids);
             keys = ranks;
         }
-        let local = loader
-            .workers
-            .map(keys.into_iter().zip(degrees), |(keys, degrees)| HashShard::new(keys, degrees));
+        let local = loader.workers.map(keys.into_iter().zip(degrees), |(keys, degrees)| {
+            HashShard::new(keys, degrees, loader.shards.count())
+        });
         let own_sizes = loader.shards.local().iter().zip(&local).map(|(&shard, vertices)| {
             (shard, vertices.keys.len(), vertices.degrees.partition_point(|&degree| degree > 0))
         });
@@ -106,16 +111,33 @@ impl<'a> VertexTables<'a> {
 
 impl HashShard {
     /// Both lists are by ordinal.
-    fn new(keys: Vec<i64>, degrees: Vec<u32>) -> Self {
-        let vertices = keys.into_iter().zip(degrees).zip(0u32..);
-        let mut sorted = Vec::from_iter(vertices.map(|((key, degree), ordinal)| (degree, key, ordinal)));
-        sorted.sort_unstable_by_key(|&(degree, key, _)| (Reverse(degree), key));
-        let mut ranks = vec![0; sorted.len()];
-        for (&(.., ordinal), rank) in sorted.iter().zip(0..) {
-            ranks[ordinal as usize] = rank;
-        }
-        let keys = sorted.iter().map(|&(_, key, _)| key).collect();
-        Self { keys, degrees: sorted.iter().map(|&(degree, ..)| degree).collect(), ranks }
+    fn new(keys: Vec<i64>, degrees: Vec<u32>, shards: usize) -> Self {
+        let linked = keys.iter().zip(&degrees).filter(|&(_, &degree)| degree > 0);
+        let order = KeyOrder::of(linked.map(|(&key, _)| key), shards);
+        Self::sorted_by(keys, degrees, |key, degree| (u32::from(degree == 0), order.word(key)))
+    }
+
+    /// Ranks vertices by what `order` makes of their keys and degrees.
+    fn sorted_by(keys: Vec<i64>, degrees: Vec<u32>, order: impl Fn(i64, u32) -> (u32, u64)) -> Self {
+        let sortable = |((&key, &degree), number): ((&i64, &u32), u32)| {
+            let (major, minor) = order(key, degree);
+            u128::from(major) << 96 | u128::from(minor) << 32 | u128::from(number)
+        };
+        let mut sorted = Vec::from_iter(keys.iter().zip(&degrees).zip(0..).map(sortable));
+        sorted.sort_unstable();
+        let numbers = Vec::from_iter(sorted.iter().map(|&sortable| sortable as u32));
+        drop(sorted);
+        let mut ranks = vec![0; numbers.len()];
+        numbers.iter().zip(0..).for_each(|(&number, rank)| ranks[number as usize] = rank);
+        let keys = numbers.iter().map(|&number| keys[number as usize]).collect();
+        Self { keys, degrees: numbers.iter().map(|&number| degrees[number as usize]).collect(), ranks }
+    }
+
+    /// Ranks them anew, by falling degree and then by key. Those are their indices if they stay in this shard.
+    pub fn rank_by_degree(&mut self) {
+        let order = |key, degree: u32| (!degree, KeyOrder::ByKey.word(key));
+        let new = Self::sorted_by(std::mem::take(&mut self.keys), std::mem::take(&mut self.degrees), order);
+        *self = Self { ranks: self.by_ordinal(|rank| new.ranks[rank]), ..new };
     }
 
     /// A value for each vertex by ordinal, which is how ghosts name them, from its value by rank.

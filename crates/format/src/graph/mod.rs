@@ -43,7 +43,7 @@ pub use rows::{
     holder,
 };
 pub use segment::Segment;
-pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
+pub use shard::{MAX_SHARD_VERTICES, ShardId, hash_of_key, key_of_hash, shard_of};
 pub use standing::Standing;
 pub use sum::{NotSummable, PartSum};
 pub use table::{

@@ -30,8 +30,23 @@ impl fmt::Display for ShardId {
 /// A key's *hash shard*: the shard that a load puts it in, unless placement finds a better one.
 #[inline]
 pub fn shard_of(key: i64, shards: u32) -> ShardId {
-    let mut hash = key as u64;
-    hash = (hash ^ (hash >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
-    hash = (hash ^ (hash >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
-    ShardId((((hash >> 32) * u64::from(shards)) >> 32) as u32)
+    ShardId((((hash_of_key(key) >> 32) * u64::from(shards)) >> 32) as u32)
+}
+
+const MULTIPLIER: u64 = 0xd6e8_feb8_6659_fd93;
+/// What undoes a multiplication by that.
+const INVERSE: u64 = 0xcfee_444d_8b59_a89b;
+
+/// Each hash shard has one range of these hashes. No two keys have the same.
+#[inline]
+pub fn hash_of_key(key: i64) -> u64 {
+    let mix = |hash: u64| (hash ^ (hash >> 32)).wrapping_mul(MULTIPLIER);
+    mix(mix(key as u64))
+}
+
+/// The inverse of [`hash_of_key`].
+#[inline]
+pub fn key_of_hash(hash: u64) -> i64 {
+    let fold = |hash: u64| hash ^ (hash >> 32);
+    fold(fold(hash.wrapping_mul(INVERSE)).wrapping_mul(INVERSE)) as i64
 }

@@ -13,4 +13,4 @@ mod rows;
 mod shuffle;
 
 pub use self::pack::{Packed, store};
-pub use self::shuffle::{Held, shuffle};
+pub use self::shuffle::shuffle;

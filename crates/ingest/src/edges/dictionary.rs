@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Result};
 
-use super::Ends;
+use super::{Ends, batch_size};
 use crate::budget::Portion;
 use crate::ids::{IdTable, KeyTable};
 use crate::loader::Loader;
@@ -28,14 +28,23 @@ pub struct Dictionary {
 }
 
 impl Dictionary {
-    /// An empty dictionary for about so many edges.
-    pub fn new(loader: &Loader, edges: usize) -> Self {
+    /// An empty dictionary for about so many `keys`.
+    pub fn new(loader: &Loader, keys: usize) -> Self {
         let shards = loader.shards.count();
-        let most_keys = KeyTable::keys_within(loader.budget.of(Portion::Vertices)).clamp(1, MOST_KEYS);
+        let memory = loader.budget.of(Portion::Vertices);
         // Growing costs more than starting too large. Without a vertex table, though, there is nothing to go by.
-        let expected = edges.min(loader.source.rows_of(Table::Vertices) as usize).min(most_keys) / shards;
+        let keys = keys.min(loader.source.rows_of(Table::Vertices) as usize).min(MOST_KEYS);
+        let if_grown = KeyTable::keys_within(memory).clamp(1, MOST_KEYS);
+        // Tables that are full before they grow hold more, and a key that two sections have travels twice.
+        let if_planned =
+            if loader.source.has_text_ids() { 0 } else { KeyTable::planned_keys_within(memory) / 8 * 7 };
+        let in_hand = 4 * batch_size(loader) * loader.workers.threads();
+        let (most_keys, room) = match keys.min(if_planned) {
+            planned if planned > if_grown + in_hand => (planned - in_hand, planned),
+            _ => (if_grown, keys.min(if_grown)),
+        };
         // The hash gives some shards a little more than others.
-        let capacity = expected + 4 * expected.isqrt();
+        let capacity = room / shards + 4 * (room / shards).isqrt();
         let tables =
             IdTable::several(loader, shards, capacity, &loader.workers).into_iter().map(Mutex::new).collect();
         Self { tables, keys: AtomicUsize::new(0), most_keys, first_table: AtomicUsize::new(0) }

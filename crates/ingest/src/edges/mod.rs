@@ -9,6 +9,7 @@
 mod carrying;
 mod dictionary;
 mod read;
+mod sorted;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -32,7 +33,8 @@ use crate::values::{Batch, write_values};
 const EDGES_A_SHARD: usize = 32;
 const SMALLEST_BATCH: usize = 32 << 10;
 
-/// Edges are kept on a disk that has this many times their size free. Two copies of a shard take about as much as they do.
+/// Edges are kept on a disk that has this many times their size free once they are all on it. Two copies of a shard take
+/// about as much as they do, and a hub's shard more.
 const FREE_DISK_FACTOR: u64 = 2;
 
 /// What is added to the number of a batch to name the list of its origins.
@@ -57,6 +59,7 @@ pub struct Edges {
     ghosts: Option<SpillBuffer>,
     shards: usize,
     pub sections: Vec<Section>,
+    sorted_sections: BTreeSet<usize>,
     /// The dictionary of the section that is being read.
     open: Option<Dictionary>,
     batches: AtomicUsize,
@@ -107,6 +110,7 @@ impl Edges {
             ghosts: Some(loader.budget.spill_buffer(Portion::Ghosts)),
             shards: loader.shards.count(),
             sections: Vec::new(),
+            sorted_sections: BTreeSet::new(),
             open: None,
             batches: AtomicUsize::new(0),
             splits: BTreeSet::new(),
@@ -200,8 +204,10 @@ impl Edges {
 
     /// Whether another attempt could use these edges, and this one has the disk to keep them beside its shards.
     pub fn are_worth_keeping(&self, loader: &Loader) -> bool {
-        let taken: u64 = self.buffers().map(SpillBuffer::disk_bytes).sum();
-        let has_room = loader.budget.free_disk().is_none_or(|free| free >= FREE_DISK_FACTOR * taken);
+        let in_memory = self.memory() as u64;
+        let size = in_memory + self.buffers().map(SpillBuffer::disk_bytes).sum::<u64>();
+        let has_room =
+            loader.budget.free_disk().is_none_or(|free| free >= in_memory + FREE_DISK_FACTOR * size);
         // No attempt can follow the loss of the only node.
         loader.nodes > 1 && self.can_be_resumed_by(loader) && has_room
     }

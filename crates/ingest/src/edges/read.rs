@@ -22,7 +22,7 @@ use crate::values::Batch;
 const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
 /// So many keys and their counts fit in one of the exchange's batches.
-const GHOSTS_A_FRAME: usize = 2560;
+pub(super) const GHOSTS_A_FRAME: usize = 2560;
 /// And so many bytes of strings do.
 const BYTES_A_FRAME: usize = 20 << 10;
 
@@ -41,7 +41,11 @@ impl Edges {
         self.reader.add(unread);
         loop {
             let rows_left = rows_in_the_end.saturating_sub(self.rows() as usize);
-            self.open.get_or_insert_with(|| Dictionary::new(loader, rows_left));
+            let ghosts: usize = self.sections.iter().flat_map(|section| &section.ghosts).sum();
+            // Fewer rows have more ghosts each.
+            let keys_a_row = (1.5 * ghosts as f64 / self.rows().max(1) as f64).clamp(1.0, 2.0);
+            self.open
+                .get_or_insert_with(|| Dictionary::new(loader, (rows_left as f64 * keys_a_row) as usize));
             let dictionary = self.open.as_ref().expect("it has just been opened");
             let Sums(unfinished) = rounds.run(&ReadSection { loader, edges: self, dictionary }).await?;
             self.close_section(loader)?;
@@ -53,9 +57,13 @@ impl Edges {
 
     fn close_section(&mut self, loader: &Loader) -> Result<()> {
         let tables = self.open.take().expect("a section is open").into_tables().enumerate();
-        let ghosts = self.step(|| {
-            loader.workers.map(tables, |(shard, table)| self.put_ghosts(shard, table)).into_iter().collect()
-        })?;
+        let is_sorted = loader.nodes > 1 && !loader.source.has_text_ids();
+        let put = |(shard, table)| match table {
+            IdTable::Int(table) if is_sorted => table.with_entries(|entries| self.put_sorted(shard, entries)),
+            table => self.put_ghosts(shard, table),
+        };
+        let ghosts = self.step(|| loader.workers.map(tables, put).into_iter().collect())?;
+        self.sorted_sections.extend(is_sorted.then_some(self.sections.len()));
         let first_batch = self.sections.last().map_or(0, |section| section.batches.end);
         self.sections.push(Section { ghosts, batches: first_batch..self.batches.load(Relaxed) });
         Ok(())

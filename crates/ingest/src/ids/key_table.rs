@@ -93,6 +93,11 @@ impl KeyTable {
         memory / size_of::<KeyEntry>() / 7 * 3
     }
 
+    /// The same for a table that was made for them, and has not grown.
+    pub fn planned_keys_within(memory: usize) -> usize {
+        memory / size_of::<KeyEntry>() / 4 * 3
+    }
+
     /// Adds those of `keys` that are new, and calls `visit(i, entry)` with the entry of each `keys[i]`.
     #[inline]
     pub fn add(&mut self, keys: &[i64], mut visit: impl FnMut(usize, &mut KeyEntry)) {
@@ -139,6 +144,17 @@ impl KeyTable {
             counts[entry.ordinal() as usize] = entry.count;
         }
         (keys, counts)
+    }
+
+    /// Gives up the table, and lends `work` its entries where they are.
+    pub fn with_entries<T>(mut self, work: impl FnOnce(&mut [KeyEntry]) -> T) -> T {
+        let cells = &mut self.cells[..];
+        let mut kept = 0;
+        for cell in 0..cells.len() {
+            cells[kept] = cells[cell];
+            kept += usize::from(!cells[cell].is_vacant());
+        }
+        work(&mut cells[..kept])
     }
 
     /// The entries, in no particular order.

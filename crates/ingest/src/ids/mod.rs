@@ -3,6 +3,7 @@
 //! Every id has a 64-bit *hash key*, which decides its hash shard: an integer is its own, and a string has its hash. Strings
 //! are compared whole, so two with one hash key are still two. They get their final keys only once, when all are known.
 
+mod key_order;
 mod key_table;
 mod string_table;
 
@@ -12,6 +13,7 @@ use phantom_format::graph::{Piece, decode_column, decode_keys};
 use phantom_runtime::Workers;
 use phantom_tables::Ids;
 
+pub use self::key_order::KeyOrder;
 pub use self::key_table::{KeyEntry, KeyTable};
 use self::string_table::{StringTable, hash_key};
 use crate::columns::{ReadColumns, WriteColumns};

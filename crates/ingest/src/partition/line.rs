@@ -17,8 +17,8 @@ const LENGTH: u64 = 1 << 32;
 /// A cell's state fits a core's own caches.
 const VERTICES_A_CELL: u64 = 4096;
 const FEWEST_CELLS_A_SHARD: u64 = 8;
-/// Every cell's weight goes through one barrier.
-const MOST_CELLS: u64 = 1 << 15;
+/// The line is cut by the weights of no more cells than this, since those go through one barrier.
+const MOST_WEIGHED: u64 = 1 << 15;
 
 /// What the heaviest part may weigh at the end, against its even share.
 const MOST_IMBALANCE: f64 = 1.04;
@@ -41,7 +41,7 @@ impl Line {
     pub const MOST_SHARDS: usize = 1 << 14;
 
     pub fn new(shards: usize, nodes: usize, vertices: u64, total_weight: u64) -> Self {
-        let cells = (vertices / VERTICES_A_CELL).min(MOST_CELLS);
+        let cells = vertices / VERTICES_A_CELL;
         let cells_a_shard = (cells / shards as u64).max(FEWEST_CELLS_A_SHARD) as usize;
         let parts = nodes.min(shards);
         let cell_bits = (shards.div_ceil(parts) * cells_a_shard).next_power_of_two().ilog2();
@@ -160,11 +160,21 @@ impl Line {
         positions: &[Vec<u32>],
         weights: &[Vec<u32>],
     ) -> Result<ShardCuts> {
-        let mut by_cell = vec![0; self.cells()];
+        let line = self.for_weighing();
+        let mut by_cell = vec![0; line.cells()];
         for (&position, &weight) in positions.iter().flatten().zip(weights.iter().flatten()) {
-            by_cell[self.cell_at(position) as usize] += u64::from(weight);
+            by_cell[line.cell_at(position) as usize] += u64::from(weight);
         }
-        Ok(self.cut(&rounds.reduce(Sums(by_cell)).await?.0))
+        Ok(line.cut(&rounds.reduce(Sums(by_cell)).await?.0))
+    }
+
+    /// The same parts, in few enough cells.
+    fn for_weighing(&self) -> Self {
+        let vertices = VERTICES_A_CELL * MOST_WEIGHED.min(self.cells() as u64);
+        Self {
+            shard_sizes: self.shard_sizes.clone(),
+            ..Self::new(self.shards, self.parts, vertices, self.total_weight)
+        }
     }
 
     fn cut(&self, weight_by_cell: &[u64]) -> ShardCuts {
@@ -237,6 +247,19 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn three_billion_vertices_have_small_cells_and_are_cut_evenly_through_a_small_barrier() {
+        const VERTICES: u64 = 3_000_000_000;
+        let line = Line::new(1000, 128, VERTICES, 16 * VERTICES);
+        assert!(VERTICES / line.cells() as u64 <= 4100);
+        assert!(line.places.iter().all(|&place| line.place_at(line.moved_to(place, u32::MAX)) == place));
+        let weighed = line.for_weighing();
+        assert!(weighed.cells() as u64 <= MOST_WEIGHED);
+        assert!((0..128).all(|part| weighed.stretch(part..part + 1) == line.stretch(part..part + 1)));
+        let cuts = weighed.cut(&vec![16 * VERTICES / weighed.cells() as u64; weighed.cells()]);
+        assert!((0..1000).all(|shard| cuts.starts[shard].abs_diff(shard as u64 * LENGTH / 1000) < 10));
     }
 
     #[test]

@@ -9,7 +9,8 @@
 //! 2. `sample` keeps a few edges of each vertex, as the `arcs` of the finest `level`, which holds them in `runs`.
 //! 3. `cluster` and `contract` make ever coarser levels, until one is small. `gather` hands the last few to one node.
 //! 4. `coarsest` puts that level in order, by recursive `bisection`.
-//! 5. Going back down, each vertex takes its place within its cluster, and `refine` moves it towards its neighbours.
+//! 5. Going back down, each vertex takes its place within its cluster, and `refine` moves it towards its neighbours,
+//!    as far as `balance` allows.
 //!
 //! What comes out is a position on a `line` for each vertex, and shards are stretches of that line. So any run of
 //! shards is a good part, and neighbours also lie near each other in memory.
@@ -19,6 +20,7 @@
 //! nodes' `pace` at a large graph also counts.
 
 mod arcs;
+mod balance;
 mod bisection;
 mod cluster;
 mod coarsest;
@@ -32,6 +34,8 @@ mod probe;
 mod refine;
 mod runs;
 mod sample;
+#[cfg(test)]
+mod tests;
 mod votes;
 
 use phantom_bsp::Result;
@@ -43,9 +47,7 @@ use self::gather::Gathering;
 use self::level::Level;
 use self::line::Line;
 use self::refine::Locality;
-pub use self::sample::End;
 use self::sample::Survey;
-use crate::ends::EndValues;
 use crate::loader::{Loader, Rounds};
 use crate::placement::{HashedGraph, Placement};
 
@@ -67,21 +69,27 @@ const GATHERED_ONE_IN: u64 = 4;
 const WORTH_MOVING: f64 = 0.15;
 
 /// Places the vertices of a graph, unless they are as well off in their hash shards.
-///
-/// If it gives up after it has fetched the [`End`]s of the edges and before it needs their memory, it leaves them in `ends`.
-pub async fn place<'a>(
+pub async fn place(
     loader: &Loader,
     rounds: &mut Rounds,
-    graph: &'a HashedGraph<'_>,
-    ends: &mut Option<EndValues<'a>>,
+    graph: &HashedGraph<'_>,
 ) -> Result<Option<Placement>> {
-    let Some(mut survey) = Survey::take(rounds, graph).await? else { return Ok(None) };
+    let Some(survey) = Survey::take(rounds, graph).await? else { return Ok(None) };
+    search(loader, rounds, graph, survey).await
+}
+
+async fn search(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    graph: &HashedGraph<'_>,
+    mut survey: Survey,
+) -> Result<Option<Placement>> {
     let shards = loader.shards.count();
     if survey.vertices < FEWEST_VERTICES_A_SHARD * shards as u64 || shards > Line::MOST_SHARDS {
         return Ok(None);
     }
-    let described = ends.insert(sample::describe_ends(loader, graph));
-    let probed = probe::probe(loader, rounds, graph, &survey, described).await?;
+    let mut ends = sample::describe_ends(loader, graph);
+    let probed = probe::probe(loader, rounds, graph, &survey, &mut ends).await?;
     debug!(probed.has_locality, "the graph is probed");
     survey.repeats = probed.repeats;
     let is_small = survey.edges <= UNPROBED_EDGES_A_NODE * loader.nodes as u64;
@@ -94,7 +102,6 @@ pub async fn place<'a>(
     }
     let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else { return Ok(None) };
 
-    let ends = ends.take().expect("they have just been described");
     let finest = sample::finest_level(loader, rounds, graph, &survey, ends, arcs_a_vertex).await?;
     debug!(arcs_a_vertex, "the edges are sampled");
     let weights = finest.weights.clone();
@@ -211,7 +218,6 @@ impl<'a> Hierarchy<'a> {
         while let Some((level, contraction)) = self.levels.pop() {
             positions = contraction.project(loader, rounds, &positions, line).await?;
             locality = refine::refine(loader, rounds, &level, line, &mut positions, self.depth()).await?;
-            debug!(depth = self.depth(), ?locality, "a level is refined");
         }
         Ok((positions, locality))
     }

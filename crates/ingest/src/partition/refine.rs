@@ -1,13 +1,14 @@
 //! Moves each vertex to the part to which it has the most weight, and there to the cell to which it has the most.
 //!
-//! All vertices decide at once. A part admits as large a share of those who ask as keeps it near its even weight,
-//! counting on those who are about to leave it.
+//! All vertices decide at once. [`Quotas`] then say which of them may change parts.
 
 use bytemuck::cast;
 use phantom_bsp::{Error, Reduce, Result, Sums};
 use serde::{Deserialize, Serialize};
+use tracing::debug;
 use wide::{f32x8, u32x8};
 
+use super::balance::{Crossing, Quotas};
 use super::level::Level;
 use super::line::Line;
 use super::runs::Run;
@@ -15,17 +16,19 @@ use super::votes::{Draw, LONGEST_ROW, Tally, chance, if_same, sum};
 use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
 
-const FINEST_ROUNDS: usize = 4;
+/// The most rounds. On the finest level, one sends less than a hundredth of the cut costs in a night.
+const FINEST_ROUNDS: usize = 16;
 const COARSER_ROUNDS: usize = 2;
 
-/// Refinement ends once a round would gain less than this share of the weight that is cut.
+/// Refinement ends once a round would gain less than this share of the weight that is cut, or has gained less than half of that.
 const SETTLED: f64 = 0.03;
 
 /// This share waits in each round. Otherwise two neighbours would swap parts for ever.
 const WAITING: f32 = 0.15;
 
-/// What a part may weigh, against its even share.
-const MOST_IMBALANCE: f64 = 1.02;
+/// By how much of its share a part may exceed that. The finest level gains the most, so the others leave it some room.
+const FINEST_SLACK: f64 = 0.03;
+const COARSER_SLACK: f64 = 0.01;
 
 /// The shares of the arcs' weight that lie within a part and within a cell, of what chance would leave outside.
 #[derive(Clone, Copy, Default, Debug, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub async fn refine(
     depth: usize,
 ) -> Result<Locality> {
     let mut locality = Locality::default();
+    let mut within_by_round: Vec<f64> = Vec::new();
     let ghosts = &level.halo.ghosts;
     let mut fetched = ghosts.blank(loader);
     let mut earlier_places: Option<Vec<Vec<u32>>> = None;
@@ -80,7 +84,13 @@ pub async fn refine(
 
         let sum = |field: fn(&ArcSums) -> u64| sums.iter().map(field).sum();
         let sums = [sum(|s| s.all), sum(|s| s.within_parts), sum(|s| s.within_cells), sum(|s| s.gain)];
-        let (Sums(sums), admitted) = round.admitted_shares(rounds, &moves, Sums(sums.into())).await?;
+        let (Sums(sums), Sums(held)) = rounds.reduce((Sums(sums.into()), round.held())).await?;
+        let crossings = loader.map_local(|local| {
+            Vec::from_iter(moves[local].iter().filter_map(|wish| round.crossing(local, wish)))
+        });
+        let slack = if depth == 0 { FINEST_SLACK } else { COARSER_SLACK };
+        let quotas = Quotas::agree(loader, rounds, line, &held, &crossings, slack).await?;
+        drop(crossings);
         let sums: [u64; 4] = sums.try_into().map_err(|_| Error::malformed())?;
         let [all, within_parts, within_cells, gain] = sums.map(|sum| sum as f64);
         let beyond_chance = |within: f64, places: usize| {
@@ -95,12 +105,23 @@ pub async fn refine(
         let shards = positions.iter_mut().enumerate();
         loader
             .workers
-            .map(shards, |(local, positions)| round.carry_out(local, &moves[local], &admitted, positions));
-        if number > 0 && gain <= SETTLED * (all - within_parts) {
+            .map(shards, |(local, positions)| round.carry_out(local, &moves[local], &quotas, positions));
+        let is_settled = within_by_round.last().is_some_and(|before| {
+            let gained = (locality.within_parts - before) / (1.0 - before);
+            gain <= SETTLED * (all - within_parts) || gained < SETTLED / 2.0
+        });
+        within_by_round.push(locality.within_parts);
+        if is_settled {
             break;
         }
         earlier_places = Some(round.places);
     }
+    debug!(
+        depth,
+        within_parts = format!("{within_by_round:.3?}"),
+        locality.within_cells,
+        "a level is refined"
+    );
     Ok(locality)
 }
 
@@ -191,73 +212,33 @@ impl Round<'_> {
         (moves, sums)
     }
 
-    /// By part, the share of the vertices that ask to enter it which it admits. `contribution` rides on a barrier.
-    async fn admitted_shares(
-        &self,
-        rounds: &mut Rounds,
-        moves: &[Vec<Move>],
-        contribution: Sums,
-    ) -> Result<(Sums, Vec<f32>)> {
-        let parts = self.line.parts();
-        let held = self.sum_by_part(|local, sums| {
-            for (&place, &weight) in self.places[local].iter().zip(&self.level.weights[local]) {
-                sums[self.line.part_of(place) as usize] += u64::from(weight);
-            }
-        });
-        let entering = self.sum_by_part(|local, sums| {
-            self.crossings(local, &moves[local]).for_each(|(_, to, weight)| sums[to] += u64::from(weight));
-        });
-        let leaving = |admitted: &[f32]| {
-            self.sum_by_part(|local, sums| {
-                for (from, to, weight) in self.crossings(local, &moves[local]) {
-                    sums[from] += (weight as f32 * admitted[to]).round() as u64;
-                }
-            })
-        };
-        let ((held, entering), (may_leave, total)) =
-            rounds.reduce(((held, entering), (leaving(&vec![1.0; parts]), contribution))).await?;
-        let shares = |Sums(leaving): Sums| {
-            let share = |part: usize| {
-                let most = MOST_IMBALANCE * self.line.share(part..part + 1) * self.line.total_weight() as f64;
-                let room = most - held.0[part] as f64 + leaving[part] as f64;
-                (room / entering.0[part].max(1) as f64).clamp(0.0, 1.0) as f32
-            };
-            Vec::from_iter((0..parts).map(share))
-        };
-        // Fewer leave a part than ask to, which leaves it less room.
-        let will_leave = rounds.reduce(leaving(&shares(may_leave))).await?;
-        Ok((total, shares(will_leave)))
-    }
-
-    /// Adds up what `add` adds for each local shard.
-    fn sum_by_part(&self, add: impl Fn(usize, &mut [u64]) + Sync) -> Sums {
+    /// By part, what this node's vertices there weigh.
+    fn held(&self) -> Sums {
         let mut total = Sums(vec![0; self.line.parts()]);
         let by_shard = self.loader.map_local(|local| {
             let mut sums = vec![0; self.line.parts()];
-            add(local, &mut sums);
+            for (&place, &weight) in self.places[local].iter().zip(&self.level.weights[local]) {
+                sums[self.line.part_of(place) as usize] += u64::from(weight);
+            }
             Sums(sums)
         });
         by_shard.into_iter().for_each(|sums| total.merge(sums));
         total
     }
 
-    /// The part that it leaves, the part that it enters and the vertex's weight, for each move between two parts.
-    fn crossings(&self, local: usize, moves: &[Move]) -> impl Iterator<Item = (usize, usize, u32)> {
-        let crossing = move |&Move { rank, place }: &Move| {
-            let from = self.line.part_of(self.places[local][rank as usize]) as usize;
-            let to = self.line.part_of(place) as usize;
-            (from != to).then(|| (from, to, self.level.weights[local][rank as usize]))
-        };
-        moves.iter().filter_map(crossing)
+    /// Nothing, if the move is within one part.
+    #[inline]
+    fn crossing(&self, local: usize, &Move { rank, place }: &Move) -> Option<Crossing> {
+        let [from, to] =
+            [self.places[local][rank as usize], place].map(|place| self.line.part_of(place) as u16);
+        let id = self.level.first_id(self.loader, local) + rank;
+        let draw = chance(id, Draw::Moves.seed(self.depth, self.number));
+        (from != to).then(|| Crossing { from, to, weight: self.level.weights[local][rank as usize], draw })
     }
 
-    fn carry_out(&self, local: usize, moves: &[Move], admitted: &[f32], positions: &mut [u32]) {
-        let first = self.level.first_id(self.loader, local);
-        for &Move { rank, place } in moves {
-            let part = self.line.part_of(place);
-            let stays_in_part = part == self.line.part_of(self.places[local][rank as usize]);
-            let draw = chance(first + rank, Draw::Moves.seed(self.depth, self.number));
-            if stays_in_part || draw < admitted[part as usize] {
+    fn carry_out(&self, local: usize, moves: &[Move], quotas: &Quotas, positions: &mut [u32]) {
+        for wish @ &Move { rank, place } in moves {
+            if self.crossing(local, wish).is_none_or(|crossing| quotas.allow(&crossing)) {
                 positions[rank as usize] = self.line.moved_to(place, positions[rank as usize]);
             }
         }

@@ -133,7 +133,7 @@ async fn send_vertices(
                 .value(shards.local()[local])
                 .numbers(ranks.iter().copied())
                 .numbers(ranks.iter().map(|&rank| hashed.keys[rank as usize]))
-                .numbers(ranks.iter().map(|&rank| hashed.degrees[rank as usize]))
+                .skewed(&Vec::from_iter(ranks.iter().map(|&rank| hashed.degrees[rank as usize])))
                 .numbers(ranks.iter().map(|&rank| positions[rank as usize]))
         })
     };
@@ -144,14 +144,15 @@ async fn send_vertices(
         let hash_shard = shards.read_shard(message)? as u32;
         let ranks = message.numbers()?;
         let keys = message.numbers()?;
-        let degrees = message.numbers()?;
+        let mut degrees = Vec::new();
+        message.skewed(&mut degrees)?;
         let positions = message.numbers()?;
         if [keys.len(), degrees.len(), positions.len()] != [ranks.len(); 3] {
             return Err(Error::malformed());
         }
         migrants[local].lock().extend((0..keys.len()).map(|i| Migrant {
             key: keys[i],
-            degree: degrees[i] as u32,
+            degree: degrees[i],
             position: positions[i] as u32,
             hash_shard,
             rank: ranks[i] as u32,

@@ -225,3 +225,22 @@ async fn only_a_sparse_graph_is_placed_for_a_short_night() {
     let chain = Vec::from_iter((0..300_000).map(|link| (link, link + 1)));
     assert!(is_placed(&chain, SMALL.nodes).await);
 }
+
+/// Every vertex has most of its neighbours in the first half, so all would rather be there.
+#[tokio::test]
+async fn no_node_is_drained_by_those_that_have_the_popular_vertices() {
+    let edges = graph(|vertex, luck| match luck % 5 {
+        0..3 => luck / 5 % (VERTICES / 2),
+        _ => vertex / 20 * 20 + luck / 5 % 20,
+    });
+    let (_folder, source) = edge_files(&edges);
+    let snapshot = Cluster { nodes: 32, shards: 32, threads: 1, ..SMALL }.load(&source).await.unwrap();
+    assert!(snapshot.summary.by_community);
+    let shards = &snapshot.summary.shards;
+    let links: u64 = shards.iter().map(|shard| shard.links).sum();
+    let shares = shards
+        .iter()
+        .map(|it| 16.0 * (f64::from(it.vertices) / VERTICES as f64 + it.links as f64 / links as f64));
+    let shares = Vec::from_iter(shares);
+    assert!(shares.iter().all(|share| (0.92..1.06).contains(share)), "{shares:.2?}");
+}

@@ -58,6 +58,15 @@ async fn edges_that_crowd_the_disk_are_not_kept_and_are_read_again() {
 }
 
 #[tokio::test]
+async fn edges_in_memory_are_not_kept_either_if_the_disk_could_not_take_them_beside_the_shards() {
+    let (folder, source) = edge_files(&skewed(100_000, 3000));
+    let [before, after] = attempts();
+    Cluster { free_disk: 1 << 16, ..SMALL }.attempt(&source, &before).await.unwrap();
+    std::fs::remove_file(folder.path().join("edges/0.csv")).unwrap();
+    assert!(SURVIVORS.attempt(&source, &after).await.is_err());
+}
+
+#[tokio::test]
 async fn a_placement_outlasts_the_loss_of_a_node() {
     let edges = towns();
     let (_folder, source) = edge_files(&edges);
