@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
-    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Result,
+    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Provenance, Result,
 };
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
@@ -74,7 +74,18 @@ pub fn manifest(
     with: &[String],
     user: Option<&str>,
 ) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with, user)?;
+    let result = stored(view, id, columns, with, user)?;
+    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[result.snapshot.id]).is_some();
+    blobs_of(view, id, result, !is_granted)
+}
+
+/// Cut blobs, whoever asks. They are as small as the result, where a shard's own are as large as the snapshot.
+pub fn cut_manifest(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
+    blobs_of(view, id, stored(view, id, columns, &[], None)?, true)
+}
+
+fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
+    let StoredResult { snapshot, output, columns, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
@@ -83,8 +94,7 @@ pub fn manifest(
     let of_body = holders(snapshot.id.body());
     let blob =
         |id: BlobId, holders: &ByShard| locate(view, blob_name(id), holders[id.shard as usize].clone());
-    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[snapshot.id]).is_some();
-    let is_cut = !is_granted && answer.rows < snapshot.vertices();
+    let is_cut = only_its_rows && answer.rows < snapshot.vertices();
     let cut_part = |shard: u32| {
         let mut nodes = of_output[shard as usize].clone();
         nodes.retain(|node| of_ids[shard as usize].contains(node));
@@ -113,6 +123,23 @@ pub fn manifest(
     let parts =
         if is_cut { shards.map(cut_part).collect::<Result<_>>()? } else { shards.map(part).collect() };
     Ok(Manifest { columns, rows: answer.rows, parts })
+}
+
+/// What a job's result says of its snapshot.
+pub fn provenance(view: View, job: &JobRecord) -> Option<Provenance> {
+    let graph = &job.output().and(view.tables.snapshots.get(job.snapshot))?.graph;
+    let source = graph.source.as_ref().filter(|_| may_name_source(view, job));
+    Some(Provenance { loaded_at: graph.loaded_at, source: source.cloned() })
+}
+
+/// A result goes to its job's user whoever fetches it, so it names its snapshot's source only if they may know that. A name
+/// with neither a token nor a grant is only a label of the operator's.
+fn may_name_source(view: View, job: &JobRecord) -> bool {
+    let Some(snapshot) = view.tables.snapshots.get(job.snapshot) else { return false };
+    let user = job.line.user.as_deref();
+    let has_token = user.is_some_and(|user| view.tables.tokens.has_user(user));
+    snapshot.may_be_removed_by(user)
+        || !(job.needs_grant || has_token || rights::to_snapshot(view, user, snapshot).is_some())
 }
 
 fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
@@ -166,7 +193,13 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             return Err(ErrorKind::Lost.because(format!("job {id}: {LOST}")));
         }
         snapshots.extend(output.map(|_| job.snapshot));
-        jobs.push(EndedJob { id, line: job.line.clone(), submitted_at, output });
+        jobs.push(EndedJob {
+            id,
+            line: job.line.clone(),
+            submitted_at,
+            output,
+            may_name_source: may_name_source(view, job),
+        });
     }
     if snapshots.len() > 1 {
         return invalid(ON_SEVERAL_SNAPSHOTS);
@@ -182,6 +215,10 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     Ok(Subject {
         cluster: view.tables.root.cluster(),
         graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
+        provenance: Provenance {
+            loaded_at: record.and_then(|record| record.graph.loaded_at),
+            source: record.and_then(|record| record.graph.source.clone()),
+        },
         properties: properties.unwrap_or_default(),
         snapshot: record.map(|record| record.shape.clone()),
         jobs,
