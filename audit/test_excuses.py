@@ -161,9 +161,12 @@ def missing(*counts: int, down_at_last: tuple[str, ...] = ("m1",)) -> list[dict]
     return [status(down) | {"start": at, "end": at, "under_replicated": count} for at, down, count in looks]
 
 
-def objects_to_one_holder(events: list[dict], folder: Path, named: tuple[str, ...] = ("m0",)) -> bool:
-    listing = seen(stored_on=list(named)) | {"start": 20, "end": 20.5}
-    return bool(breaches(durability.done_means_on_two_machines, [*events, listing], folder))
+def objects_to_one_holder(
+    events: list[dict], folder: Path, named: tuple[str, ...] = ("m0",), before: str = "done", at: float = 20
+) -> bool:
+    earlier = seen(state=before) | {"start": 4, "end": 4.5}
+    listing = seen(stored_on=list(named)) | {"start": at, "end": at + 0.5}
+    return bool(breaches(durability.done_means_on_two_machines, [*events, earlier, listing], folder))
 
 
 REBUILDING = [*on("m0", "m1"), *away("m1"), *missing(9, 5)]
@@ -194,6 +197,20 @@ def test_a_leader_may_name_one_holder_while_the_copies_that_the_audit_took_are_r
     assert not objects_to_one_holder([*on("m0", "m1"), *wiped("m1"), *missing(9, 5)], tmp_path)
     assert objects_to_one_holder(REBUILDING, tmp_path, named=())
     assert objects_to_one_holder(REBUILDING, tmp_path, named=("m2",))
+
+
+def test_a_job_has_two_holders_when_it_is_first_seen_done(tmp_path: Path) -> None:
+    assert objects_to_one_holder(REBUILDING, tmp_path, before="running")
+
+
+def test_a_result_has_two_holders_again_within_half_a_minute_of_losing_one(tmp_path: Path) -> None:
+    def objects_at(time: float) -> bool:
+        repair = [it | {edge: it[edge] + time - 20 for edge in ("start", "end")} for it in missing(9, 5)]
+        events = [*on("m0", "m1"), *away("m1", start=10, end=99), *repair]
+        return objects_to_one_holder(events, tmp_path, at=time)
+
+    assert not objects_at(38)
+    assert objects_at(42)
 
 
 @pytest.mark.parametrize("case", NOT_REBUILDING)

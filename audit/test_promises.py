@@ -109,7 +109,9 @@ ATTACK = lasting("garbage")
 FOUND_SLOW = event("found slow", machine="m0", start=0, end=99)
 CALLED_SLOW = status(slow={"m0": "its link"})
 FAILED = seen(state="failed", error="too few machines")
-LEIDEN = event("batch", key="b1", graph="g", jobs=[{"name": name, "algorithm": "leiden"} for name in "xy"])
+LEIDEN = event(
+    "batch", key="b1", graph="g", jobs=[{"name": f"b1-{n}", "algorithm": "leiden"} for n in (0, 1)]
+)
 
 
 @pytest.mark.parametrize(
@@ -118,8 +120,8 @@ LEIDEN = event("batch", key="b1", graph="g", jobs=[{"name": name, "algorithm": "
         (answers.downloads_are_whole_or_absent, [result()], [result(exit=1)]),
         (
             answers.communities_can_be_found_again,
-            [LEIDEN, result(job="x"), result(job="y"), result("b")],
-            [LEIDEN, result(job="x"), result("b", job="y")],
+            [LEIDEN, result(job="b1-0"), result(job="b1-1"), result("b")],
+            [LEIDEN, result(job="b1-0"), result("b", job="b1-1")],
         ),
         (durability.done_means_on_two_machines, [copies("m0", "m1")], [copies("m2", "m2")]),
         (durability.done_means_on_two_machines, [seen()], [seen(stored_on=["m0"])]),

@@ -60,9 +60,9 @@ The same check was made of every test, audit rule and simulation that changed or
 | the simulation's `crash_during_load` | It runs each seed twice, but still asked for only 10 runs of each rare kind | It asks for 20. It holds |
 | `tests/cluster/threads.rs` | The limit rose from 3T + 8 to 3¼T + 8, and was tested only with one thread, where there is no thread for links | It is also tested with two. It holds |
 
-### Looser, in one case each
+### Loosened, in one case each
 
-Both were changed after they had failed, and each change was read apart from its making.
+Both were changed after they had failed, and each change was read apart from its making. The second is strict again.
 
 **The audit's `done_means_on_two_machines` has a new waiver.** On a host with ten times as much work as cores, a listing named one holder for 259 results, 6 to 8 s after a rack had been killed.
 A machine that is down leaves `stored_on` after a failure timeout, which is 3 s in the audit. So the rule demanded that repair reach every result in 3 s, which nothing promises.
@@ -70,16 +70,20 @@ Repair was under way: the missing copies fell from 29,558 to 9,712 in 7 s. Nor h
 
 One name now passes, but only if all of this holds:
 
-- The disks show each part on the named machine, and on one in another rack that the audit took away at least a failure timeout before.
+- The job was seen done with two holders before.
+- The disks show each part on the named machine, and on one in another rack that the audit took away between a failure timeout and 30 s before.
 - No holder that has been in reach for that long is left unnamed.
 - The count of missing copies falls while the same machines are down.
 
-All 259 had that evidence. Thirteen unit cases that lack some of it are still breaches.
+All 259 had that evidence. Fifteen unit cases that lack some of it are still breaches.
 
-**In the simulation's `store_keeps_forgetting`, the operator may act on five machines.** With seed 14 the power failed while the voters were changing from four to five, and one of the four stayed away.
-The leader waited, where the manual said that four of five suffice. Both sets must vouch, and three of four cannot rule out an old disk, so the wait follows from [the rule for voters](voters.md). The manual now says so, which narrows its promise.
-The operator runs `accept-loss` there only if the leader says that it is in a change from or to four voters. The test still demands every acknowledged job.
-It takes the leader's word for the change, so it would miss a change that was needless or slow.
+The old rule was then restored, and the leader made to name a dead holder until its copies had been rebuilt (`7738a96a`). That lost and was taken back. It made no
+copy come sooner, and told users of two copies where there was one. The old rule can hold only by such a report, or by a repair that takes no time.
+
+**In the simulation's `store_keeps_forgetting`, the operator was for a while allowed to act on five machines.** With seed 14 the power failed while the voters were changing from four to five, and one of the four stayed away.
+Three of four cannot rule out an old disk, so the wait followed from [the rule for voters](voters.md). But the change was needless: a machine had lost its vote by missing one write while it restarted.
+Such a voter now stays for a failure timeout, as long as the others would be a majority without one more rack or machine. The operator's cue is gone, and the test passes as it was first written.
+A cluster that has really gone on with four voters still needs all four after a power cut.
 
 ### Forced, and as strict
 

@@ -29,7 +29,7 @@ def answers_are_right_and_whole(history: History):
 
 
 def communities_can_be_found_again(history: History) -> Iterator[str]:
-    """The reference accepts many answers of `leiden`, but one question on one snapshot must always get the same."""
+    """The reference accepts many answers of `leiden`, but one question must always get the same."""
     first: dict[tuple[str, str], tuple[str, str]] = {}
     for download in history.downloads:
         if history.asked.get(download.job, {}).get("algorithm") == "leiden":

@@ -11,15 +11,17 @@ from .history import ENDED, History, Sighting, jobs_in
 def done_means_on_two_machines(history: History):
     evidence = history.evidence
     for name, sightings in history.sightings.items():
-        for seen in sightings:
-            if seen.job["state"] == "done" and len(set(seen.job["stored_on"])) < 2:
-                when = (seen.start, seen.end)
-                if not (
-                    evidence.all_nodes_were_away(*when)
-                    or evidence.result_was_gone(name, *when)
-                    or any(evidence.was_being_rebuilt_from(it, name, *when) for it in seen.job["stored_on"])
-                ):
-                    yield f"{name} is done, and stored on {seen.job['stored_on']} at {seen.end:.3f}"
+        done = [seen for seen in sightings if seen.job["state"] == "done"]
+        for seen in [seen for seen in done if len(set(seen.job["stored_on"])) < 2]:
+            when = (seen.start, seen.end)
+            named = seen.job["stored_on"]
+            had_two = any(it.start < seen.start and len(set(it.job["stored_on"])) >= 2 for it in done)
+            if not (
+                evidence.all_nodes_were_away(*when)
+                or evidence.result_was_gone(name, *when)
+                or (had_two and any(evidence.was_being_rebuilt_from(it, name, *when) for it in named))
+            ):
+                yield f"{name} is done, and stored on {named} at {seen.end:.3f}"
     for search in history.all("copies"):
         holders = _holders(history, search)
         if search["answers"] and len(holders) < 2:

@@ -35,6 +35,8 @@ SPOIL_COPIES = {"rot", "mount_late"}
 """Faults of a machine under which its nodes are up, and cannot read what they have."""
 SLACK_SECONDS = 1
 """How late the audit may see a pack, and the leader a return."""
+REPAIR_SECONDS = 30
+"""For how long a result may have one holder, once the audit has taken the other away."""
 
 
 @dataclass
@@ -84,8 +86,8 @@ class Evidence:
     def was_being_rebuilt_from(self, machine: str, job: str, start: float, end: float) -> bool:
         """Whether one machine alone had a result in reach, through no fault of the cluster.
 
-        Each part must be on its disk, and have had a copy in another rack, which the audit took away at least
-        a failure timeout ago. No other machine may have had a part in reach for that long.
+        Each part must be on its disk, and have had a copy in another rack, which the audit took away between
+        a failure timeout and `REPAIR_SECONDS` ago. No other may have had a part in reach for a timeout.
         """
         name = self._manifests.get(job, {}).get("output")
         earlier = end - FAILURE_TIMEOUT
@@ -93,13 +95,19 @@ class Evidence:
         def is_long_gone(copy: Copy) -> bool:
             return all(self._gone(name, copy, time, False) for time in [(earlier, earlier), (start, end)])
 
+        def is_being_replaced(copy: Copy) -> bool:
+            long_ago = start - REPAIR_SECONDS
+            return is_long_gone(copy) and not self._gone(name, copy, (long_ago, long_ago), False)
+
         def is_explained(copies: list[Copy]) -> bool:
             own = [copy for copy in copies if copy.machine == machine]
             others = [copy for copy in copies if copy.machine != machine]
             lasting = [copy for copy in others if copy.came < start - FAILURE_TIMEOUT and end < copy.went]
             return (
                 any(copy.stored_at <= end and start <= copy.went for copy in own)
-                and any(is_long_gone(it) and self._rack(it.machine) != self._rack(machine) for it in others)
+                and any(
+                    is_being_replaced(it) and self._rack(it.machine) != self._rack(machine) for it in others
+                )
                 and all(map(is_long_gone, lasting))
             )
 

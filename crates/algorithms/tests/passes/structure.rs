@@ -53,13 +53,27 @@ async fn cycles_of_every_length_are_found_and_longer_ones_are_not() {
 }
 
 #[tokio::test]
-async fn triangles_of_a_dense_graph_are_right_after_resuming_between_parts_of_a_list() {
+async fn triangles_of_a_dense_graph_are_right_after_resuming_from_any_share_on_any_layout() {
     let edges = skewed(500, 40_000);
     let pass = pass([json!({"algorithm": "triangles"})]);
-    let (_, saved) = Rig::new(&edges, USUAL).check(&pass, Cadence::Every(2), None).await;
-    assert!(saved.len() > 3);
-    for (parts, shape) in saved.values().zip(SHAPES) {
-        Rig::new(&edges, shape).check(&pass, Cadence::Adaptive, Some(parts)).await;
+    let (_, saved) = Rig::new(&edges, USUAL).check(&pass, Cadence::Every(1), None).await;
+    assert_eq!(saved.len(), 3);
+    for rig in SHAPES.map(|shape| Rig::new(&edges, shape)) {
+        for parts in saved.values() {
+            rig.check(&pass, Cadence::Adaptive, Some(parts)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn triangles_at_hubs_that_several_threads_share_are_counted_once() {
+    let spokes = (3..40_000).flat_map(|v| [(0, v), (v, 1), (v % 3, v), (v, v + 1)]);
+    let edges = Vec::from_iter(spokes.chain([(0, 1), (1, 0), (1, 2), (2, 0)]));
+    for rig in SHAPES.map(|shape| Rig::new(&edges, shape)) {
+        for filter in [None, Some("bucket < 7")] {
+            rig.check(&pass([json!({"algorithm": "triangles", "where": filter})]), Cadence::Adaptive, None)
+                .await;
+        }
     }
 }
 

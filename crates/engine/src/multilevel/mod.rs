@@ -27,7 +27,7 @@ pub use self::choose::{Appeal, Chooser};
 pub use self::coarsening::Coarsening;
 pub use self::level::{Level, Links};
 use self::replicate::{Share, concatenate};
-use crate::adjacency::{Name, Talk, as_atomics};
+use crate::adjacency::{Name, Names, Talk, as_atomics};
 use crate::error::Result;
 use crate::footprint::Cost;
 use crate::graph::Graph;
