@@ -1,6 +1,7 @@
 //! One node's share of a weighted, undirected graph of blocks.
 
 use std::cmp::Reverse;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
@@ -73,10 +74,12 @@ impl<'a> Links<'a> {
     /// The weight of those that lead to a place which `counts`.
     #[inline(always)]
     pub fn weight_to(self, counts: impl Fn(usize) -> bool) -> u64 {
-        let counted = self.to.iter().map(|&place| u64::from(counts(place as usize)));
+        let counted = self.to.iter().map(|&place| counts(place as usize));
         match self.weights {
-            [] => counted.sum(),
-            weights => counted.zip(weights).map(|(counted, weight)| counted * weight).sum(),
+            [] => counted.map(u64::from).sum(),
+            weights => {
+                counted.zip(weights).map(|(counts, &weight)| select_unpredictable(counts, weight, 0)).sum()
+            }
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::hint::select_unpredictable;
 
+use phantom_runtime::prefetch;
+
 use super::level::Links;
 use crate::adjacency::Name;
 
@@ -44,7 +46,12 @@ impl Sums {
     /// Starts a row of at most so many links. Its first sum is that for the name `own`, even if no link leads there.
     #[inline(always)]
     pub fn start_row(&mut self, own: Name, links: usize) {
-        let cells = (16 * links).clamp(2048, 1 << 16).max(links + links / 2).next_power_of_two().min(1 << 31);
+        let cells = (16 * links)
+            .clamp(2048, 4096)
+            .max((4 * links).min(1 << 16))
+            .max(links + links / 2)
+            .next_power_of_two()
+            .min(1 << 31);
         let end = self.len + links + 1;
         if self.cells.len() < cells || self.names.len() < end || self.base as usize + end > u32::MAX as usize
         {
@@ -76,6 +83,9 @@ impl Sums {
     pub fn add(&mut self, links: Links, rename: impl Fn(u32) -> Name) {
         for first in (0..links.to.len()).step_by(Self::CHUNK) {
             let chunk = links.slice(first..links.to.len().min(first + Self::CHUNK));
+            (0..chunk.weights.len()).step_by(8).for_each(|link| prefetch(chunk.weights, link));
+            let next = first + Self::CHUNK..links.to.len().min(first + 2 * Self::CHUNK);
+            next.step_by(16).for_each(|link| prefetch(links.to, link));
             self.renamed.clear();
             self.renamed.extend(chunk.to.iter().map(|&to| rename(to)));
             match chunk.weights {
