@@ -71,7 +71,7 @@ impl SharedAlgorithm for Betweenness {
     }
 
     fn sweeps(&self, sources: usize) -> f64 {
-        2.0 + 1.3 * self.count(sources) as f64
+        2.0 + 3.0 * self.count(sources) as f64
     }
 
     fn summed_sources(&self, sources: usize) -> Option<u64> {

@@ -165,6 +165,8 @@ pub enum Obstacle {
     Snapshot(Wait),
     /// It cannot start, but other work on its snapshot may.
     Own(Wait),
+    /// The same, and these jobs would share its pass. Any pass around one of them would be the same, or a thinner one.
+    Shared(Wait, Vec<JobId>),
     /// There is no slot for a pass of its width. That goes for the same users' other jobs of the same algorithms.
     Width(Vec<JobId>),
     /// It can soon start on better terms, which anything that started now would spoil.
@@ -175,7 +177,7 @@ impl Obstacle {
     /// What running work would have to give up, unless only time can help.
     pub fn need(&self) -> Option<&Need> {
         match self {
-            Self::Own(wait) | Self::Snapshot(wait) => wait.need.as_ref(),
+            Self::Own(wait) | Self::Shared(wait, _) | Self::Snapshot(wait) => wait.need.as_ref(),
             Self::Building | Self::Width(_) | Self::Imminent => None,
         }
     }

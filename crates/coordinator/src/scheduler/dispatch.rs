@@ -20,7 +20,7 @@ use super::outlook::{Offer, Outlook};
 use super::passes::{self, Urgency};
 use super::plan::Plan;
 use super::portions::{LEAST_SECONDS, Share};
-use super::queue::{Queue, Queued};
+use super::queue::{Queue, Queued, came_together};
 use super::{growth, layouts, slots};
 use crate::runs::Layout;
 use crate::view::View;
@@ -31,15 +31,9 @@ const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(52);
 /// A job is held back for a less busy group only if that is expected to be free within so many seconds.
 const PATIENCE_FOR_A_GROUP: f64 = 60.0;
 
-/// Batches that are submitted within so many milliseconds of each other are planned as one night.
-const TOGETHER: u64 = 30_000;
-
 /// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
 /// started now.
 const LONG: f64 = 1.0 / 16.0;
-
-/// Of the long passes, those go first of which no more than so many would fit together, the largest before the others.
-const BULKY: u64 = 3;
 
 /// Places one snapshot's passes, for as long as nothing changes.
 pub struct Dispatcher<'a> {
@@ -74,12 +68,12 @@ impl<'a> Dispatcher<'a> {
         if let Some(layout) = destination.filter(is_allowed) {
             layouts::check_storage(self.view, self.snapshot)?;
             // Any other decision would leave the pass its destination, and so could be made again for ever.
-            if let Ok(decision @ Decision::ResumePass(..)) = passes::resume(self.view, pass, layout) {
+            if let Ok(decision @ Decision::ResumePass(..)) = self.resume_on(layout, pass) {
                 return Ok(decision);
             }
         }
         match self.place(pass.jobs().next().expect("a pass has a job"))? {
-            Place::Ring(layout) => passes::resume(self.view, pass, layout),
+            Place::Ring(layout) => self.resume_on(layout, pass),
             Place::Groups
                 if self.offers().all(|(offer, _)| offer.backlog > self.outlook().next_formed_in) =>
             {
@@ -90,7 +84,7 @@ impl<'a> Dispatcher<'a> {
                 let layouts = self.offers().map(|(_, layout)| layout);
                 let (roomy, cramped): (Vec<_>, _) = layouts.partition(|it| passes::fits(self.view, pass, it));
                 let layouts = if roomy.is_empty() { cramped } else { roomy };
-                first_to_accept(layouts.into_iter().map(|layout| passes::resume(self.view, pass, layout)))
+                first_to_accept(layouts.into_iter().map(|layout| self.resume_on(layout, pass)))
             }
         }
     }
@@ -103,11 +97,7 @@ impl<'a> Dispatcher<'a> {
             {
                 Err(Obstacle::Width(vec![job.id]).into())
             }
-            Place::Ring(layout) => {
-                let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
-                let share = Share { shape, seconds: self.outlook().share, has_peers: false, takers: 1 };
-                self.form_on(layout, job, share)
-            }
+            Place::Ring(layout) => self.form_on(layout, job, self.share_of(layout, &job.job.algorithm)),
             Place::Groups => self.form_in_a_group(job),
         }
     }
@@ -135,7 +125,8 @@ impl<'a> Dispatcher<'a> {
                     && (has_slot_for_the_busy || !busy.contains(&other.job.user))
                     && algorithms.insert(&other.job.algorithm)
             });
-        // Smaller passes can fill the cores and the memory that a large one leaves, but not if it comes last.
+        // Passes of one algorithm all wait for the links or all for the cores, so each algorithm gets a pass before any gets
+        // another. Smaller passes can fill the cores and the memory that a large one leaves, but not if it comes last.
         let mut early = Vec::from_iter(early);
         if let Some((_, layout)) = self.offers().next().filter(|_| early.len() > 1) {
             let room = Room::beside(view, layout);
@@ -146,10 +137,8 @@ impl<'a> Dispatcher<'a> {
                         .iter()
                         .filter_map(|&it| Some(&queue.piece(view, it)?.job)),
                 );
-                Reverse(
-                    Some(view.algorithms.memory(&lanes, &layout.censuses.most, Copies::Stored))
-                        .filter(|&bytes| bytes > room.bytes / BULKY),
-                )
+                let bytes = view.algorithms.memory(&lanes, &layout.censuses.most, Copies::Stored);
+                (pass.alike_running, Reverse(Some(bytes).filter(|&bytes| room.is_bulky(bytes))))
             });
         }
         early.into_iter().map(|(_, other)| other.id).collect()
@@ -166,8 +155,9 @@ impl<'a> Dispatcher<'a> {
             outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();
         // Towards the end, groups that have nothing to do are better used than left to wait for the busy ones.
         let seconds = outlook.share.min(outlook.queued / takers as f64);
-        let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
-            let share = Share { shape: offer.shape, seconds, has_peers: true, takers };
+        let outcomes = self.offers().filter(is_willing).map(|(_, layout)| {
+            let share =
+                Share { seconds, has_peers: true, takers, ..self.share_of(layout, &job.job.algorithm) };
             self.form_on(layout, job, share)
         });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
@@ -189,6 +179,27 @@ impl<'a> Dispatcher<'a> {
         serves_its_night
             && least <= PATIENCE_FOR_A_GROUP
             && (takes_one_at_a_time || offer.backlog > least.max(*share))
+    }
+
+    fn share_of(&self, layout: &Layout, algorithm: &str) -> Share {
+        let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
+        Share {
+            shape,
+            seconds: self.outlook().share,
+            unlike: self.outlook().unlike(algorithm),
+            has_peers: false,
+            takers: 1,
+        }
+    }
+
+    fn resume_on(&self, layout: &Layout, pass: &Pass) -> Result<Decision, Verdict> {
+        passes::resume(
+            self.view,
+            &self.plan.measured,
+            pass,
+            layout,
+            self.share_of(layout, &pass.record.lanes[0].algorithm),
+        )
     }
 
     fn form_on(&self, layout: &Layout, job: &Queued, share: Share) -> Result<Decision, Verdict> {
@@ -261,14 +272,6 @@ impl<'a> Dispatcher<'a> {
     fn offers(&self) -> impl Iterator<Item = (Offer, &'a Layout)> {
         self.outlook().offers.iter().filter_map(|&offer| Some((offer, self.view.runs.layout(offer.layout?))))
     }
-}
-
-/// Whether two jobs are of one batch, or of several users' batches that make one night.
-fn came_together(view: View, one: JobId, other: JobId) -> bool {
-    let [one, other] = [one, other].map(|id| &view.tables.jobs[id]);
-    let submitted_at = |job| view.tables.jobs.batch_of(job).submitted_at;
-    one.batch == other.batch
-        || (one.line.user != other.line.user && submitted_at(one).abs_diff(submitted_at(other)) <= TOGETHER)
 }
 
 /// The first outcome that is not a reason to wait, or else the first reason.

@@ -2,8 +2,10 @@
 
 use phantom_protocol::RunId;
 
+use super::layouts;
 use crate::ids::NodeId;
 use crate::runs::Group;
+use crate::sizing;
 use crate::view::View;
 
 /// The members of each group, in the order of the ring. One group of all nodes is no division.
@@ -69,6 +71,12 @@ impl Divider<'_> {
         let mut division = self.view.members.ring().cut(nodes, count);
         division.iter_mut().for_each(|members| members.truncate(shards));
         division
+    }
+
+    /// Whether a group on these nodes stands, or running work leaves the memory to form it.
+    pub fn can_form(self, nodes: &[NodeId]) -> bool {
+        let bytes = sizing::layout(&self.view.tables.snapshots[self.snapshot].graph, nodes.len()).build_peak;
+        self.is_standing(nodes) || layouts::reclaimable(self.view, nodes, None) >= bytes
     }
 
     /// Whether a group on just these nodes is formed or being formed.

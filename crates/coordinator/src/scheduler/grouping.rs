@@ -17,7 +17,7 @@ use super::divisions::{Divider, Division};
 use super::drafts::{self, Draft};
 use super::measurements::{Measurements, Shape};
 use super::slots::SLOTS_WHEN_IDLE;
-use crate::effort::Effort;
+use crate::effort::{Effort, WIDTHS};
 use crate::ids::NodeId;
 use crate::runs::memory;
 use crate::sizing;
@@ -53,7 +53,11 @@ pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_k
     let mut fresh = divider.even_divisions();
     fresh.retain(|division| division.len() <= lanes);
     fresh.push(vec![ring.to_vec()]);
-    fresh.retain(|_| !is_hedging);
+    // A group that lacks the memory to form would keep its idle members waiting for the passes of its busy ones.
+    let employs_all = kept.iter().any(|division| division.concat().len() == ring.len());
+    fresh.retain(|division| {
+        !is_hedging && (!employs_all || division.iter().all(|nodes| divider.can_form(nodes)))
+    });
     scales
         .choose([kept, fresh].concat())
         .filter(|division| division[0].len() < ring.len())
@@ -166,9 +170,10 @@ impl Scales<'_> {
         let resumes_all = is_whole || self.drafts.iter().all(can_resume);
         let weigh = |draft: &Draft| {
             // Short of memory, a pass runs narrower, and fewer passes can hide each other's barriers.
-            let fitting =
-                room as f64 / view.algorithms.memory(&draft.lanes, &census, Copies::Stored).max(1) as f64;
-            let width = (draft.effort.width.min(draft.effort.lanes) as f64 * fitting) as usize;
+            let bytes_at = |width| need(&draft.lanes, Copies::Stored, width).max(1);
+            let mut widths = WIDTHS.into_iter().filter(|&width| width <= draft.effort.width);
+            let width = widths.find(|&width| bytes_at(width) <= room).unwrap_or(1);
+            let fitting = (room / bytes_at(width)) as f64;
             let effort = draft.effort.at_width(width);
             let time = self.measured.time(draft.algorithm(), effort, shape);
             (effort, time.among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64)))

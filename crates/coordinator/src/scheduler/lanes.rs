@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
-use super::slots::SLOTS_WHEN_IDLE;
+use super::slots::{SLOTS, SLOTS_WHEN_IDLE};
 use crate::effort::{Demand, WIDTHS};
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
@@ -25,6 +25,8 @@ static SHORT_SEARCH: LazyLock<Job> = LazyLock::new(|| {
 /// for each.
 const MOST_ORDERS_BYTES: usize = 16 << 20;
 const SHORT_ORDER_BYTES: usize = 256 << 10;
+/// A pass that leaves jobs in the queue uses at least this share of the lanes of its turns.
+const FULL: f64 = 0.875;
 
 /// What a layout leaves for passes when nothing else is on its nodes.
 #[derive(Clone, Copy)]
@@ -38,6 +40,8 @@ pub struct Room {
     algorithms: Registry,
     /// The other mirroring modes are baselines, and must keep the copies that they are named for.
     may_stream: bool,
+    /// No pass is given a greater width.
+    widest: usize,
 }
 
 impl Room {
@@ -55,13 +59,14 @@ impl Room {
             census,
             algorithms: view.algorithms,
             may_stream: view.tables.snapshots[layout.snapshot].shape.mirroring == Mirroring::Partial,
+            widest: usize::MAX,
         }
     }
 
     /// What a pass with these lanes needs. If it cannot fit at its usual width it runs narrower, down to one task at a
     /// time. If even that does not fit, the result says what it would take.
     pub fn grant(&self, lanes: &[&Job]) -> Grant {
-        let usual = self.algorithms.width(lanes[0]);
+        let usual = self.algorithms.width(lanes[0]).min(self.widest);
         let widths = WIDTHS.into_iter().filter(|&width| width <= usual);
         // Streaming sends more bytes than running in several turns does, so it is the last resort.
         let stored = widths.clone().map(|width| self.grant_with(lanes, Copies::Stored, width));
@@ -96,9 +101,19 @@ impl Room {
         if bytes <= self.bytes / 8 { bytes } else { 0 }
     }
 
-    /// The same, but with only so many bytes.
+    /// Whether a pass of so many bytes takes more than one slot's part of the room.
+    pub fn is_bulky(&self, bytes: u64) -> bool {
+        bytes > self.bytes / SLOTS as u64
+    }
+
+    /// The same room, but with only so many bytes.
     pub fn reduced_to(self, bytes: u64) -> Self {
         Self { bytes, ..self }
+    }
+
+    /// The same, for passes of at most this width.
+    pub fn narrowed_to(self, widest: usize) -> Self {
+        Self { widest, ..self }
     }
 
     /// Raises a grant by the memory that would make its pass quicker, as far as half of the `free` bytes that it leaves.
@@ -194,6 +209,15 @@ impl<'a> Lanes<'a> {
         pass.firsts.truncate(fitting);
         pass.jobs_by_lane.truncate(fitting);
         pass
+    }
+
+    /// The same pass in about `most` lanes. Jobs are not divided, so it takes more turns if it would leave many lanes empty.
+    pub fn cut(self, companions: &[&'a Queued], room: &Room, most: usize) -> Self {
+        let turn = most.min(self.grant.width);
+        let limits = (most..self.count()).step_by(turn).take(self.firsts.len());
+        let mut cuts = limits.map(|most| Self::fill(self.firsts[0], companions, room, most));
+        let is_full = |cut: &Self| cut.count() as f64 >= FULL * cut.count().next_multiple_of(turn) as f64;
+        cuts.find(|cut| turn < self.grant.width || is_full(cut)).unwrap_or(self)
     }
 
     pub fn demands(&self) -> impl Iterator<Item = Demand> {

@@ -20,6 +20,8 @@ use crate::view::View;
 const SECONDS_TO_WALK_AN_EDGE: f64 = 5e-9;
 const SECONDS_TO_LAY_OUT_AN_EDGE: f64 = 60e-9;
 const BYTES_A_SLOT: f64 = 1.2;
+/// On several hosts, the seconds that a member waits for the slowest, for each that it computes and each doubling.
+const IMBALANCE: f64 = 0.25;
 const KEPT_BY_A_FILTER: f64 = 0.5;
 /// A turn takes a superstep for each sweep, and about this many more in which its frontier is thin.
 const THIN_SUPERSTEPS: f64 = 50.0;
@@ -32,6 +34,8 @@ const LEAST_SECONDS_TO_FORM: f64 = 1.0;
 const STORED_BYTES_AN_EDGE: f64 = 2.25;
 /// One connection does not fill a link, so a member with fewer peers than this cannot use all of its own.
 const CONNECTIONS_TO_FILL_A_LINK: f64 = 3.0;
+/// A group of so many doublings has a member that is about as slow as any.
+const DOUBLINGS_TO_THE_SLOWEST: f64 = 4.0;
 /// The most filters that are remembered for one snapshot.
 const MOST_FILTERS: usize = 4096;
 
@@ -41,6 +45,10 @@ pub struct Shape {
     pub nodes: usize,
     /// What each member holds, on average.
     pub census: Census,
+    /// Whether its members are on several hosts, so that the cores idle while a pass sends or waits.
+    pub is_spread: bool,
+    /// Whether its members compute on shards that they do not store.
+    fetches: bool,
     /// Of the member with the fewest.
     threads: f64,
     bytes_a_second: f64,
@@ -55,6 +63,8 @@ impl Shape {
         Self {
             nodes: nodes.len(),
             census: predict_census(view, snapshot, nodes.len()),
+            is_spread: !roster.share_a_host(nodes),
+            fetches: nodes.len() < view.members.ring().nodes().len(),
             threads: nodes.iter().map(|&node| roster.threads(node)).min().unwrap_or(1).max(1) as f64,
             bytes_a_second: link.bytes_a_second,
             round_trip_seconds: link.round_trip_seconds,
@@ -73,6 +83,11 @@ impl Shape {
     fn seconds_to_send(self, bytes: f64) -> f64 {
         let peers = (self.nodes as f64 - 1.0).clamp(1.0, CONNECTIONS_TO_FILL_A_LINK);
         bytes / self.bytes_a_second * CONNECTIONS_TO_FILL_A_LINK / peers
+    }
+
+    /// The doublings that add to the wait for the slowest member. Nodes on one host lend each other their cores.
+    fn unevenness(self) -> f64 {
+        if self.is_spread { self.doublings().min(DOUBLINGS_TO_THE_SLOWEST) } else { 0.0 }
     }
 
     /// A barrier takes about equally much longer with each doubling of the group.
@@ -165,8 +180,9 @@ pub struct Measurements {
     kept: BTreeMap<FilterId, Rate>,
     /// For each doubling of a group.
     barrier_seconds: Rate,
+    imbalance: Rate,
     seconds_to_lay_out_an_edge: Rate,
-    /// The time that passes took, over what its three parts explain. Members wait for each other, for one thing.
+    /// The time that passes took, over what its three parts explain.
     slowdown: Rate,
 }
 
@@ -189,7 +205,7 @@ impl Measurements {
         let bytes = effort.total * shape.slots() * rates.bytes_a_slot.or(BYTES_A_SLOT);
         let supersteps = assumed_supersteps(effort) * rates.supersteps.or(1.0);
         let slowdown = self.slowdown.or(1.0);
-        let waiting = supersteps * self.barrier(shape);
+        let waiting = self.waiting(walking, supersteps, shape);
         Time { exclusive: slowdown * (walking + shape.seconds_to_send(bytes)), shared: slowdown * waiting }
     }
 
@@ -210,8 +226,11 @@ impl Measurements {
         (2.0 * bytes as f64 + bytes_there) / from.bytes_a_second
     }
 
-    fn barrier(&self, shape: Shape) -> f64 {
-        shape.doublings() * self.barrier_seconds.or(shape.round_trip_seconds)
+    /// The seconds at barriers of a pass that computes for so many.
+    fn waiting(&self, walking: f64, supersteps: f64, shape: Shape) -> f64 {
+        let imbalance = shape.unevenness() * self.imbalance.or(IMBALANCE);
+        walking * imbalance
+            + supersteps * shape.doublings() * self.barrier_seconds.or(shape.round_trip_seconds)
     }
 }
 
@@ -220,7 +239,7 @@ fn assumed_supersteps(effort: Effort) -> f64 {
 }
 
 fn fetching(shape: Shape) -> f64 {
-    let holders = 2.0 - 1.0 / shape.nodes as f64;
+    let holders = if shape.fetches { 2.0 - 1.0 / shape.nodes as f64 } else { 0.0 };
     LEAST_SECONDS_TO_FORM + holders * shape.census.edges as f64 * STORED_BYTES_AN_EDGE / shape.bytes_a_second
 }
 
@@ -256,11 +275,15 @@ impl Measurements {
         rates.bytes_a_slot.add(bytes, effort.total * shape.slots());
         rates.supersteps.add(report.supersteps as f64, assumed_supersteps(effort));
         let supersteps = report.supersteps as f64;
-        self.barrier_seconds.add(supersteps * quick_barrier(report), supersteps * shape.doublings());
+        let barriers = supersteps * quick_barrier(report);
+        self.barrier_seconds.add(barriers, supersteps * shape.doublings());
+        let waiting: u64 = report.timeline.iter().map(|step| step.barrier_micros).sum();
+        self.imbalance
+            .add((waiting as f64 / 1e6 - barriers).max(0.0), at_work as f64 / 1e6 * shape.unevenness());
 
         let time = Time {
             exclusive: walking + shape.seconds_to_send(bytes),
-            shared: supersteps * self.barrier(shape),
+            shared: self.waiting(walking, supersteps, shape),
         };
         self.slowdown.add(progress.served, time.among((seconds / progress.served).max(1.0)));
     }

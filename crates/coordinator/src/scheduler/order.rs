@@ -169,10 +169,18 @@ impl<'a> Search<'a> {
                 round.snapshots.extend(candidate.snapshot(*view))
             }
             (Obstacle::Width(jobs), _) => round.kinds.extend(jobs.iter().filter_map(kind_of)),
-            (Obstacle::Own(_), Candidate::Job(id)) if round.passed_over.len() >= PASSED_OVER => {
+            (Obstacle::Shared(_, jobs), _) if jobs.len() > 1 => {
+                round.passed_over.extend(jobs.iter().copied().map(Candidate::Job));
+                if round.passed_over.len() >= PASSED_OVER {
+                    round.kinds.extend(jobs.iter().filter_map(kind_of));
+                }
+            }
+            (Obstacle::Own(_) | Obstacle::Shared(..), Candidate::Job(id))
+                if round.passed_over.len() >= PASSED_OVER =>
+            {
                 round.kinds.extend(kind_of(id));
             }
-            (Obstacle::Own(_), _) => {}
+            (Obstacle::Own(_) | Obstacle::Shared(..), _) => {}
         }
         round.passed_over.insert(candidate.clone());
         Continue(())

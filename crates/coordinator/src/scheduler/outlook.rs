@@ -1,6 +1,8 @@
 //! How a snapshot's groups and its queue stand at one moment: how busy each group is, what its fair share of the
 //! work would be, and which passes are long. It is worked out again after every decision.
 
+use std::collections::BTreeMap;
+
 use phantom_protocol::RunId;
 
 use super::drafts::{self, Draft};
@@ -29,6 +31,8 @@ pub struct Offer {
 pub struct Waiting {
     /// Whether no pass of its algorithm has run, so that it may be far longer than it seems.
     pub is_untried: bool,
+    /// How many passes of its algorithm are running in each group, rounded down.
+    pub alike_running: usize,
     pub seconds: f64,
     pub first: Piece,
 }
@@ -41,6 +45,8 @@ pub struct Outlook {
     /// The seconds that the queued work would take one group, and in how many turns.
     pub queued: f64,
     pub queued_turns: usize,
+    /// What each algorithm's waiting passes would take, but for those that take only a moment.
+    by_algorithm: BTreeMap<String, f64>,
     /// Those that are untried first, and then the longest.
     pub waiting: Vec<Waiting>,
     /// In how many seconds the first of the groups that are being formed is expected to be ready.
@@ -85,17 +91,22 @@ impl Outlook {
         let running: f64 = offers.iter().map(|offer| offer.backlog * size(offer)).sum();
         let share = (queued + running) / offers.iter().map(size).sum::<f64>();
 
-        let is_tried = |algorithm: &str| {
-            measured.knows(algorithm)
-                || view.running_passes().any(|(pass, _)| pass.record.lanes[0].algorithm == algorithm)
-        };
         let with_seconds = |draft: &Draft| {
             let seconds = draft.time(measured, shape).alone();
             // On a lone node a dense pass is the one that can best run last, with nothing beside it.
             let may_end_the_night =
                 view.members.ring().nodes().len() == 1 && view.algorithms.is_dense(draft.lanes[0]);
-            let is_untried = seconds >= LEAST_SECONDS && !is_tried(draft.algorithm()) && !may_end_the_night;
-            Some(Waiting { is_untried, seconds, first: draft.first?.piece() })
+            let running = view.running_passes();
+            let alike =
+                running.filter(|(pass, _)| pass.record.lanes[0].algorithm == draft.algorithm()).count();
+            let is_tried = alike > 0 || measured.knows(draft.algorithm());
+            let is_untried = seconds >= LEAST_SECONDS && !is_tried && !may_end_the_night;
+            Some(Waiting {
+                is_untried,
+                alike_running: alike / offers.len(),
+                seconds,
+                first: draft.first?.piece(),
+            })
         };
         let mut waiting: Vec<_> = drafts.iter().filter_map(with_seconds).collect();
         waiting.sort_by(|a, b| b.is_untried.cmp(&a.is_untried).then(b.seconds.total_cmp(&a.seconds)));
@@ -106,7 +117,20 @@ impl Outlook {
         let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
         let seconds_left = last_started.chain(last_running).fold(share, f64::max);
         let queued_turns = drafts.iter().map(|draft| draft.effort.turns()).sum();
-        Self { offers, share, queued, queued_turns, waiting, next_formed_in, seconds_left }
+        let mut by_algorithm = BTreeMap::new();
+        for draft in &drafts {
+            let seconds = draft.time(measured, shape).alone();
+            if seconds >= LEAST_SECONDS {
+                *by_algorithm.entry(draft.algorithm().to_owned()).or_default() += seconds;
+            }
+        }
+        Self { offers, share, queued, queued_turns, by_algorithm, waiting, next_formed_in, seconds_left }
+    }
+
+    /// The seconds of waiting work, for each group, that is of other algorithms than this.
+    pub fn unlike(&self, algorithm: &str) -> f64 {
+        let others = self.by_algorithm.iter().filter(|(other, _)| *other != algorithm);
+        others.map(|(_, seconds)| seconds).sum::<f64>() / self.offers.len() as f64
     }
 }
 

@@ -12,9 +12,9 @@ use super::leeway::{self, LEEWAY};
 use super::measurements::Measurements;
 use super::narrowing::{self, Narrower};
 use super::portions::Share;
-use super::queue::{Queue, Queued};
+use super::queue::{Queue, Queued, came_together};
 use super::{layouts, slots};
-use crate::effort::MANY_SWEEPS;
+use crate::effort::{Demand, MANY_SWEEPS};
 use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::work::Pass;
@@ -45,13 +45,23 @@ fn grant_to_resume(room: &Room, pass: &Pass) -> Grant {
 }
 
 /// Starts the next attempt at a pass.
-pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verdict> {
+pub fn resume(
+    view: View,
+    measured: &Measurements,
+    pass: &Pass,
+    layout: &Layout,
+    share: Share,
+) -> Result<Decision, Verdict> {
     let record = &pass.record;
     let room = Room::beside(view, layout);
     let lanes: Vec<_> = record.lanes.iter().collect();
     let mut grant = grant_to_resume(&room, pass);
     if record.checkpoint.is_none() && pass.jobs().any(|job| view.members.crashes().has_overrun(job)) {
         grant = leeway::after_overrun(&room, &lanes);
+    } else if record.checkpoint.is_none() && grant.bytes <= room.bytes {
+        let demands = record.open_lanes().map(|(_, job)| Demand::new(job, view.algorithms));
+        let effort = measured.effort(demands).at_width(grant.width);
+        grant = share.room(room, grant.bytes, &lanes[0].algorithm, effort, measured).grant(&lanes);
     }
     let can_narrow = view.algorithms.can_narrow(&lanes);
     let too_wide = record.saved_width().filter(|_| grant.bytes > room.bytes);
@@ -162,7 +172,7 @@ pub fn form(
         view.runs.get(first.snapshot).is_some() && view.computing_passes().next().is_none();
     let may_narrow = is_beside_only_its_load || slots::has_idle_slot_on(view, layout.group.nodes());
     let narrowest = || room.grant_at(&[&first.job], (alone.width.min(first.demand.lanes) / NARROWING).max(1));
-    if alone.bytes <= free || !may_narrow || narrowest().bytes > free {
+    if alone.bytes <= free || !(may_narrow || share.may_crowd()) || narrowest().bytes > free {
         wait_for(alone)?;
     }
 
@@ -179,20 +189,20 @@ pub fn form(
     {
         lanes = Lanes::fill(first, &companions, &room, usize::MAX);
     }
-    let most = share.lanes(first, &lanes, measured, can_overlap(view, layout, &lanes));
-    if most < lanes.count() {
-        lanes = Lanes::fill(first, &companions, &room, most);
-    }
+    let effort = measured.effort(lanes.demands());
+    let room = share.room(room, lanes.grant().bytes, &first.job.algorithm, effort, measured);
+    let portion = |room: &Room, is_beside_others: bool| {
+        let full = Lanes::fill(first, &companions, room, usize::MAX);
+        let most = share.lanes(first, &full, measured, is_beside_others || can_overlap(view, layout, &full));
+        (full.cut(&companions, room, most), most)
+    };
+    let (mut lanes, most) = portion(&room, false);
     let others_wait = queue.len_on(first.snapshot) > lanes.count_jobs();
     if lanes.grant().bytes > free {
         if let Some(superseded) = layouts::superseded_by(view, layout) {
             return Ok(Decision::DropLayout(superseded));
         }
-        let mut narrow = Lanes::fill(first, &companions, &room.reduced_to(free), most);
-        if narrow.breadth() < lanes.breadth() {
-            // It takes one turn, and leaves the rest to passes that will have more room.
-            narrow = Lanes::fill(first, &companions, &room.reduced_to(free), narrow.breadth());
-        }
+        let (narrow, _) = portion(&room.reduced_to(free), true);
         let Grant { bytes, copies, .. } = narrow.grant();
         if !(may_narrow
             && bytes <= free
@@ -200,7 +210,10 @@ pub fn form(
             && NARROWING * narrow.breadth() >= lanes.breadth())
         {
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
-            wait_for(if urgency.is_beside_long_work { alone } else { lanes.grant() })?;
+            match urgency.is_beside_long_work {
+                true => wait_for(alone)?,
+                false => wait_for(lanes.grant()).map_err(|verdict| shared(view, verdict, &lanes))?,
+            }
         }
         lanes = narrow;
     }
@@ -214,6 +227,14 @@ pub fn form(
     }
     let grant = room.with_spare_memory(lanes.grant(), &lanes.jobs(), free, others_wait);
     Ok(Decision::StartPass(lanes.into_pass(), grant))
+}
+
+/// Lets the jobs that came with the first of a pass wait with it.
+fn shared(view: View, verdict: Verdict, lanes: &Lanes) -> Verdict {
+    let Verdict::Wait(Obstacle::Own(wait)) = verdict else { return verdict };
+    let jobs = lanes.firsts();
+    let together = jobs.iter().copied().filter(|&job| came_together(view, jobs[0], job));
+    Obstacle::Shared(wait, together.collect()).into()
 }
 
 /// Fails unless a job that needs this much `alone` could start on a layout, if enough memory were free. Says what it would

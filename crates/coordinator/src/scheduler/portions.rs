@@ -5,9 +5,10 @@
 //! between turns, which costs almost nothing. It is cut within a turn only for groups that would otherwise stand idle,
 //! because each part then walks the edges again.
 
-use super::lanes::Lanes;
+use super::lanes::{Lanes, Room};
 use super::measurements::{Measurements, Shape};
 use super::queue::Queued;
+use crate::effort::Effort;
 
 /// A pass takes at most this part of a group's share of the work, unless one turn is more.
 const PART: f64 = 0.25;
@@ -21,6 +22,8 @@ const TOLERANCE: f64 = 1.25;
 pub struct Share {
     pub shape: Shape,
     pub seconds: f64,
+    /// What the waiting passes of other algorithms would take, one after another.
+    pub unlike: f64,
     /// Whether there are other groups.
     pub has_peers: bool,
     /// How many groups run no pass, this one included.
@@ -28,6 +31,28 @@ pub struct Share {
 }
 
 impl Share {
+    /// The room for a pass that would take so many `bytes` of it. If that is bulky while much unlike work waits, the
+    /// pass runs at half its breadth, so that others fit beside it and fill its waits.
+    pub fn room(
+        self,
+        room: Room,
+        bytes: u64,
+        algorithm: &str,
+        effort: Effort,
+        measured: &Measurements,
+    ) -> Room {
+        let breadth = effort.lanes.min(effort.width);
+        let own = measured.time(algorithm, effort, self.shape).alone();
+        let is_in_the_way =
+            self.may_crowd() && breadth > 1 && room.is_bulky(bytes) && own + self.unlike > TOLERANCE * own;
+        if is_in_the_way { room.narrowed_to(breadth.next_power_of_two() / 2) } else { room }
+    }
+
+    /// Whether a pass will have waits, and there is other work to fill them.
+    pub fn may_crowd(self) -> bool {
+        self.shape.is_spread && self.unlike > 0.0
+    }
+
     /// How many lanes a pass may have, if it would be `full` otherwise. It `can_overlap` with another in its group.
     pub fn lanes(self, first: &Queued, full: &Lanes, measured: &Measurements, can_overlap: bool) -> usize {
         // A cut leaves lanes empty, and each part has arrays of its own. So in one group it pays only if the parts can

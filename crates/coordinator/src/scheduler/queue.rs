@@ -17,6 +17,9 @@ const HORIZON: usize = 1024;
 const EXPRESS_SWEEPS: f64 = 0.25;
 const EXPRESS_BATCH: u64 = 4;
 
+/// Batches that are submitted within so many milliseconds of each other are planned as one night.
+const TOGETHER: u64 = 30_000;
+
 /// A job's user. Jobs that name none share one queue.
 pub type User = Option<String>;
 
@@ -138,4 +141,12 @@ impl Queue {
         self.turns += 1;
         self.by_user.entry(user.clone()).or_default().last_turn = self.turns;
     }
+}
+
+/// Whether two jobs are of one batch, or of several users' batches that make one night.
+pub fn came_together(view: View, one: JobId, other: JobId) -> bool {
+    let [one, other] = [one, other].map(|id| &view.tables.jobs[id]);
+    let submitted_at = |job| view.tables.jobs.batch_of(job).submitted_at;
+    one.batch == other.batch
+        || (one.line.user != other.line.user && submitted_at(one).abs_diff(submitted_at(other)) <= TOGETHER)
 }

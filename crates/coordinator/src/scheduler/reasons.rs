@@ -22,6 +22,9 @@ impl Reasons {
     pub fn note(&mut self, view: View, candidate: &Candidate, obstacle: &Obstacle) {
         match obstacle {
             Obstacle::Own(wait) => drop(self.by_candidate.insert(candidate.clone(), wait.reason.clone())),
+            Obstacle::Shared(wait, jobs) => {
+                self.by_candidate.extend(jobs.iter().map(|&job| (Candidate::Job(job), wait.reason.clone())));
+            }
             Obstacle::Snapshot(wait) => {
                 self.by_snapshot.extend(candidate.snapshot(view).map(|it| (it, wait.reason.clone())));
             }

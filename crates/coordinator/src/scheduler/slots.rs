@@ -18,7 +18,8 @@ use crate::runs::{Attempt, Layout};
 use crate::view::View;
 use crate::work::Pass;
 
-const SLOTS: usize = 3;
+/// How many passes compute at once in a group, however busy its cores are.
+pub const SLOTS: usize = 3;
 /// How many passes are expected to wait at barriers together, where memory allows.
 pub const USUAL_OVERLAP: f64 = 4.0;
 /// The most passes that compute at once to keep the cores busy.

@@ -77,6 +77,7 @@ impl Contest {
         let mut ran_at = self.ticks;
         while self.rig.cluster.tables.jobs.open().next().is_some() {
             self.tick();
+            self.rig.finish_sums();
             if !self.rig.passes.is_empty() {
                 self.rig.finish();
                 ran_at = self.ticks;

@@ -1,6 +1,7 @@
 //! How many groups the scheduler forms, when a batch leaves that to it.
 
 use phantom_format::pass::Step;
+use phantom_generate::{Model, Night, Spec};
 
 use super::groups::{GIB, pageranks};
 use super::*;
@@ -178,7 +179,7 @@ fn more_groups_are_not_formed_once_forming_has_been_seen_to_take_long() {
         rig.submit_to("large", pageranks(400), 0);
         rig.group_sizes().len()
     };
-    assert_eq!([5, 100].map(groups), [8, 2]);
+    assert_eq!([5, 150].map(groups), [8, 2]);
 }
 
 #[test]
@@ -194,4 +195,18 @@ fn no_groups_are_formed_that_are_all_too_small_for_an_interrupted_passs_checkpoi
         rig.release_builds(0..3);
         assert_eq!(rig.job(1).resumed_from, [5], "with {memory} GiB");
     }
+}
+
+#[test]
+fn a_small_night_runs_on_single_machines_only_if_its_graph_is_cut_badly() {
+    let groups = |share_of_slots| {
+        let mut rig = Rig::new(16, None);
+        (rig.edges, rig.share_of_slots) = (300_000_000, share_of_slots);
+        rig.begin(&load_request("large", "large", 1000, None)).unwrap();
+        let jobs = Spec::new(Model::Payments, 1_000_000).night(Night::Standard).unwrap();
+        rig.submit_to("large", jobs.iter().map(|job| json!(job)).collect(), 0);
+        rig.group_sizes().len()
+    };
+    // These are the cuts of the payments graph and of Chung and Lu's.
+    assert_eq!([0.54, 1.27].map(groups), [0, 16]);
 }

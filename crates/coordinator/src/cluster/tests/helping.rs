@@ -132,10 +132,11 @@ fn the_last_long_pass_of_a_night_is_taken_over_from_its_checkpoint_by_all_machin
 fn a_pass_is_moved_to_a_larger_group_that_is_idle_only_if_that_is_much_quicker() {
     let moves = |nodes| {
         let mut rig = Rig::with_links(nodes, 1e11);
+        rig.measure_sums(0.0);
         rig.submit_to("large", vec![alone(1, 1000.0), alone(0, 1000.0)], 2);
         assert_eq!(rig.pass_on(0).1[&0].jobs[0].name, "a0");
-        rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
-        rig.job(3).moves
+        rig.act(|cluster| cluster.cancel(JobId(3))).unwrap();
+        rig.job(4).moves
     };
     assert_eq!([3, 7].map(moves), [1, 0]);
 }

@@ -11,6 +11,7 @@ mod commands;
 mod commits;
 mod contest;
 mod copies;
+mod costs;
 mod crashes;
 mod crowd;
 mod cut_off;
@@ -31,6 +32,7 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod losses;
+mod modelled;
 mod moves;
 mod narrowing;
 mod nights;
@@ -40,6 +42,7 @@ mod precautions;
 mod pretended;
 mod quotas;
 mod racks;
+mod real_nights;
 mod repair;
 mod repeated_loads;
 mod runs;
@@ -158,6 +161,8 @@ struct Rig {
     edges: u64,
     /// Their layouts of those have this share of the message slots that the counts suggest.
     share_of_slots: f64,
+    /// Whether those are lifted graphs, whose vertices are well placed.
+    is_lifted: bool,
     /// What they say of the passes that they finish from now on.
     report: PassReport,
     loads_hang: bool,
@@ -219,6 +224,7 @@ impl Rig {
             census: census(),
             edges: 0,
             share_of_slots: 1.0,
+            is_lifted: false,
             report: PassReport::default(),
             loads_hang: false,
             held_repairs: None,
@@ -442,6 +448,15 @@ impl Rig {
     fn finish(&mut self) {
         let (run, orders) = self.passes.pop_first().expect("a pass is running");
         orders.iter().for_each(|(&node, order)| self.finish_on(node, run, order));
+    }
+
+    fn finish_sums(&mut self) {
+        while let Some((run, orders)) = self.sums.pop_first() {
+            for (node, order) in orders {
+                self.store(run.output(0), 1, &order.routes);
+                self.tell(node, Report::Run(run, Event::Summed));
+            }
+        }
     }
 
     fn fail(&mut self, node: usize, fault: Fault) {

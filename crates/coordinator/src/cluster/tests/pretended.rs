@@ -1,6 +1,6 @@
 //! What the rig's nodes do when they are given an order, and what they say of themselves.
 
-use phantom_protocol::DiskState;
+use phantom_protocol::{DiskState, Peers};
 
 use super::*;
 
@@ -14,7 +14,7 @@ impl Rig {
                 return Some(Report::Run(run, event));
             }
             Order::Build(run, build) => {
-                let census = self.realistic_census(build.peers.members.len()).unwrap_or(self.census);
+                let census = self.realistic_census(&build.peers).unwrap_or(self.census);
                 let built = Report::Run(run, Event::Built(census, FETCHED_BYTES));
                 let Some(held) = &mut self.held_builds else { return Some(built) };
                 held.push((node, built));
@@ -88,7 +88,7 @@ impl Rig {
     pub(super) fn finish_load(&mut self, run: RunId, load: &Load) -> Report {
         self.store(run.ids(), 0b11, &load.routes);
         self.store(run.body(), 0b11, &load.routes);
-        let census = self.realistic_census(load.peers.members.len()).unwrap_or_else(census);
+        let census = self.realistic_census(&load.peers).unwrap_or_else(census);
         Report::Run(run, Event::Loaded(Some(census), self.summary(load)))
     }
 
@@ -99,8 +99,12 @@ impl Rig {
         (load.peers.rank == 0).then_some(summary)
     }
 
-    /// What each of so many nodes would hold of a snapshot that has edges.
-    pub(super) fn realistic_census(&self, nodes: usize) -> Option<Census> {
+    /// What a member would hold of a snapshot that has edges.
+    pub(super) fn realistic_census(&self, peers: &Peers) -> Option<Census> {
+        if self.is_lifted {
+            return Some(super::costs::census_of(self.edges, self.share_of_slots, peers));
+        }
+        let nodes = peers.members.len();
         let census = phantom_layout::estimate(self.edges / 20, self.edges, nodes, Mirroring::Partial).census;
         let [mirrors, phantoms] =
             [census.mirrors, census.phantoms].map(|count| (count as f64 * self.share_of_slots) as u64);
@@ -109,7 +113,8 @@ impl Rig {
 
     pub(super) fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
         for (node, disk) in self.disks.iter_mut().enumerate() {
-            let here = routes.iter().filter(|route| route.replicas.contains(&address(node)));
+            let address = address(node);
+            let here = routes.iter().filter(|route| route.replicas.contains(&address));
             disk.extend(here.map(|route| ((object, route.shard), pieces)));
         }
     }

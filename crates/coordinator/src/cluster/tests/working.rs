@@ -120,12 +120,7 @@ impl Working {
             runs.into_iter().for_each(|run| self.take_second(run, asked.contains(&run)));
             self.errands.iter_mut().for_each(|errand| errand.take_step(&mut self.rig));
             self.attempts.retain(|run, _| self.rig.passes.contains_key(run));
-            while let Some((run, orders)) = self.rig.sums.pop_first() {
-                for (node, order) in orders {
-                    self.rig.store(run.output(0), 1, &order.routes);
-                    self.rig.tell(node, Report::Run(run, Event::Summed));
-                }
-            }
+            self.rig.finish_sums();
         }
     }
 

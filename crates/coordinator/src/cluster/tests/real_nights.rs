@@ -1,0 +1,117 @@
+//! What the scheduler makes of the standard night, [modelled](super::modelled) at its real size and at a tenth of it.
+//! With `--nocapture` each test prints its passes.
+
+use phantom_generate::{Model, Night, Spec};
+
+use super::groups::GIB;
+use super::modelled::{Modelled, Size};
+use super::*;
+
+const TENTH: Size =
+    Size { nodes: 16, edges: 5_650_000_000, memory: 25 * GIB, link: 160e6, share_of_slots: 1.22 };
+const REAL: Size =
+    Size { nodes: 128, edges: 56_500_000_000, memory: 24 * GIB, link: 160e6, share_of_slots: 1.0 };
+
+fn jobs(seed: u64) -> Vec<Value> {
+    let spec = Spec { seed, ..Spec::new(Model::Lifted, 6_000_000_000) };
+    spec.night(Night::Standard).unwrap().iter().map(|job| serde_json::to_value(job).unwrap()).collect()
+}
+
+/// A night that has been submitted as one batch, for so many groups.
+fn night(size: Size, seed: u64, groups: u32) -> Modelled {
+    let mut night = Modelled::new(size);
+    night.rig.submit_to("large", jobs(seed), groups);
+    night.end_load();
+    night
+}
+
+/// A night that each user has submitted her own jobs of.
+fn night_by_user(size: Size, seed: u64, is_after_load: bool) -> Modelled {
+    let mut night = Modelled::new(size);
+    if is_after_load {
+        night.end_load();
+    }
+    let mut batches = BTreeMap::<String, Vec<Value>>::new();
+    jobs(seed).into_iter().for_each(|job| batches.entry(job["user"].to_string()).or_default().push(job));
+    for jobs in batches.into_values() {
+        night.rig.submit_to("large", jobs, 0);
+        night.rig.tick_after(Duration::from_millis(20));
+    }
+    if !is_after_load {
+        night.end_load();
+    }
+    night
+}
+
+/// One machine falls silent at the first of these seconds, and another becomes slow at the second.
+fn with_faults(mut night: Modelled, [lost, slowed]: [u64; 2]) -> Modelled {
+    for second in 0..=lost.max(slowed) {
+        if second == lost {
+            night.rig.silent = 5..6;
+        }
+        if second == slowed {
+            *night.rig.cores.last_mut().unwrap() = 1;
+        }
+        night.work(1);
+    }
+    night
+}
+
+impl Modelled {
+    /// The algorithms of the passes that ran in a second.
+    fn running_at(&self, second: u64) -> Vec<&str> {
+        let running = self.runs.values().filter(|run| run.seconds.contains(&second));
+        running.map(|run| run.algorithm.as_str()).collect()
+    }
+
+    fn smallest_group(&self) -> usize {
+        self.runs.values().map(|run| run.nodes.len()).min().unwrap()
+    }
+}
+
+#[test]
+fn at_a_tenth_pagerank_runs_beside_betweenness_whose_turns_are_full_and_the_forecast_holds() {
+    let mut night = night(TENTH, 0, 0);
+    let end = night.finish();
+    let has_both =
+        |&second: &u64| ["pagerank", "betweenness"].iter().all(|it| night.running_at(second).contains(it));
+    assert!((0..end).filter(has_both).count() as u64 > end * 4 / 5, "{night}");
+
+    let betweenness = night.runs.values().filter(|run| run.algorithm == "betweenness");
+    let sources: usize = betweenness.clone().map(|run| run.lanes).sum();
+    let lanes: usize = betweenness.map(|run| run.lanes.next_multiple_of(run.width)).sum();
+    assert!(sources * 100 >= lanes * 85, "{night}");
+
+    for second in [0, end / 4, end / 2] {
+        let share = (night.forecasts[second as usize] - second as f64) / (end - second) as f64;
+        assert!(
+            (0.7..1.3).contains(&share),
+            "at second {second}, {share} of the time that was left was expected"
+        );
+    }
+}
+
+#[test]
+fn at_a_tenth_forty_users_batches_end_about_as_soon_as_one() {
+    let one = night(TENTH, 0, 0).finish();
+    let forty = night_by_user(TENTH, 0, false).finish();
+    assert!(forty * 10 <= one * 11, "{forty} s against {one} s");
+}
+
+#[test]
+fn at_the_real_size_several_narrower_passes_keep_the_links_busy_in_one_group() {
+    let mut night = night(REAL, 0, 0);
+    let end = night.finish();
+    let sending = night.runs.values().map(|run| run.bytes).sum::<f64>() / REAL.link;
+    assert!(sending > 0.57 * end as f64, "the links were busy for {sending} s of {end}:\n{night}");
+    assert_eq!(night.smallest_group(), 128);
+}
+
+#[test]
+fn at_the_real_size_a_slow_machine_and_a_lost_one_each_stop_the_passes_only_for_a_new_layout() {
+    let mut night = with_faults(night(REAL, 0, 0), [120, 60]);
+    let end = night.finish();
+    assert_eq!(night.smallest_group(), 126);
+    assert!((0..end).filter(|&second| night.running_at(second).is_empty()).count() < 50, "{night}");
+    assert!(night.running_at(160).len() >= 3, "{night}");
+}

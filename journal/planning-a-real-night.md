@@ -1,0 +1,62 @@
+# Planning a real night
+
+## The problem
+
+[The tenth's](the-tenth.md) batch took 301 s with the cores 38% busy. Both PageRanks ran together and waited for the links. Betweenness came afterwards, as ten passes of which many
+left a third of their lanes empty. Nobody knew what the scheduler would do at the real size, where one run costs most of what we can spend.
+
+## A modelled night
+
+The scheduler's tests now run the real coordinator against nodes that only pretend, but take as long as real ones (`cluster/tests/{costs,modelled,real_nights}.rs`).
+A pass computes, sends and waits in turn, and shares the cores and the link with the others. The costs are fitted to the tenth's log, the message slots to counts on 4 to 128 nodes,
+and the footprints are the real ones. With the scheduler of 4293b544 the model starts the same first three passes, cuts betweenness into slivers too, and ends after 300 s.
+That agreement is a fit and not a prediction. **Every time below is modelled,** unless it says otherwise. Three figures are the nights of seeds 0, 1 and 2.
+
+| seconds | before | after |
+|---|---|---|
+| the tenth | 300, 255, 240 | 271, 244, 217 |
+| the tenth in 16 GiB | 372, 320, 300 | 338, 298, 268 |
+| the real size | 639, 546, 497 | 571, 509, 452 |
+| the real size, with a machine slowed at second 60 and one lost at 120 | 847, 780, 725 | 757, 680, 629 |
+
+With ample memory, seed 0 takes 248 s and 463 s. So no order of passes gains more than about a quarter.
+
+## The scarcest resource is memory
+
+**We had guessed that the order was the fault, and it was not.** A pass uses the cores, the link or neither, so only more passes at once fill them, and memory had room for three at
+the tenth and two at the real size. The tenth's passes held 5,970 GB·s of a node's 21.5 GB, which is 277 of its 301 s.
+
+| the tenth; 16 nodes as full as the real size's, with its message slots | the tenth | real |
+|---|---|---|
+| one pass of each algorithm before a second of any | 285, 252, 244 | |
+| and no cut that leaves over an eighth of the lanes empty | 291, 257, 246 | 614, 519, 479 |
+| and half the width for a pass that needs over half of the memory | the same | 536, 478, 429 |
+| **or over a third** | 271, 244, 217 | 538, 479, 429 |
+
+Half the width is cheap. On a real cluster of 8 nodes at 4e7 edges, 32 PageRanks sent the same bytes at any width, and took 17.6 and 17.0 core-seconds in 16 lanes, 19.6 twice in 8, and 25.8 and 24.3 in 4.
+On one host nothing waits for a link, so there a pass keeps its width.
+
+### What lost
+
+- **One or two whole passes for each algorithm.** They took 303, 273 and 248 s where cut ones took 293, 257 and 238, in an earlier fit. A pass's turns come one after another, so the longest pass is the night.
+  The real run of 8f6c7d99 agrees: its one pass of betweenness took 362 s. So betweenness still has about seven passes. The first takes half of the sources, and their turns are full.
+- **Dealing passes to algorithms in proportion to their work,** by D'Hondt's method, or simply the longest first. Both were within 3% of the simpler rule on two nights of three, and 6% on the other.
+- **Taking turns of PageRank back from the last pass.** It changed none of twelve nights.
+
+## Groups
+
+| seed 0 | one group | two | four |
+|---|---|---|---|
+| the real size, before | 576 | 811 | do not fit |
+| the real size in 96 GiB | 458 | | 918 |
+| the tenth in 64 GiB | 252 | 347 | 438 |
+
+The first row is of an earlier fit. Halving a group saves a sixth to a third of the message slots. But forming takes a minute at 160 MB/s, each pass needs twice the memory on a node, outputs travel twice, and a turn that took
+a third of the night takes most of it. The estimate that five to ten groups gain 1.4 times was for machines of 32 cores, where only the links count. Part of the loss is poor dealing of such long turns, which was not mended.
+
+The scheduler had chosen one group, but narrowly: at the tenth it expected 249 s of four groups and 272 of one. It now counts widths as the powers of two that they are, whole passes in memory, the wait for the
+slowest member, and no fetching for a layout over all nodes. It expects 300 and 278 there, and at the real size 612 s of two groups and 554 of one. That order holds after both faults.
+
+## The forecast
+
+On the real machines the first forecast was 285 s. It was half the truth only later, when betweenness was all that was left. A source of that costs about as much as three sweeps of PageRank, and was counted as 1.3.
