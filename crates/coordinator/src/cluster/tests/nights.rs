@@ -62,7 +62,7 @@ fn forty_users_batches_end_about_as_soon_as_one_batch_of_all_their_jobs() {
 #[test]
 fn a_night_leaves_no_room_unused_for_the_sake_of_turns() {
     for length in [3, 25] {
-        let mut working = with_room_for_one_large_job();
+        let mut working = with_room(2, need(small(0, "user39")) * 9 / 2);
         let jobs = Vec::from_iter((0..40).map(|number| (small(number, &format!("user{number}")), length)));
         let seconds = night(&mut working, &jobs, 40);
         // Three have a slot at once, and a fourth fits once those have run for three seconds.
