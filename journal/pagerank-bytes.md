@@ -1,5 +1,7 @@
 # Fewer bytes for PageRank
 
+*Precision by lane has given way to [rounding at random](random-rounding.md), which also brought prediction from history.*
+
 ## The problem
 
 On 16 real machines PageRank sent 357 of the passes' 466 GB. There a gigabyte takes a link for 3.3 s, and costs 7 core-seconds in the tunnels. So a

@@ -272,6 +272,18 @@ impl Member {
         (1.0 - self.gap).powf(iteration as f64)
     }
 
+    /// What a unit that is received in step k adds to its answer, in all. To x(t) it adds d^(t − k + 1).
+    fn influence(&self, jobs: &[PageRank]) -> impl Fn(u64) -> f64 + use<> {
+        let steps = jobs[self.job].iterations();
+        let d = jobs[self.leader].damping;
+        let gap = self.gap;
+        move |step: u64| {
+            // By Horner's rule, since `powf` may round differently on another node.
+            let from_step = (step..steps).fold(1.0, |later, _| gap + (1.0 - gap) * d * later);
+            (0..step).fold(d * from_step, |sum, _| sum * (1.0 - gap))
+        }
+    }
+
     async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64, converged: bool) {
         let Some(lane) = self.lane(walk) else {
             assert!(!graph.narrowing().keeps(self.job), "the lane of an open job is kept");
@@ -291,11 +303,6 @@ impl Member {
 /// Iterates until every member is answered or withdrawn, in ever fewer lanes.
 async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut walk: Walk) -> Result<()> {
     let open = |graph: &Graph| Vec::from_iter(members.iter().filter(|member| graph.is_open(member.job)));
-    let steps_of_lane = |leader: usize| {
-        let answered = members.iter().filter(|member| member.leader == leader);
-        answered.map(|member| jobs[member.job].steps()).max().unwrap_or(0)
-    };
-    walk.limit_lanes(steps_of_lane);
     let mut rank = equation(&walk, jobs);
     walk.start(graph, rank, add_to_series(&walk, &open(graph), 0));
     let mut iteration = graph.start_loop(0)?;
@@ -310,14 +317,16 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         let leaders = leaders_of(running.iter().copied());
         if walk.can_narrow(leaders) && last - *iteration >= WORTH_NARROWING {
             walk = walk.narrow(graph, leaders).await?;
-            walk.limit_lanes(steps_of_lane);
             rank = equation(&walk, jobs);
             iteration = graph.start_loop(*iteration)?;
             continue;
         }
 
-        let lanes = walk.lanes_of(leaders);
-        walk.step(graph, lanes, rank, add_to_series(&walk, &running, *iteration + 1)).await?;
+        let readings = Vec::from_iter(running.iter().filter_map(|member| {
+            Some(Walk::reading(member.lane(&walk)?, jobs[member.job].iterations(), member.influence(jobs)))
+        }));
+        let step = *iteration + 1;
+        walk.step(graph, step, &readings, rank, add_to_series(&walk, &running, step)).await?;
         *iteration += 1;
         for (member, change) in changes(graph, jobs, &walk, running).await? {
             let job = &jobs[member.job];

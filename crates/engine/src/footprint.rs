@@ -32,6 +32,8 @@ pub struct Cost {
     pub owned_slot_bits: u64,
     /// For each merging mirror, and each slot that ends here, if [slots remember](slots_remember) their values.
     pub remembered_bits: u64,
+    /// For each message slot of one side, if slots remember.
+    pub trend_bits: u64,
     /// For each master, if slots bring values and do not remember them.
     pub inbox_bits: u64,
     /// For each edge that leaves a master.
@@ -67,6 +69,7 @@ impl Cost {
         slot_bits: 0,
         owned_slot_bits: 0,
         remembered_bits: 0,
+        trend_bits: 0,
         inbox_bits: 0,
         edge_bits: 0,
         edge_end_bytes: 0,
@@ -94,7 +97,7 @@ impl Cost {
     pub fn on(self, census: &Census, copies: Copies) -> u64 {
         let mirrors = if copies == Copies::Stored { census.mirrors } else { 0 };
         let arriving = match slots_remember(census, copies) {
-            true => (census.mirrors + census.slots) * self.remembered_bits,
+            true => (census.mirrors + census.slots) * self.remembered_bits + census.slots * self.trend_bits,
             false => census.vertices * self.inbox_bits * u64::from(census.slots > 0),
         };
         let bits = census.vertices * self.vertex_bits

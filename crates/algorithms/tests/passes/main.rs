@@ -9,6 +9,7 @@ mod miri;
 mod money;
 mod narrowing;
 mod progress;
+mod ranks;
 mod resuming;
 mod rig;
 mod searches;

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::Pod;
@@ -10,7 +9,6 @@ use parking_lot::Mutex;
 
 use super::MOST_LANES;
 use super::blocks::Values;
-use super::precision::Precision;
 use crate::cells::Cells;
 use crate::checkpoint::Persist;
 use crate::engine::Engine;
@@ -38,8 +36,6 @@ pub(super) struct Amounts {
     pub words: usize,
     /// Whether message slots keep their last values.
     pub remembers: bool,
-    /// What slots carry of each value. It is fixed by the first step, since later ones send differences.
-    pub precision: OnceLock<Precision>,
     is_in_first_half: AtomicBool,
     /// For each lane, the amount on those masters here that have no out-edge.
     pub dangling: Mutex<[f64; MOST_LANES]>,
@@ -64,7 +60,6 @@ impl Amounts {
             width,
             words,
             remembers,
-            precision: OnceLock::new(),
             is_in_first_half: AtomicBool::new(false),
             dangling: Mutex::default(),
             derived_bytes: AtomicUsize::new(0),

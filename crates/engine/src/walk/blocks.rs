@@ -16,6 +16,7 @@ use phantom_layout::{Entry, Lists, Piece, Sweep};
 use super::MOST_LANES;
 use super::code::Code;
 use super::edges::{Effects, Listed, masked};
+use super::vectors::with_widest_vectors;
 
 /// The most rows and entries in a block. What it is expanded to fits in a core's own cache.
 const WEIGHT: usize = 1 << 14;
@@ -309,6 +310,23 @@ impl<R> Values<'_, R> {
 /// Each place, counted from `origin`, must be that of a value which no other thread writes.
 #[inline(never)]
 unsafe fn add_rows<C: Code, const W: usize>(
+    origin: *const Cell<[C; W]>,
+    places: &[i32],
+    ends: &[(u32, u32)],
+    sums: &mut [[f64; W]],
+    terms: impl Fn(usize, [C; W]) -> [f64; W],
+) {
+    // SAFETY: by the caller's promise.
+    with_widest_vectors(
+        #[inline(always)]
+        move || unsafe { add_rows_inline(origin, places, ends, sums, terms) },
+    )
+}
+
+/// # Safety
+/// As for [`add_rows`].
+#[inline(always)]
+unsafe fn add_rows_inline<C: Code, const W: usize>(
     origin: *const Cell<[C; W]>,
     places: &[i32],
     ends: &[(u32, u32)],

@@ -2,6 +2,7 @@
 //!
 //! Amounts are never negative, so nothing cancels and relative errors only add up. A step rounds an amount at most
 //! twice, once at its master and once in a message slot, and the amounts that a walk ends with are rounded once more.
+//! Slots round small narrow numbers further, as far as [`precision`](super::precision) allows.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -79,7 +80,8 @@ pub(super) trait Code: Pod + Send + Sync {
 pub(super) struct Narrow(u32);
 
 impl Narrow {
-    pub const DROPPED_BITS: u32 = 52 - 25;
+    pub const FRACTION_BITS: u32 = 25;
+    pub const DROPPED_BITS: u32 = 52 - Self::FRACTION_BITS;
     /// By how much its exponents are lower than those of an `f64`, in the place where that has them.
     const LOWERED: u64 = (1023 - 126) << 52;
     const SMALLEST: f64 = f64::from_bits(Self::LOWERED + (1 << 52));

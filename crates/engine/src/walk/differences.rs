@@ -1,162 +1,224 @@
-//! The wire form of a run of message slots: each value's difference from the last that its slot carried.
+//! The wire form of a run of message slots: each value's difference from what the receiver expects.
 //!
 //! Both ends know which lanes each slot carries, so only those travel, and nothing says which. As a walk converges its
-//! differences shrink, at a rate of each lane's own. So they are sent lane by lane, in
-//! [`tiers`]. Nothing is lost, since the differences are between the stored bits.
+//! differences shrink, at a rate of each lane's own. So they are sent in [columns](super::columns), in [`tiers`].
+//!
+//! A narrow number is rounded to a [grid](super::grid), and is sent as the number of points between it and the guess of a
+//! [trend](super::trend). Any other is sent whole, as the difference between its bits and the slot's last ones.
 
-use phantom_format::groups::{self, GROUP, Group};
+use std::cell::Cell;
+
+use phantom_format::groups::GROUP;
 
 use super::MOST_LANES;
+use super::columns::Columns;
+use super::grid::{Dice, Grid};
+use super::precision::Precision;
 use super::tiers::{self, Cuts};
+use super::trend::{self, Change, Sample, Trend, Trends};
+use super::vectors::{WIDEST, with_widest_vectors};
 
 /// Cuts serve for this many times as many differences as they were chosen from. Choosing takes longer than writing.
 const USES_OF_CUTS: usize = 16;
 
-/// What a thread reuses from run to run.
+/// A run of slots on its way to or from a batch. A thread reuses it from run to run.
 #[derive(Default)]
 pub(super) struct Codec {
-    /// For each eight slots and each word of a row, a bit for each of those slots that carries the word.
-    carried: Vec<u8>,
-    /// For each word of a row, its differences that travel.
-    columns: Vec<u32>,
+    pub columns: Columns,
+    /// The columns of what the slots carry now.
+    pub values: Vec<u32>,
+    /// Those of a step ago, if the slots have bases. The sender has them as they were before they were rounded.
+    pub bases: Vec<u32>,
+    /// The [reach](super::reach) of each slot. It is empty if all have none.
+    pub reaches: Vec<u32>,
+    /// One column of each.
+    column_reaches: Vec<u32>,
+    changes: Vec<u32>,
     /// For each word of a row, how its differences are cut, and for how many more.
     cuts: [(Cuts, usize); MOST_LANES],
 }
 
-/// A run of slots, each with a row of `WORDS` words. It is filled up to whole groups with slots that carry nothing.
-pub(super) struct Run<'a, const WORDS: usize> {
-    /// Each word less its base, wrapping.
-    pub differences: &'a mut [[u32; WORDS]],
-    /// For each slot, a bit for each lane that it carries.
-    pub lanes: &'a [u16],
-    pub words_a_lane: usize,
+/// How a run's values are sent.
+#[derive(Clone, Copy)]
+pub(super) enum Form<'a> {
+    Bits,
+    DifferencesOfBits,
+    Points(&'a Precision),
+    Misses(&'a Precision, Past<'a>),
+}
+
+/// What a guess is made from, apart from the bases.
+#[derive(Clone, Copy)]
+pub(super) struct Past<'a> {
+    pub precision: &'a Precision,
+    pub trends: &'a Trends,
+    /// Column after column. They are brought up to date.
+    pub changes: &'a [Cell<Change>],
+}
+
+/// One column, filled up to whole vectors. Changes are as wide as the rest, so that a loop takes a vector at a time.
+struct Column<'a> {
+    values: &'a mut [u32],
+    bases: &'a mut [u32],
+    reaches: &'a [u32],
+    changes: &'a mut [u32],
 }
 
 impl Codec {
-    /// Appends the differences that the slots carry.
-    pub fn write<const WORDS: usize>(&mut self, run: Run<WORDS>, out: &mut Vec<u8>) {
-        let stride = self.prepare(&run);
-        let mut ends: [usize; WORDS] = std::array::from_fn(|word| word * stride);
-        let carried = self.carried.as_chunks::<WORDS>().0;
-        for (rows, carried) in run.differences.as_chunks::<GROUP>().0.iter().zip(carried) {
-            let columns = to_columns(rows);
-            for word in 0..WORDS {
-                let kept = groups::keep(zigzag(columns[word]), carried[word]);
-                self.columns[ends[word]..][..GROUP].copy_from_slice(&kept);
-                ends[word] += carried[word].count_ones() as usize;
+    /// Appends the values, and overwrites them. The `dice` must be these slots' own, and the same in every step.
+    pub fn write(&mut self, form: Form, dice: Dice, out: &mut Vec<u8>) {
+        let dice = |precision: &Precision| dice.for_key(precision.step as usize);
+        self.for_columns(form, |word, Column { values, bases, reaches, changes }| match form {
+            Form::Bits => {}
+            Form::DifferencesOfBits => combine(values, bases, |value, base| zigzag(value.wrapping_sub(base))),
+            Form::Points(now) => {
+                round(values, reaches, now.grids[word], dice(now));
+                combine(values, reaches, |value, reach| now.grids[word].for_reach(reach).index(value));
             }
-        }
-
-        for (word, (end, (cuts, uses))) in ends.into_iter().zip(&mut self.cuts).enumerate() {
-            let column = &mut self.columns[word * stride..];
-            let count = end - word * stride;
-            if *uses < count {
-                *cuts = Cuts::suiting(&column[..count]);
-                *uses = USES_OF_CUTS * count;
+            Form::Misses(now, past) => {
+                round(values, reaches, now.grids[word], dice(now));
+                round(bases, reaches, past.precision.grids[word], dice(past.precision));
+                to_misses(values, bases, reaches, changes, now.grids[word], past.trends.0[word]);
             }
-            *uses -= count;
-            tiers::write(column, count, *cuts, out);
+        });
+        for (word, place) in self.columns.places() {
+            let (cuts, uses) = &mut self.cuts[word];
+            if *uses < place.len() {
+                *cuts = Cuts::suiting(&self.values[place.clone()]);
+                *uses = USES_OF_CUTS * place.len();
+            }
+            *uses -= place.len();
+            tiers::write(&mut self.values[place.start..], place.len(), *cuts, out);
         }
     }
 
-    /// The inverse of [`write`](Self::write). It gives zero for what a slot does not carry, and fails if the bytes end
-    /// too soon.
-    pub fn read<const WORDS: usize>(&mut self, run: Run<WORDS>, bytes: &mut &[u8]) -> Option<()> {
-        let stride = self.prepare(&run);
-        let carried = self.carried.as_chunks::<WORDS>().0;
-        for word in 0..WORDS {
-            let count: usize = carried.iter().map(|carried| carried[word].count_ones() as usize).sum();
-            tiers::read(bytes, count, &mut self.columns, word * stride)?;
+    /// The inverse of [`write`](Self::write), but for the rounding. It fails if the bytes end too soon.
+    pub fn read(&mut self, form: Form, bytes: &mut &[u8]) -> Option<()> {
+        self.columns.make_room(&mut self.values);
+        for (_, place) in self.columns.places() {
+            tiers::read(bytes, place.len(), &mut self.values, place.start)?;
         }
-
-        let mut starts: [usize; WORDS] = std::array::from_fn(|word| word * stride);
-        for (rows, carried) in run.differences.as_chunks_mut::<GROUP>().0.iter_mut().zip(carried) {
-            let mut columns = [[0; GROUP]; WORDS];
-            for word in 0..WORDS {
-                let kept =
-                    *self.columns[starts[word]..].first_chunk().expect("a column has room for a group more");
-                columns[word] = unzigzag(groups::spread(kept, carried[word]));
-                starts[word] += carried[word].count_ones() as usize;
+        self.for_columns(form, |word, Column { values, bases, reaches, changes }| match form {
+            Form::Bits => {}
+            Form::DifferencesOfBits => {
+                combine(values, bases, |value, base| unzigzag(value).wrapping_add(base))
             }
-            *rows = to_rows(&columns);
-        }
+            Form::Points(now) => {
+                combine(values, reaches, |index, reach| now.grids[word].for_reach(reach).point(index))
+            }
+            Form::Misses(now, past) => {
+                from_misses(values, bases, reaches, changes, now.grids[word], past.trends.0[word])
+            }
+        });
         Some(())
     }
 
-    /// Finds which words are carried, makes room for the columns, and gives the distance between two of those.
-    fn prepare<const WORDS: usize>(&mut self, run: &Run<WORDS>) -> usize {
-        self.carried.clear();
-        for lanes in run.lanes.as_chunks::<GROUP>().0 {
-            let by_lane = transpose_bits(lanes);
-            let carried: [u8; WORDS] = match run.words_a_lane {
-                1 => std::array::from_fn(|word| by_lane[word]),
-                _ => std::array::from_fn(|word| by_lane[word / 2]),
+    /// Adds about `count` values of each lane to its samples.
+    pub fn sample(&mut self, form: Form, count: usize, samples: &mut [Vec<Sample>; MOST_LANES]) {
+        let mut lens = [0; MOST_LANES];
+        self.columns.places().for_each(|(lane, place)| lens[lane] = place.len());
+        self.for_columns(form, |lane, Column { values, bases, changes, .. }| {
+            let chosen = (0..lens[lane]).step_by(lens[lane].div_ceil(count));
+            samples[lane]
+                .extend(chosen.filter_map(|i| Sample::new(changes[i] as Change, bases[i], values[i])));
+        });
+    }
+
+    fn for_columns(&mut self, form: Form, mut visit: impl FnMut(usize, Column)) {
+        let mut all_changes = if let Form::Misses(_, past) = form { past.changes } else { &[] };
+        let longest = self.columns.places().map(|(_, place)| place.len()).max().unwrap_or(0) + WIDEST;
+        self.columns.make_room(&mut self.bases);
+        self.changes.resize(longest, 0);
+        self.reaches.resize(self.reaches.len().next_multiple_of(GROUP), 0);
+        self.column_reaches.clear();
+        self.column_reaches.resize(longest, 0);
+        for (word, place) in self.columns.places() {
+            let len = place.len().next_multiple_of(WIDEST);
+            let changes = all_changes.split_off(..place.len()).unwrap_or_default();
+            self.columns.select(word, &self.reaches, &mut self.column_reaches);
+            self.changes.iter_mut().zip(changes).for_each(|(wide, change)| *wide = change.get().into());
+            let column = Column {
+                values: &mut self.values[place.start..][..len],
+                bases: &mut self.bases[place.start..][..len],
+                reaches: &self.column_reaches[..len],
+                changes: &mut self.changes[..len],
             };
-            self.carried.extend(carried);
-        }
-        let stride = run.lanes.len() + 2 * GROUP;
-        self.columns.resize(self.columns.len().max(WORDS * stride), 0);
-        stride
-    }
-}
-
-/// Makes small differences of either sign small numbers.
-#[inline(always)]
-fn zigzag(mut group: Group) -> Group {
-    for difference in &mut group {
-        *difference = *difference << 1 ^ (*difference as i32 >> 31) as u32;
-    }
-    group
-}
-
-#[inline(always)]
-fn unzigzag(mut group: Group) -> Group {
-    for number in &mut group {
-        *number = *number >> 1 ^ (*number & 1).wrapping_neg();
-    }
-    group
-}
-
-/// For each lane, a bit for each of eight slots that has it.
-#[inline(always)]
-fn transpose_bits(lanes: &[u16; GROUP]) -> [u8; 16] {
-    let mut squares = [[0; GROUP]; 2];
-    for (half, bytes) in squares.iter_mut().enumerate() {
-        let mut square = u64::from_le_bytes(std::array::from_fn(|slot| (lanes[slot] >> (8 * half)) as u8));
-        for (distance, corner) in [(7, 0x00aa_00aa_00aa_00aa), (14, 0x0000_cccc_0000_cccc), (28, 0xf0f0_f0f0)]
-        {
-            let difference = (square ^ square >> distance) & corner;
-            square ^= difference ^ difference << distance;
-        }
-        *bytes = square.to_le_bytes();
-    }
-    bytemuck::cast(squares)
-}
-
-#[inline(always)]
-fn to_columns<const WORDS: usize>(rows: &[[u32; WORDS]; GROUP]) -> [Group; WORDS] {
-    if WORDS < GROUP {
-        return std::array::from_fn(|word| std::array::from_fn(|slot| rows[slot][word]));
-    }
-    let mut columns = [[0; GROUP]; WORDS];
-    for (square, columns) in columns.as_chunks_mut().0.iter_mut().enumerate() {
-        *columns = groups::transpose(std::array::from_fn(|slot| rows[slot].as_chunks().0[square]));
-    }
-    columns
-}
-
-#[inline(always)]
-fn to_rows<const WORDS: usize>(columns: &[Group; WORDS]) -> [[u32; WORDS]; GROUP] {
-    if WORDS < GROUP {
-        return std::array::from_fn(|slot| std::array::from_fn(|word| columns[word][slot]));
-    }
-    let mut rows = [[0; WORDS]; GROUP];
-    for (square, &columns) in columns.as_chunks().0.iter().enumerate() {
-        for (row, words) in rows.iter_mut().zip(groups::transpose(columns)) {
-            row.as_chunks_mut().0[square] = words;
+            visit(word, column);
+            self.changes.iter().zip(changes).for_each(|(&wide, change)| change.set(wide as Change));
         }
     }
-    rows
+}
+
+#[inline(always)]
+fn combine(values: &mut [u32], others: &[u32], both: impl Fn(u32, u32) -> u32) {
+    values.iter_mut().zip(others).for_each(|(value, &other)| *value = both(*value, other));
+}
+
+#[inline(never)]
+fn round(numbers: &mut [u32], reaches: &[u32], grid: Grid, dice: Dice) {
+    with_widest_vectors(
+        #[inline(always)]
+        move || {
+            for (place, (number, &reach)) in numbers.iter_mut().zip(reaches).enumerate() {
+                *number = grid.for_reach(reach).round(*number, dice.roll(place));
+            }
+        },
+    )
+}
+
+#[inline(never)]
+fn to_misses(
+    values: &mut [u32],
+    bases: &[u32],
+    reaches: &[u32],
+    changes: &mut [u32],
+    grid: Grid,
+    trend: Trend,
+) {
+    with_widest_vectors(
+        #[inline(always)]
+        move || {
+            for (((value, &base), &reach), change) in values.iter_mut().zip(bases).zip(reaches).zip(changes) {
+                let grid = grid.for_reach(reach);
+                let guess = grid.index(trend.guess(base, *change as Change));
+                *change = trend::change(base, *value).into();
+                *value = zigzag(grid.index(*value).wrapping_sub(guess));
+            }
+        },
+    )
+}
+
+#[inline(never)]
+fn from_misses(
+    values: &mut [u32],
+    bases: &[u32],
+    reaches: &[u32],
+    changes: &mut [u32],
+    grid: Grid,
+    trend: Trend,
+) {
+    with_widest_vectors(
+        #[inline(always)]
+        move || {
+            for (((value, &base), &reach), change) in values.iter_mut().zip(bases).zip(reaches).zip(changes) {
+                let grid = grid.for_reach(reach);
+                let guess = grid.index(trend.guess(base, *change as Change));
+                *value = grid.point(unzigzag(*value).wrapping_add(guess));
+                *change = trend::change(base, *value).into();
+            }
+        },
+    )
+}
+
+/// Makes a small difference of either sign a small number.
+#[inline(always)]
+fn zigzag(difference: u32) -> u32 {
+    difference << 1 ^ (difference as i32 >> 31) as u32
+}
+
+#[inline(always)]
+fn unzigzag(number: u32) -> u32 {
+    number >> 1 ^ (number & 1).wrapping_neg()
 }
 
 #[cfg(test)]
@@ -165,31 +227,46 @@ mod tests {
 
     use super::*;
 
+    fn split<const WORDS: usize>(
+        run: &Columns,
+        slots: usize,
+        row: impl Fn(usize) -> [u32; WORDS],
+        into: &mut Vec<u32>,
+    ) {
+        run.split(
+            &Vec::from_iter((0..slots).map(row).map(Cell::new)),
+            &Vec::from_iter(0..slots as u32),
+            into,
+        );
+    }
+
+    fn joined<const WORDS: usize>(codec: &Codec, slots: usize) -> Vec<[u32; WORDS]> {
+        let rows = vec![Cell::new([1; WORDS]); slots];
+        codec.columns.join(&codec.values, &rows, &Vec::from_iter(0..slots as u32));
+        rows.iter().map(Cell::get).collect()
+    }
+
     /// Gives the bytes that the run takes.
     fn round_trip<const WORDS: usize>(slots: &[(u16, i32)], words_a_lane: usize) -> usize {
-        let mut slots = slots.to_vec();
-        slots.resize(slots.len().next_multiple_of(GROUP), (0, 7));
         let lanes: Vec<u16> = slots.iter().map(|&(lanes, _)| lanes).collect();
-        let row = |&(_, difference): &(u16, i32)| std::array::from_fn(|word| (difference >> word) as u32);
-        let mut sent: Vec<[u32; WORDS]> = slots.iter().map(row).collect();
-        let mut got = vec![[1; WORDS]; slots.len()];
+        let row = |slot: usize| std::array::from_fn(|word| 9u32.wrapping_add_signed(slots[slot].1 >> word));
         let mut codec = Codec::default();
+        codec.columns.reset(&lanes, WORDS, words_a_lane);
+        split::<WORDS>(&codec.columns, slots.len(), row, &mut codec.values);
+        split(&codec.columns, slots.len(), |_| [9; WORDS], &mut codec.bases);
         let mut bytes = Vec::new();
-        codec.write(Run { differences: &mut sent, lanes: &lanes, words_a_lane }, &mut bytes);
+        codec.write(Form::DifferencesOfBits, Dice::default(), &mut bytes);
 
         let mut unread = &bytes[..];
-        codec.read(Run { differences: &mut got, lanes: &lanes, words_a_lane }, &mut unread).unwrap();
+        codec.read(Form::DifferencesOfBits, &mut unread).unwrap();
         assert!(unread.is_empty());
-        for ((sent, got), lanes) in sent.iter().zip(&got).zip(&lanes) {
-            let is_carried = |word: usize| lanes >> (word / words_a_lane) & 1 == 1;
-            assert_eq!(*got, std::array::from_fn(|word| if is_carried(word) { sent[word] } else { 0 }));
-        }
+        let got = joined::<WORDS>(&codec, slots.len());
+        let carried = |slot: usize| {
+            std::array::from_fn(|word| row(slot)[word] * u32::from(lanes[slot] >> (word / words_a_lane) & 1))
+        };
+        assert_eq!(got, Vec::from_iter((0..slots.len()).map(carried)));
         if let Some((_, mut cut_short)) = bytes.split_last() {
-            assert!(
-                codec
-                    .read(Run { differences: &mut got, lanes: &lanes, words_a_lane }, &mut cut_short)
-                    .is_none()
-            );
+            assert!(codec.read(Form::DifferencesOfBits, &mut cut_short).is_none());
         }
         bytes.len()
     }
@@ -208,6 +285,38 @@ mod tests {
             round_trip::<8>(&slots, 1);
             round_trip::<16>(&slots, 1);
             round_trip::<16>(&slots, 2);
+        }
+
+        #[test]
+        fn a_receiver_has_the_rounded_values_in_every_step(
+            slots in prop::collection::vec((1u32 << 26..125 << 25, -9_000_000..9_000_000, 0..32u32), 1..70),
+        ) {
+            let mut ends = [(); 2].map(|()| (Codec::default(), vec![Cell::new(0); slots.len()]));
+            let precision = |step| Precision { step, grids: [Grid::within(1e-20 / (step * step) as f64); _] };
+            let value = |slot: usize, step: u64| slots[slot].0.wrapping_add_signed(slots[slot].1 >> step);
+            let mut got = vec![0; slots.len()];
+            for step in 1..6 {
+                let [before, now] = [step - 1, step].map(precision);
+                let sample = |slot: usize| Sample::new(ends[0].1[slot].get(), got[slot], value(slot, step));
+                let trends = Trends([Trend::fit(&Vec::from_iter((0..slots.len()).filter_map(sample))); _]);
+                let [(sender, sent), (receiver, received)] = ends.each_mut().map(|(codec, changes)| {
+                    codec.columns.reset(&vec![1; slots.len()], 1, 1);
+                    codec.reaches = slots.iter().map(|&(_, _, reach)| reach).collect();
+                    let past = Past { precision: &before, trends: &trends, changes };
+                    (codec, if step == 1 { Form::Points(&now) } else { Form::Misses(&now, past) })
+                });
+                split(&sender.columns, slots.len(), |slot| [value(slot, step)], &mut sender.values);
+                split(&sender.columns, slots.len(), |slot| [value(slot, step - 1)], &mut sender.bases);
+                split(&receiver.columns, slots.len(), |slot| [got[slot]], &mut receiver.bases);
+                let mut bytes = Vec::new();
+                sender.write(sent, Dice::default(), &mut bytes);
+                receiver.read(received, &mut &bytes[..]).unwrap();
+                got = joined::<1>(receiver, slots.len()).into_flattened();
+                for (slot, &(_, _, reach)) in slots.iter().enumerate() {
+                    let random = Dice::default().for_key(step as usize).roll(slot);
+                    prop_assert_eq!(got[slot], now.grids[0].for_reach(reach).round(value(slot, step), random));
+                }
+            }
         }
     }
 }

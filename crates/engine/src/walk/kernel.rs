@@ -10,13 +10,16 @@ use super::amounts::{Amounts, Half};
 use super::code::{Code, Format, for_format};
 use super::degrees::{Degrees, Hub};
 use super::edges::Edges;
+use super::precision::{Precision, Reading};
+use super::reach::Reaches;
 use super::route::Route;
-use super::traffic::Step;
+use super::traffic::{Rounding, Step};
+use super::trend::{Changes, Trends};
 use super::{Arrival, MOST_LANES, Walk};
 use crate::bits::Bits;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::merge::{Merge, Or};
+use crate::merge::{Merge, Or, Sum};
 use crate::scatter::Stripes;
 use crate::state::Field;
 use crate::vertex::{Context, Vertex};
@@ -32,6 +35,8 @@ pub(super) struct Kernel {
     lanes: Vec<AtomicU16>,
     pub degrees: Degrees,
     route: Route,
+    /// Present if the numbers are narrow.
+    rounding: Option<Rounding>,
     /// Whether it has taken a step, which has left bases for the next one's differences.
     has_stepped: bool,
 }
@@ -51,12 +56,13 @@ pub(super) struct Settling<'a, F, G> {
 }
 
 impl Kernel {
-    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
-    /// hubs' degrees and the plain rows share `room`.
+    /// It takes up to three barriers, which no replay needs, and overwrites the half that is not the present one. The
+    /// hubs' degrees and the plain rows share `room`. `vertices` counts each lane's masters.
     pub async fn prepare(
         engine: &mut Engine,
         walk: &Walk,
         masks: &Field<u16>,
+        vertices: [Sum<u64>; MOST_LANES],
         edges: Arc<Edges>,
         room: usize,
     ) -> Result<Self> {
@@ -86,6 +92,7 @@ impl Kernel {
             lanes,
             degrees,
             route: route(leaving ^ usize::from(counts_degrees)),
+            rounding: None,
             has_stepped: false,
         };
         if is_filtered {
@@ -101,6 +108,17 @@ impl Kernel {
             kernel.degrees.set_hubs(hubs);
         }
 
+        if walk.format == Format::Narrow {
+            let reaches = Reaches::new(&context.layout, leaving);
+            let vertices = engine.channel.exchange(&reaches.telling(&context.layout), &[vertices]).await?[0];
+            let changes = || Changes::new(&context, &kernel.lanes, walk.lanes_of(u64::MAX));
+            kernel.rounding = Some(Rounding {
+                vertices: vertices.map(|Sum(count)| count),
+                reaches,
+                changes: amounts.remembers.then(changes),
+                last_precision: None,
+            });
+        }
         if walk.steps >= WORTH_COPYING {
             // With many lanes the time goes on reading values, and a copy gains only what it leaves out, or the gathering of weights.
             let most_eighths = if amounts.words >= 8 && !is_weighted { 6 } else { 8 };
@@ -110,6 +128,7 @@ impl Kernel {
         let size = kernel.members.size()
             + size_of_val(&kernel.lanes[..])
             + kernel.degrees.size()
+            + kernel.rounding.as_ref().map_or(0, Rounding::size)
             + kernel.route.size();
         amounts.derived_bytes.store(size, Relaxed);
         Ok(kernel)
@@ -178,12 +197,20 @@ impl Kernel {
         engine: &mut Engine,
         format: Format,
         amounts: &Amounts,
-        open: u16,
+        number: u64,
+        readings: &[Reading<impl Fn(u64) -> f64>],
         value: M,
     ) -> Result<M> {
-        let step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
+        let open = Reading::lanes(readings);
+        let precision = self.rounding.as_ref().map(|it| Precision::of(number, readings, &it.vertices));
+        let mut step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
+        step.rounding = self.rounding.as_ref().zip(precision);
+        step.fit_trends();
         let total = engine.channel.exchange(&step, &[value]).await?;
         engine.channel.report.work += step.packed.into_inner();
+        if let Some(rounding) = &mut self.rounding {
+            rounding.last_precision = precision;
+        }
         self.has_stepped = true;
         Ok(total[0])
     }
@@ -208,6 +235,8 @@ impl Kernel {
             lanes: &self.lanes,
             open,
             has_bases,
+            rounding: None,
+            trends: Trends::default(),
             packed: 0.into(),
         }
     }

@@ -7,7 +7,7 @@
 //! Every vertex sends in every step, so nothing is pushed and nothing says who sends:
 //!
 //! - [`amounts`] holds the shares, in one of the forms of [`code`], and [`degrees`] what they were divided by.
-//! - [`traffic`] carries them down the message [`slots`], as [`differences`], and takes the step's only barrier.
+//! - [`traffic`] carries them down the message [`slots`], as [`differences`] of some [`precision`], and takes the step's only barrier.
 //! - [`kernel`] then has each master sum its row, in the [`blocks`] of a [`route`], and settles it at once.
 //!
 //! Lanes may differ in their [`edges`]. Or else they all have the same weights, and share amounts in proportion to those.
@@ -15,15 +15,20 @@
 mod amounts;
 mod blocks;
 mod code;
+mod columns;
 mod degrees;
 mod differences;
 mod edges;
+mod grid;
 mod kernel;
 mod precision;
+mod reach;
 mod route;
 mod slots;
 mod tiers;
 mod traffic;
+mod trend;
+mod vectors;
 
 use std::sync::Arc;
 
@@ -35,7 +40,9 @@ use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
 use self::degrees::Degrees;
 use self::edges::Edges;
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
+pub use self::precision::Reading;
 pub(crate) use self::slots::SlotRun;
+use self::trend::Changes;
 use crate::cells::{AHEAD, Cells};
 use crate::checkpoint::Owner;
 use crate::error::{Error, Result};
@@ -57,7 +64,7 @@ const PLAIN: Cost = Cost { edge_bits: 4, vertex_bits: 16, ..Cost::NOTHING };
 /// A walk in progress.
 ///
 /// Amounts must never be negative, and those of one lane must sum to at most 1. If the program only adds them and scales
-/// them by factors that are not negative, each ends within 1e-6 of its exact value, relatively, or is below 1e-37.
+/// them by factors that are not negative, a [`Reading`] of x at one of n vertices is within 1e-6 × max(x, 1/n).
 pub struct Walk {
     /// The job whose subgraph and sources each lane has.
     jobs: Vec<usize>,
@@ -114,11 +121,14 @@ impl Walk {
     pub fn needs(lanes: usize, steps: u64) -> Needs {
         let width = lanes.next_power_of_two() as u64;
         let row_bits = 32 * width * Format::for_steps(steps).words() as u64;
+        let is_narrow = Format::for_steps(steps) == Format::Narrow;
         let state = Cost {
             // Two rows, the degrees, three sets of lanes, and while it is made two sets for each lane.
             vertex_bits: 2 * row_bits + 8 * width + 3 * 16 + 1 + 2 * width,
             unsaved_bits: row_bits + 10 * width + 3 * 16,
-            slot_bits: 2 * 16,
+            // The lanes of both sides, and a reach.
+            slot_bits: 2 * 16 + 8 * u64::from(is_narrow),
+            trend_bits: Changes::bits(width) * u64::from(is_narrow),
             remembered_bits: row_bits,
             inbox_bits: 64 * width,
             edge_bits: Degrees::hub_bits(width),
@@ -140,8 +150,8 @@ impl Walk {
     pub fn with_edge_values(needs: Needs, lanes: usize, are_weights: bool) -> Needs {
         // Its slots remember, whatever the pass's copies.
         let row_bits = needs.state.remembered_bits;
-        let state = Cost { remembered_bits: 0, inbox_bits: 0, ..needs.state }
-            + Cost { proxy_bits: row_bits, slot_bits: row_bits, ..Cost::NOTHING };
+        let state = Cost { remembered_bits: 0, trend_bits: 0, inbox_bits: 0, ..needs.state }
+            + Cost { proxy_bits: row_bits, slot_bits: row_bits + needs.state.trend_bits, ..Cost::NOTHING };
         let sum_bits = 64 * lanes.next_power_of_two() as u64;
         let sums = Cost { vertex_bits: sum_bits, unsaved_bits: sum_bits, slot_bits: 2 * 8, ..Cost::NOTHING };
         let plain = Cost { edge_bits: if are_weights { 80 } else { 16 }, ..Cost::NOTHING };
@@ -236,6 +246,8 @@ impl Walk {
             edges: context.layout.sides[0].neighbours.len() as u64,
             ..Census::default()
         };
+        let count = |lane: usize| vertices.get(lane).map_or(0, |set| set.bits.count(0..context.masters()));
+        let counts = std::array::from_fn(|lane| Sum(count(lane) as u64));
         let room = graph.spare_bytes() + (PLAIN + hubs).on(&here, graph.engine.copies);
         let edges = Arc::new(Edges::of(graph, &self.jobs).await?);
         // What it took to number the edges is free again. Without plain rows, weights would be gathered in every step.
@@ -243,7 +255,7 @@ impl Walk {
         let numbers = (!matches!(*edges, Edges::All)).then(|| graph.edge_numbers()).flatten();
         let room = room + numbers.map_or(0, |numbers| numbering.saturating_sub(numbers.size() as u64));
         self.kernel =
-            Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, edges, room as usize).await?);
+            Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, counts, edges, room as usize).await?);
         self.masks = Some(masks);
         Ok(())
     }
@@ -259,7 +271,7 @@ impl Walk {
     }
 
     /// The lanes of some jobs, given a bit for each.
-    pub fn lanes_of(&self, jobs: u64) -> u16 {
+    fn lanes_of(&self, jobs: u64) -> u16 {
         self.jobs.iter().rfold(0, |lanes, job| lanes << 1 | (jobs >> job & 1) as u16)
     }
 
@@ -278,13 +290,15 @@ impl Walk {
         self.settle(graph, u16::MAX, None, amount, observe);
     }
 
-    /// Takes a step in the lanes whose bit is set, and ends all others for good. It is one superstep.
+    /// Takes the step with a `number`, from 1, in the lanes that are still to be read, and ends all others for good. It is one
+    /// superstep.
     ///
     /// `observe` is shown each vertex that is in any lane, with its new amounts by lane, while those are in registers.
     pub async fn step(
         &mut self,
         graph: &mut Graph,
-        lanes: u16,
+        number: u64,
+        readings: &[Reading<impl Fn(u64) -> f64 + Sync>],
         amount: impl Fn(Arrival) -> f64 + Sync,
         observe: impl Fn(Vertex, &[f64]) + Sync,
     ) -> Result<()> {
@@ -298,7 +312,9 @@ impl Walk {
         let kernel = self.kernel.as_mut().expect("it has been prepared");
         let dangling_here = self.amounts.dangling.lock().map(Sum);
         let tally = graph.engine.tally(dangling_here);
-        let total = kernel.send(&mut graph.engine, self.format, &self.amounts, lanes, tally).await?;
+        let total =
+            kernel.send(&mut graph.engine, self.format, &self.amounts, number, readings, tally).await?;
+        let lanes = Reading::lanes(readings);
         self.settle(graph, lanes, Some(total.value.map(|Sum(dangling)| dangling)), amount, observe);
         graph.engine.end(total);
         Ok(())

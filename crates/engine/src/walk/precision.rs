@@ -1,92 +1,118 @@
-//! How many of a [`Narrow`](super::code::Narrow) number's last bits a lane leaves out of its message slots.
+//! How coarsely each lane's message slots may round in each step.
 //!
-//! In units of 2^-26 of the value, a step rounds a share by at most 1 at its master, and by at most 2^b in a slot that
-//! leaves out b bits. The longest narrow walk takes 2 units a step. A lane that ends sooner may take as many in all.
+//! A result x must be within 1e-6 × max(x, 1/n), among n vertices. Masters and the output round to the nearest, which
+//! takes some of that and leaves S × max(x, 1/n) for the slots. Those round a small value up or down at random, on a
+//! [grid](super::grid), so that it is right on average. Their errors then mostly cancel, on any graph:
+//!
+//! - Let a unit in a slot add w to x. No w is above the step's *influence* times the number of masters that read the
+//!   slot. Nothing is negative, so the values y of one step's slots have Σ y·w ≤ x.
+//! - A grid's gap at y is at most √(κ·y / readers). So the step's Σ (gap·w / 2)² is at most κ·influence·x / 4, and each
+//!   step's κ is chosen so that all add up to V·x / n, which is at most V × max(x, 1/n)².
+//! - Values too large for any gap are rounded to the nearest, by at most A ≥ steps × 2^-26 of x in all. What goes
+//!   through those does not go through the others.
+//! - By the inequality of Azuma and Hoeffding, with V = 2·A·(S − A) / L, both together exceed S with a chance of at most
+//!   2·e^−L. L is chosen so that this is below [`RISK`] for all n vertices together.
 
-use super::code::{Format, MOST_NARROW_STEPS, Narrow};
+use super::grid::Grid;
 use super::{MOST_LANES, Walk};
 
-/// By word of a row. It is all zeros for any other format than the narrow one.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Precision {
-    dropped_bits: [u32; MOST_LANES],
+/// A bound on the chance that any vertex of a result misses the tolerance, on the worst graph.
+const RISK: f64 = 1e-9;
+
+/// The tolerance, less a margin for products of errors and for sums in `f64`.
+const TOLERANCE: f64 = 0.995e-6;
+
+/// The most by which a narrow number is rounded to the nearest, relatively.
+const UNIT: f64 = 1.0 / (1 << 26) as f64;
+
+/// A result that a program will take from a lane: a vertex's amounts after some steps, weighted and added up.
+pub struct Reading<F> {
+    lane: usize,
+    steps: u64,
+    influence: F,
 }
 
 impl Walk {
-    /// Promises that the lane of each job takes at most `steps(job)` steps in all, which lets it send fewer bits. Every node
-    /// must promise the same, before the walk's first step.
-    pub fn limit_lanes(&mut self, steps: impl Fn(usize) -> u64) {
-        let mut precision = Precision::default();
-        for (bits, &job) in precision.dropped_bits.iter_mut().zip(&self.jobs) {
-            *bits = if self.format == Format::Narrow { droppable_bits(steps(job)) } else { 0 };
-        }
-        assert!(self.amounts.precision.set(precision).is_ok(), "lanes are limited once, before any step");
+    /// A result that is taken from a lane, and is complete after so many steps.
+    ///
+    /// `influence` is given the number of a step, from 1. It says the most that a unit which one vertex receives then adds to
+    /// the result, and must give the same bits on every node.
+    pub fn reading<F: Fn(u64) -> f64>(lane: usize, steps: u64, influence: F) -> Reading<F> {
+        Reading { lane, steps, influence }
     }
 }
 
-fn droppable_bits(steps: u64) -> u32 {
-    let units_a_step = 2 * MOST_NARROW_STEPS / steps.clamp(1, MOST_NARROW_STEPS);
-    (units_a_step - 1).ilog2()
+/// The grid of each lane in one step.
+#[derive(Clone, Copy)]
+pub(super) struct Precision {
+    /// The number of the step, which chooses its random numbers.
+    pub step: u64,
+    pub grids: [Grid; MOST_LANES],
 }
 
 impl Precision {
-    /// Rounds a row to the bits that travel. Ties go to the even number, or ranks would drift upwards.
-    #[inline(always)]
-    pub fn shorten<const WORDS: usize>(&self, mut row: [u32; WORDS]) -> [u32; WORDS] {
-        for (word, &bits) in row.iter_mut().zip(&self.dropped_bits) {
-            let nearly_half = ((1 << bits) - 1 + (*word >> bits & 1)) >> 1;
-            *word = word.wrapping_add(nearly_half) >> bits;
+    /// The coarsest that all readings allow, given the number of vertices in each lane.
+    pub fn of(step: u64, readings: &[Reading<impl Fn(u64) -> f64>], vertices: &[u64; MOST_LANES]) -> Self {
+        let mut grids = [Grid::COARSEST; MOST_LANES];
+        for reading in readings {
+            grids[reading.lane] = grids[reading.lane].min(reading.grid(step, vertices[reading.lane]));
         }
-        row
+        Self { step, grids }
+    }
+}
+
+impl<F: Fn(u64) -> f64> Reading<F> {
+    /// A bit for each lane that any of these reads.
+    pub(super) fn lanes(readings: &[Self]) -> u16 {
+        readings.iter().fold(0, |lanes, reading| lanes | 1 << reading.lane)
     }
 
-    /// Puts zeros for the bits that did not travel.
-    #[inline(always)]
-    pub fn lengthen<const WORDS: usize>(&self, mut row: [u32; WORDS]) -> [u32; WORDS] {
-        row.iter_mut().zip(&self.dropped_bits).for_each(|(word, &bits)| *word <<= bits);
-        row
-    }
-
-    /// Rounds a merging mirror's sums to what narrow numbers can carry, so that they are not rounded twice.
-    #[inline(always)]
-    pub fn round<const W: usize>(&self, mut sums: [f64; W]) -> [f64; W] {
-        for (sum, &bits) in sums.iter_mut().zip(&self.dropped_bits) {
-            let last_bit = 1u64 << (Narrow::DROPPED_BITS + bits);
-            *sum = f64::from_bits((sum.to_bits() + last_bit / 2) & last_bit.wrapping_neg());
+    /// Each step takes at most an equal part of what the earlier ones have left.
+    fn grid(&self, step: u64, vertices: u64) -> Grid {
+        let mut left = 4.0 * variance(self.steps, vertices) / vertices.max(1) as f64;
+        let mut grid = Grid::COARSEST;
+        for earlier in 1..=step {
+            let influence = (self.influence)(earlier);
+            grid = Grid::within(left / (self.steps - earlier + 1) as f64 / influence);
+            left -= grid.coarseness() * influence;
         }
-        sums
+        grid
     }
+}
+
+/// V. Every node must find the same, so it calls nothing that a mathematical library may round in its own way.
+fn variance(steps: u64, vertices: u64) -> f64 {
+    // Masters round in every step and at the start, and the output's `f32` is four times as coarse.
+    let for_slots = TOLERANCE - (steps + 1 + 4) as f64 * UNIT;
+    let nearest = (steps as f64 * UNIT).max(for_slots / 2.0);
+    let odds = (2.0 * vertices.max(1) as f64 / RISK) as u128;
+    2.0 * nearest * (for_slots - nearest) / (f64::from(odds.ilog2() + 1) * std::f64::consts::LN_2)
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
-    use super::super::code::Code;
+    use super::super::code::MOST_NARROW_STEPS;
     use super::*;
 
     proptest! {
         #[test]
-        fn a_lane_that_rounds_as_badly_in_every_step_ends_within_the_bound(
-            fraction in 1.0..1.001f64,
-            exponent in -100..=0,
+        fn the_steps_together_keep_to_the_risk(
             steps in 1..=MOST_NARROW_STEPS,
+            vertices in 1..1u64 << 36,
+            damping in 0.0..1.0f64,
         ) {
-            let value = fraction * 2f64.powi(exponent);
-            let precision = Precision { dropped_bits: [droppable_bits(steps); _] };
-            let units_lost = |sent: f64| {
-                let row: [u32; 1] = bytemuck::cast(Narrow::of(sent));
-                let got: Narrow = bytemuck::cast(precision.lengthen(precision.shorten(row)));
-                (got.term() * Narrow::SCALE / value - 1.0).abs() * 2f64.powi(26)
-            };
-            // A merging mirror's members were rounded at their masters.
-            let worse = units_lost(value).max(1.0 + units_lost(precision.round([value])[0]));
-            prop_assert!(worse * steps as f64 <= 2.0 * MOST_NARROW_STEPS as f64);
+            let influence = |step| damping.powi((steps - step + 1) as i32);
+            let reading = Reading { lane: 0, steps, influence };
+            let of_step = |step| reading.grid(step, vertices).coarseness() * influence(step) / 4.0;
+            let variance = (1..=steps).map(of_step).sum::<f64>() * vertices as f64;
+            // Any part of a result may have gone through slots that round to the nearest.
+            for nearest in (0..20).map(|part| f64::from(part) / 20.0) {
+                let left = 1e-6 - (steps as f64 * (1.0 + nearest) + 5.0) * UNIT;
+                let chance = 2.0 * (-left * left / (2.0 * variance * (1.0 - nearest))).exp();
+                prop_assert!(left > 0.0 && chance * vertices as f64 <= RISK);
+            }
         }
-    }
-
-    #[test]
-    fn shorter_lanes_drop_more_bits() {
-        assert_eq!([30, 21, 20, 12, 6].map(droppable_bits), [0, 0, 1, 2, 3]);
     }
 }

@@ -58,10 +58,14 @@ impl SlotRun {
         self.marks.clone().step_by(most).map(move |first| self.part(first..self.marks.end.min(first + most)))
     }
 
+    /// How many slots of its kind with its peer come before it.
+    pub fn offset(&self, layout: &Layout) -> usize {
+        self.marks.start - marks(layout, self.side, self.peer, self.kind).start
+    }
+
     /// Says which slots these are, in terms that the peer knows.
     pub fn write(&self, layout: &Layout, out: &mut Vec<u8>) {
-        let offset = self.marks.start - marks(layout, self.side, self.peer, self.kind).start;
-        for number in [self.side * 3 + self.kind, offset, self.marks.len()] {
+        for number in [self.side * 3 + self.kind, self.offset(layout), self.marks.len()] {
             varint::put(out, number as u64);
         }
     }

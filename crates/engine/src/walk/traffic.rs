@@ -1,7 +1,7 @@
 //! The first half of a step: every message slot carries its value to the other node.
 //!
 //! Where slots *remember*, the receiver keeps each slot's value, and only its difference from the last one travels. The
-//! sender's base is what its master held a step ago, or what its merging mirror last sent. The transport delivers each
+//! sender's base is what its master held a step ago, or what its merging mirror summed then. The transport delivers each
 //! batch once, and a pass that resumes starts from bases of zero, so both ends always have the same base. Where slots
 //! do not remember, whole values travel, and are added to their masters' inboxes as they arrive.
 
@@ -10,17 +10,19 @@ use std::convert::identity;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
-use phantom_format::groups::GROUP;
 use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
 
 use super::amounts::{Amounts, Half};
-use super::blocks;
 use super::code::{Code, Format, for_format};
-use super::differences::{Codec, Run};
+use super::differences::{Codec, Form, Past};
+use super::grid::Dice;
 use super::precision::Precision;
+use super::reach::Reaches;
 use super::route::{Route, Section};
 use super::slots::SlotRun;
+use super::trend::{Changes, Trend, Trends};
+use super::{MOST_LANES, blocks};
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::scatter::{Sink, Staging, Stripes};
@@ -28,6 +30,27 @@ use crate::vertex::Context;
 
 /// A batch is sent once it has this many bytes.
 const FULL_BATCH: usize = 44 << 10;
+
+/// Trends are fitted to at most so many sections, and to about so many values of each lane in each.
+const SAMPLED_SECTIONS: usize = 8;
+const SAMPLES_A_SECTION: usize = 24;
+
+/// What a walk of narrow numbers keeps in order to round them, and to guess them.
+pub(super) struct Rounding {
+    /// By lane, in the whole cluster.
+    pub vertices: [u64; MOST_LANES],
+    pub reaches: Reaches,
+    /// Present if slots remember.
+    pub changes: Option<Changes>,
+    /// That of the last step, once there has been one.
+    pub last_precision: Option<Precision>,
+}
+
+impl Rounding {
+    pub fn size(&self) -> usize {
+        self.reaches.size() + self.changes.as_ref().map_or(0, Changes::size)
+    }
+}
 
 /// One step's traffic.
 pub(super) struct Step<'a> {
@@ -44,6 +67,10 @@ pub(super) struct Step<'a> {
     pub open: u16,
     /// Whether every slot remembers the last step's value, and the other half has the masters'.
     pub has_bases: bool,
+    /// Present if the numbers are narrow.
+    pub rounding: Option<(&'a Rounding, Precision)>,
+    /// Those of the values that leave.
+    pub trends: Trends,
     /// How many slots it has packed.
     pub packed: AtomicU64,
 }
@@ -53,11 +80,11 @@ pub(super) struct Step<'a> {
 pub(super) struct Scratch {
     blocks: blocks::Scratch,
     codec: Codec,
-    differences: Vec<u32>,
     /// The positions of those of a section's slots that carry any lane. The other lists have an item for each of them.
     live: Vec<u32>,
     lanes: Vec<u16>,
     masters: Vec<u32>,
+    rows: Vec<u32>,
 }
 
 impl Traffic for Step<'_> {
@@ -78,123 +105,183 @@ impl Traffic for Step<'_> {
         let mut batch = None;
         let sections = &self.route.batches[task];
         for (position, section) in sections.iter().enumerate() {
-            let out = batch.get_or_insert_with(|| exchange.buffer(FULL_BATCH + (20 << 10)));
-            for_format!(self.format, self.amounts.width, self.write(section, scratch, out));
+            if for_format!(self.format, self.amounts.width, self.gather(section, scratch, true)) {
+                let out = batch.get_or_insert_with(|| {
+                    let mut out = exchange.buffer(FULL_BATCH + (20 << 10));
+                    self.trends.write(&mut out);
+                    out
+                });
+                self.packed.fetch_add(scratch.live.len() as u64, Relaxed);
+                section.slots.write(&self.context.layout, out);
+                // SAFETY: in a step, only one section gathers a slot.
+                let form = unsafe { self.form(&section.slots, &self.trends) };
+                scratch.codec.write(form, self.dice(&section.slots), out);
+            }
             let is_last = position + 1 == sections.len();
-            if let Some(out) = batch.take_if(|out| out.len() >= FULL_BATCH || (is_last && !out.is_empty())) {
+            if let Some(out) = batch.take_if(|out| out.len() >= FULL_BATCH || is_last) {
                 exchange.send(section.slots.peer, out);
             }
         }
     }
 
     fn consume(&self, from: usize, mut bytes: &[u8], scratch: &mut Scratch, alone: bool) {
+        let trends = Trends::read(&mut bytes).expect("a batch is as it was written");
         while !bytes.is_empty() {
-            let read =
-                for_format!(self.format, self.amounts.width, self.read(from, &mut bytes, scratch, alone));
+            let read = for_format!(
+                self.format,
+                self.amounts.width,
+                self.read(from, &trends, &mut bytes, scratch, alone)
+            );
             read.expect("a batch is as it was written");
         }
     }
 }
 
 impl Step<'_> {
-    fn precision(&self) -> Precision {
-        match self.format {
-            Format::Narrow => *self.amounts.precision.get_or_init(Precision::default),
-            Format::Double | Format::Count => Precision::default(),
+    /// Fits the trends to some sections from all over the route.
+    pub fn fit_trends(&mut self) {
+        if !self.has_bases || self.rounding.is_none() || self.route.batches.is_empty() {
+            return;
+        }
+        let mut scratch = Scratch::default();
+        let mut samples = Default::default();
+        let sections: usize = self.route.batches.iter().map(Vec::len).sum();
+        for turn in 0..sections.div_ceil(32).min(SAMPLED_SECTIONS) {
+            let random = Dice::default().roll(turn) as usize;
+            let batch = &self.route.batches[random % self.route.batches.len()];
+            let section = &batch[(random >> 24) % batch.len()];
+            // Summing a part of a hub would count towards its whole.
+            if section.members.as_ref().is_none_or(|block| !block.piece.partial)
+                && for_format!(self.format, self.amounts.width, self.gather(section, &mut scratch, false))
+            {
+                // SAFETY: the step is borrowed exclusively.
+                let form = unsafe { self.form(&section.slots, &self.trends) };
+                scratch.codec.sample(form, SAMPLES_A_SECTION, &mut samples);
+            }
+        }
+        self.trends = Trends(samples.map(|samples| Trend::fit(&samples)));
+    }
+
+    /// How some slots' values travel.
+    ///
+    /// # Safety
+    /// No other thread may be at work on those slots.
+    unsafe fn form<'a>(&'a self, slots: &SlotRun, trends: &'a Trends) -> Form<'a> {
+        match &self.rounding {
+            Some((Rounding { changes: Some(changes), last_precision: Some(precision), .. }, now)) => {
+                // SAFETY: by the caller's promise.
+                let changes = unsafe { changes.of(self.lanes, slots.marks.clone()) };
+                Form::Misses(now, Past { precision, trends, changes })
+            }
+            Some((_, now)) => Form::Points(now),
+            None if self.has_bases => Form::DifferencesOfBits,
+            None => Form::Bits,
         }
     }
 
-    /// Appends a section to a batch.
-    fn write<C: Code, const W: usize, const WORDS: usize>(
+    /// The dice of some slots that leave.
+    fn dice(&self, slots: &SlotRun) -> Dice {
+        Dice::default().for_key(self.context.layout.numbering.rank()).for_key(slots.marks.start)
+    }
+
+    /// Gives the codec a section's values and bases, and says whether there are any to send. Its merging mirrors remember
+    /// their sums only if it `will_send`.
+    fn gather<C: Code, const W: usize, const WORDS: usize>(
         &self,
         section: &Section,
         scratch: &mut Scratch,
-        out: &mut Vec<u8>,
-    ) {
-        let layout = &*self.context.layout;
+        will_send: bool,
+    ) -> bool {
         let marks = section.slots.marks.clone();
-        self.find_live_slots(marks.clone(), WORDS, scratch);
+        self.find_live_slots(&section.slots, scratch);
         // The first step also empties the slots that carry nothing.
         if scratch.live.is_empty() && self.has_bases {
-            return;
+            return false;
         }
-        let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
-        let precision = self.precision();
-        let less =
-            |a: [u32; WORDS], b: [u32; WORDS]| std::array::from_fn(|word| a[word].wrapping_sub(b[word]));
+        let Scratch { codec: Codec { columns, values, bases, .. }, live, .. } = scratch;
         // SAFETY: nothing writes masters' values before the barrier, and a merging mirror's base is only this section's.
         let rows = unsafe { self.amounts.rows::<[u32; WORDS]>() };
-        if let Some(block) = &section.members {
-            // SAFETY: as above. Members are masters.
-            let values = unsafe { self.amounts.values::<[C; W]>(self.half) };
-            let Some(sums) = block.sums(self.route.merging(layout), Some(values), &mut scratch.blocks) else {
-                return;
-            };
-            for (&slot, difference) in scratch.live.iter().zip(differences.iter_mut()) {
-                let mark = marks.start + slot as usize;
-                let sum = sums[slot as usize].map(|sum| sum * C::SCALE);
-                let sum = if self.format == Format::Narrow { precision.round(sum) } else { sum };
-                *difference = precision.shorten(bytemuck::cast(sum.map(C::of)));
-                if self.amounts.remembers {
-                    let base = rows[self.amounts.row_of_slot(mark)].replace(*difference);
-                    *difference = if self.has_bases { less(*difference, base) } else { *difference };
-                }
+        let Some(block) = &section.members else {
+            let masters = self.masters_at(self.route.side, marks, live, &mut scratch.masters);
+            columns.split(&rows[self.amounts.rows_of(self.half)], masters, values);
+            if self.has_bases {
+                columns.split(&rows[self.amounts.rows_of(self.half.other())], masters, bases);
             }
-        } else {
-            let now = &rows[self.amounts.rows_of(self.half)];
-            let before = &rows[self.amounts.rows_of(self.half.other())];
-            let masters = self.masters_at(self.route.side, marks, &scratch.live, &mut scratch.masters);
-            for (i, (&master, difference)) in masters.iter().zip(differences.iter_mut()).enumerate() {
-                let later = masters[(i + AHEAD / 2).min(masters.len() - 1)] as usize;
-                prefetch(now, later);
-                *difference = precision.shorten(now[master as usize].get());
-                if self.has_bases {
-                    prefetch(before, later);
-                    *difference = less(*difference, precision.shorten(before[master as usize].get()));
-                }
-            }
+            return true;
+        };
+
+        // SAFETY: as above. Members are masters.
+        let members = unsafe { self.amounts.values::<[C; W]>(self.half) };
+        let merging = self.route.merging(&self.context.layout);
+        let Some(sums) = block.sums(merging, Some(members), &mut scratch.blocks) else { return false };
+        let mirrors =
+            if self.amounts.remembers { &rows[self.amounts.row_of_slot(marks.start)..] } else { &[] };
+        if self.has_bases {
+            columns.split(mirrors, live, bases);
         }
-        self.packed.fetch_add(scratch.live.len() as u64, Relaxed);
-        section.slots.write(layout, out);
-        scratch.codec.write(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, out);
+        let stored = if self.amounts.remembers && will_send {
+            mirrors
+        } else {
+            spare_rows(&mut scratch.rows, marks.len())
+        };
+        // The codec's keys are the numbers of steps, which start from 1.
+        let dice =
+            |precision: &Precision| self.dice(&section.slots).for_key(0).for_key(precision.step as usize);
+        let rounding = self.rounding.as_ref().map(|(_, precision)| (precision.grids, dice(precision)));
+        for slot in live.iter().map(|&slot| slot as usize) {
+            let mut sum = sums[slot];
+            if let Some((grids, dice)) = &rounding {
+                let random = dice.roll(slot);
+                sum.iter_mut().zip(grids).for_each(|(sum, grid)| *sum = grid.narrow(*sum * C::SCALE, random));
+            }
+            stored[slot].set(bytemuck::cast(sum.map(C::of)));
+        }
+        columns.split(stored, live, values);
+        true
     }
 
     /// Takes the next section from a batch.
     fn read<C: Code, const W: usize, const WORDS: usize>(
         &self,
         from: usize,
+        trends: &Trends,
         bytes: &mut &[u8],
         scratch: &mut Scratch,
         alone: bool,
     ) -> Option<()> {
         let layout = &*self.context.layout;
-        let marks = SlotRun::read(layout, from, bytes)?.marks;
-        self.find_live_slots(marks.clone(), WORDS, scratch);
-        let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
-        scratch.codec.read(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, bytes)?;
-        let precision = self.precision();
-        differences.iter_mut().for_each(|row| *row = precision.lengthen(*row));
+        let slots = SlotRun::read(layout, from, bytes)?;
+        self.find_live_slots(&slots, scratch);
+        // SAFETY: a slot gets one value in a step.
+        let form = unsafe { self.form(&slots, trends) };
+        let marks = slots.marks;
+        let Scratch { codec, live, .. } = scratch;
 
         let Some(inbox) = &self.route.inbox else {
             let first = self.amounts.row_of_slot(self.route.index_of(layout, marks.start));
-            // SAFETY: a slot gets one value in a step, and that is read only after the barrier.
+            // SAFETY: as above, and that value is read only after the barrier.
             let rows = unsafe { &self.amounts.rows::<[u32; WORDS]>()[first..][..marks.len()] };
-            if !self.has_bases {
+            if self.has_bases {
+                codec.columns.split(rows, live, &mut codec.bases);
+            } else {
                 rows.iter().for_each(|row| row.set([0; WORDS]));
             }
-            for (&slot, difference) in scratch.live.iter().zip(differences) {
-                let row = &rows[slot as usize];
-                let base = row.get();
-                row.set(std::array::from_fn(|word| base[word].wrapping_add(difference[word])));
-            }
+            codec.read(form, bytes)?;
+            codec.columns.join(&codec.values, rows, live);
             return Some(());
         };
+        codec.read(form, bytes)?;
+        codec.columns.join(&codec.values, spare_rows::<WORDS>(&mut scratch.rows, marks.len()), live);
         // SAFETY: before the barrier, an inbox is touched only with its stripe locked, or by the only thread at work.
         let inbox = unsafe { inbox.share() }.as_chunks().0;
-        let adding = Adding::<C, W> { inbox, values: bytemuck::cast_slice(&scratch.differences) };
+        let adding = Adding::<C, W> { inbox, values: bytemuck::cast_slice(&scratch.rows) };
         let mut staging = Staging::to(adding, (!alone).then_some(self.stripes));
         let mut add = |position: usize, master: usize| {
-            staging.add(scratch.lanes[position] & self.lanes[master].load(Relaxed) != 0, master, position);
+            staging.add(
+                scratch.lanes[position] & self.lanes[master].load(Relaxed) != 0,
+                master,
+                scratch.live[position] as usize,
+            );
         };
         let entering = 1 - self.route.side;
         if marks.start < layout.proxies() {
@@ -214,8 +301,9 @@ impl Step<'_> {
         Some(())
     }
 
-    /// Notes which of some slots carry which lanes, and makes room for their differences.
-    fn find_live_slots(&self, marks: Range<usize>, words: usize, scratch: &mut Scratch) {
+    /// Notes which of some slots carry which lanes, and tells the codec.
+    fn find_live_slots(&self, slots: &SlotRun, scratch: &mut Scratch) {
+        let marks = slots.marks.clone();
         scratch.live.resize(marks.len(), 0);
         scratch.lanes.resize(marks.len(), 0);
         let mut len = 0;
@@ -228,8 +316,10 @@ impl Step<'_> {
         }
         scratch.live.truncate(len);
         scratch.lanes.truncate(len);
-        scratch.lanes.resize(len.next_multiple_of(GROUP), 0);
-        scratch.differences.resize(scratch.lanes.len() * words, 0);
+        scratch.codec.columns.reset(&scratch.lanes, self.amounts.words, self.format.words());
+        if let Some((rounding, _)) = &self.rounding {
+            rounding.reaches.list(&self.context.layout, slots, &scratch.live, &mut scratch.codec.reaches);
+        }
     }
 
     /// The masters at the live ones among some of a side's terminals.
@@ -248,6 +338,12 @@ impl Step<'_> {
         live.iter().enumerate().for_each(|(i, &slot)| masters[i] = masters[slot as usize]);
         &masters[..live.len()]
     }
+}
+
+/// So many rows, in a thread's scratch.
+fn spare_rows<const WORDS: usize>(words: &mut Vec<u32>, rows: usize) -> &[Cell<[u32; WORDS]>] {
+    words.resize(rows * WORDS, 0);
+    Cell::from_mut(words.as_chunks_mut().0).as_slice_of_cells()
 }
 
 /// Adds `values[value]` to a master's inbox.
