@@ -75,3 +75,10 @@ All 200 answers were right in both. The aim is missed by a factor of two. The ma
 - **One machine still gets half a share,** since parts have no lower bound.
 - **No job started during the load,** because the layout is now built only as the load ends.
 - **The load sends 41 bytes an edge,** which alone takes 90 s at 160 MB/s. Splits are still dealt in advance, so reading waits for the slowest machine.
+
+## The third question
+
+**Will the real size fit, and survive its two faults?** One attempt at it costs ten times a tenth. By arithmetic a node's load peaks at 17 GB, and its disk at 15 of 24 GB before
+results and repair, but no run has had 4.7e8 edges on a machine since the load was rebuilt. One host cannot hold even four such nodes. So one night has the real density on 16 machines
+(7.5e9 edges in 24 GiB), with four racks, one machine slowed and one lost. Before it, one plain tenth says what fewer bytes and narrower passes have gained on real links,
+and whether [the model](planning-a-real-night.md) that predicts the real size's cost can be believed.
