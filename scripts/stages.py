@@ -24,6 +24,7 @@ AUDITS = {
     "groups": "--kinds kill_under_groups,kill_machine,cut_off,wipe,slow_link --faults 5"
     " --habits groups,chains,exports",
     "pieces": "--kinds machines --faults 6 --habits groups,sums,companions --restless",
+    "investigations": "--kinds machines --faults 5 --habits groups,investigations",
     "neighbours": "--kinds mistakes,costs --faults 6 --memory-mib 128",
     "half-leaders": "--kinds half_leaders --faults 3",
     "half-links": "--kinds half_links --faults 2",

@@ -22,7 +22,7 @@ impl Algorithm for Triangles {
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let neighbours = graph.degrees(Direction::Both).await?;
         let counts = graph.field();
-        let mut wedges = graph.wedges();
+        let mut wedges = graph.wedges(&neighbours);
         for share in 0..SHARES {
             graph.count_triangles(&mut wedges, share, SHARES, &counts).await?;
         }

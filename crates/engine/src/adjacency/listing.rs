@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 use phantom_layout::{Entry, Layout};
 use phantom_runtime::Workers;
 use phantom_transport::Exchange;
@@ -71,7 +71,10 @@ impl Listing {
 
 impl Engine {
     /// Lists the subgraph of some `vertices`. It takes a few barriers, within a superstep.
-    pub(crate) async fn list_neighbours(&mut self, vertices: &Bits) -> Result<Listing> {
+    ///
+    /// If the masters have `classes`, a row may lack the neighbours of a lower class that are on other nodes. A hub then needs
+    /// no ghost for each of its leaves.
+    pub(crate) async fn list_neighbours(&mut self, vertices: &Bits, classes: &[u8]) -> Result<Listing> {
         let layout = &*self.context.layout;
         let numbering = &layout.numbering;
         let masters = numbering.masters();
@@ -83,6 +86,7 @@ impl Engine {
             layout,
             plan: &self.plan,
             vertices,
+            classes,
             names: &names,
             rows: &listing.rows,
             entries: as_atomics(&mut listing.entries),
@@ -157,6 +161,7 @@ struct Naming<'a> {
     layout: &'a Layout,
     plan: &'a Plan,
     vertices: &'a Bits,
+    classes: &'a [u8],
     names: &'a Names,
     rows: &'a [RowPlace],
     entries: &'a [AtomicU32],
@@ -166,8 +171,20 @@ struct Naming<'a> {
     mirrors: Vec<AtomicU32>,
 }
 
+/// A master as it travels, with its class.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Neighbour(Entry, u8);
+
+impl Naming<'_> {
+    #[inline]
+    fn class(&self, master: usize) -> u8 {
+        self.classes.get(master).copied().unwrap_or(0)
+    }
+}
+
 impl Traffic for Naming<'_> {
-    type Scratch = Batch<Entry>;
+    type Scratch = Batch<Neighbour>;
 
     fn tasks(&self) -> usize {
         self.plan.spans.iter().map(Vec::len).sum()
@@ -177,7 +194,7 @@ impl Traffic for Naming<'_> {
         self.entries.len() > PIECE
     }
 
-    fn produce(&self, task: usize, batch: &mut Batch<Entry>, exchange: &Exchange) {
+    fn produce(&self, task: usize, batch: &mut Batch<Neighbour>, exchange: &Exchange) {
         let [leaving, arriving] = &self.plan.spans;
         let tag = usize::from(task >= leaving.len());
         let span = leaving.get(task).unwrap_or_else(|| &arriving[task - leaving.len()]);
@@ -186,7 +203,7 @@ impl Traffic for Naming<'_> {
         batch.clear(tag);
         let mut send = |slot: usize, master: Entry| {
             if self.vertices.contains(master.number()) && !(tag == 1 && master.mutual()) {
-                batch.add(slot, master, span.peer, exchange);
+                batch.add(slot, Neighbour(master, self.class(master.number())), span.peer, exchange);
             }
         };
         crate::edge_map::rows::Rows::Every.read(&side.members, &span.mirrors, |mirror, members| {
@@ -198,21 +215,21 @@ impl Traffic for Naming<'_> {
         batch.send(span.peer, exchange);
     }
 
-    fn consume(&self, from: usize, bytes: &[u8], batch: &mut Batch<Entry>, _: bool) {
+    fn consume(&self, from: usize, bytes: &[u8], batch: &mut Batch<Neighbour>, _: bool) {
         batch.decode(bytes);
         let side = &self.layout.sides[1 - batch.tag];
         let mirrors = &self.mirrors[side.mirror_proxies().start - self.rows.len()..];
         for stretch in Stretch::split(&batch.slots, &side.peers[from]) {
             for position in stretch.positions.clone() {
                 let end = stretch.end(batch.slots[position]);
-                let neighbour = batch.values[position];
+                let Neighbour(neighbour, class) = batch.values[position];
                 let Name(name) = self.names.name_on(from, neighbour.number());
                 if stretch.mirrors {
                     mirrors[end].store(name, Relaxed);
                     continue;
                 }
                 let master = side.terminals.get(end).number();
-                if self.vertices.contains(master) {
+                if self.vertices.contains(master) && class >= self.class(master) {
                     let row = &self.rows[master];
                     let one = if neighbour.mutual() { 1 << 32 } else { 1 };
                     let [front, back] = ends(self.filled[master].fetch_add(one, Relaxed), row);

@@ -24,7 +24,7 @@ impl Graph {
     pub(super) async fn plain_level(&mut self) -> Result<Level> {
         let context = self.engine.context.clone();
         let Listing { names, ghosts, entries, rows, .. } =
-            self.engine.list_neighbours(&self.subgraph.vertices).await?;
+            self.engine.list_neighbours(&self.subgraph.vertices, &[]).await?;
         let talk = &mut self.talk(&context);
         let rows =
             talk.map(rows.len(), move |it| Span { array: 0, len: rows[it].len, start: rows[it].start });

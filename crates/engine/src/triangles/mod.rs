@@ -30,23 +30,24 @@ pub use self::marks::Corners;
 /// The lists from which [triangles are counted](Graph::count_triangles). They are made when they are first needed, and no
 /// checkpoint holds them.
 pub struct Wedges {
+    degrees: Field<u32>,
     lists: Option<Ranked>,
     _charge: Charge,
 }
 
-/// An end of an edge takes an entry, and at worst a ghost too: its name, its rank or its counts, and its place among the lists.
+/// An end of an edge takes an entry, and a message slot of either side a ghost: its name, its rank or its counts, and its place among the lists.
 const COST: Cost = Cost {
     vertex_bits: 8 * 36,
     unsaved_bits: 8 * 36,
-    edge_end_bytes: 8,
+    edge_end_bytes: 4,
     slot_bits: 8 * 2 * 48,
     ..Cost::NOTHING
 };
 
 impl Graph {
-    /// Sets memory aside for counting triangles.
-    pub fn wedges(&mut self) -> Wedges {
-        Wedges { lists: None, _charge: self.meter.charge(COST) }
+    /// Sets memory aside for counting triangles, given the [degrees](Self::degrees) in both directions.
+    pub fn wedges(&mut self, degrees: &Field<u32>) -> Wedges {
+        Wedges { degrees: degrees.clone(), lists: None, _charge: self.meter.charge(COST) }
     }
 
     /// Runs a superstep that adds one of so many `shares` of the triangles to the `counts` of their corners. The shares are
@@ -63,7 +64,7 @@ impl Graph {
         }
         let lists = match &mut wedges.lists {
             Some(lists) => &*lists,
-            none => none.insert(self.rank_neighbours().await?),
+            none => none.insert(self.rank_neighbours(&wedges.degrees).await?),
         };
         let Listing { names, ghosts, .. } = &lists.listing;
         let tally = self.engine.tally(Or(0u8));
@@ -93,6 +94,9 @@ impl Graph {
         )
         .await?;
         self.vertex_map(&self.vertices(), |v| counts.update(v, |count| count.merge(found(v.master))));
+        let held = self.engine.containers.size() + lists.size() + size_of_val(&totals[..]);
+        let report = &mut self.engine.channel.report;
+        report.state_bytes = report.state_bytes.max(held as u64);
         self.engine.end(total[0]);
         Ok(())
     }

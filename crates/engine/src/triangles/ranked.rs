@@ -1,12 +1,13 @@
 //! Each vertex's higher neighbours, and its lower ones.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
 
 use phantom_layout::{Address, Entry};
 
 use crate::adjacency::{Listing, RowPlace, Subscribers, Talk, as_atomics};
 use crate::error::Result;
 use crate::graph::Graph;
+use crate::state::Field;
 
 pub(super) struct Ranked {
     /// Its entries are [`Entry`]s, and each row has the higher neighbours at its front.
@@ -19,16 +20,19 @@ pub(super) struct Ranked {
 }
 
 impl Graph {
-    pub(super) async fn rank_neighbours(&mut self) -> Result<Ranked> {
-        let mut listing = self.engine.list_neighbours(&self.subgraph.vertices).await?;
+    pub(super) async fn rank_neighbours(&mut self, degrees: &Field<u32>) -> Result<Ranked> {
+        let classes = Vec::from_iter((0..self.engine.context.masters()).map(|_| AtomicU8::new(0)));
+        self.vertex_map(&self.vertices(), |v| classes[v.master].store(class_of(degrees.get(v)), Relaxed));
+        let classes = Vec::from_iter(classes.into_iter().map(AtomicU8::into_inner));
+        let mut listing = self.engine.list_neighbours(&self.subgraph.vertices, &classes).await?;
         let context = &self.engine.context;
         let mut talk = Talk { channel: &mut self.engine.channel, workers: &context.workers };
         let names = listing.names.clone();
         let own = names.len();
 
         let numbering = &context.layout.numbering;
-        let rank = |place: usize| match listing.rows.get(place) {
-            Some(row) => rank_of(row.len, numbering.address(place), numbering.shard_count()),
+        let rank = |place: usize| match classes.get(place) {
+            Some(&class) => rank_of(class, numbering.address(place), numbering.shard_count()),
             None => 0,
         };
         let mut ranks = talk.map(own + listing.ghosts.len(), rank);
@@ -60,9 +64,13 @@ impl Graph {
     }
 }
 
-/// No two vertices have the same rank. The degree counts to within a quarter.
-fn rank_of(degree: u32, Address(address): Address, shards: usize) -> u64 {
-    let class = ((degree as f32 + 1.0).to_bits() - 1f32.to_bits()) >> 21;
+/// A degree, to within a quarter.
+fn class_of(degree: u32) -> u8 {
+    (((degree as f32 + 1.0).to_bits() - 1f32.to_bits()) >> 21) as u8
+}
+
+/// No two vertices have the same rank.
+fn rank_of(class: u8, Address(address): Address, shards: usize) -> u64 {
     (u64::from(class + 1) << 56) - ((address >> 32) * shards as u64 + u64::from(address as u32))
 }
 
@@ -98,6 +106,13 @@ pub(super) fn higher(listing: &Listing, master: usize) -> &[Entry] {
 }
 
 impl Ranked {
+    /// About its size in bytes.
+    pub fn size(&self) -> usize {
+        let Listing { entries, rows, ghosts, .. } = &self.listing;
+        let words = entries.len() + ghosts.len() + self.below_ghosts.len();
+        size_of::<u32>() * words + size_of_val(&rows[..]) + size_of_val(&self.starts[..])
+    }
+
     /// A vertex's lower neighbours, or those that a ghost has here.
     #[inline]
     pub fn lower(&self, place: usize) -> &[Entry] {
