@@ -1,6 +1,7 @@
 """Each rule of the checker, seen to object to a small record that breaks it."""
 
 import json
+from pathlib import Path
 
 import pytest
 
@@ -109,20 +110,12 @@ ATTACK = lasting("garbage")
 FOUND_SLOW = event("found slow", machine="m0", start=0, end=99)
 CALLED_SLOW = status(slow={"m0": "its link"})
 FAILED = seen(state="failed", error="too few machines")
-LEIDEN = event(
-    "batch", key="b1", graph="g", jobs=[{"name": f"b1-{n}", "algorithm": "leiden"} for n in (0, 1)]
-)
 
 
 @pytest.mark.parametrize(
     "promise, kept, broken",
     [
         (answers.downloads_are_whole_or_absent, [result()], [result(exit=1)]),
-        (
-            answers.communities_can_be_found_again,
-            [LEIDEN, result(job="b1-0"), result(job="b1-1"), result("b")],
-            [LEIDEN, result(job="b1-0"), result("b", job="b1-1")],
-        ),
         (durability.done_means_on_two_machines, [copies("m0", "m1")], [copies("m2", "m2")]),
         (durability.done_means_on_two_machines, [seen()], [seen(stored_on=["m0"])]),
         (durability.acknowledged_output_is_never_lost_or_changed, [result()] * 2, [result(), result("b")]),
@@ -281,3 +274,14 @@ LEIDEN = event(
 def test_the_checker_tells_a_broken_promise_from_a_kept_one(promise, kept, broken, tmp_path):
     assert not breaches(promise, kept, tmp_path)
     assert breaches(promise, broken, tmp_path)
+
+
+@pytest.mark.parametrize("rows, is_broken", [(b"first", False), (b"other", True)])
+def test_leiden_must_repeat_its_rows_but_not_its_footer(rows: bytes, is_broken: bool, tmp_path: Path) -> None:
+    files = {"b1-0": b"first", "b1-1": rows}
+    (tmp_path / "results").mkdir()
+    for name, pages in files.items():
+        (tmp_path / "results" / name).write_bytes(pages + name.encode() + b"\x04\0\0\0PAR1")
+    batch = event("batch", key="b1", graph="g", jobs=[{"name": it, "algorithm": "leiden"} for it in files])
+    events = [batch, *(result(name, job=name) for name in files)]
+    assert bool(breaches(answers.communities_can_be_found_again, events, tmp_path)) == is_broken

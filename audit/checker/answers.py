@@ -30,13 +30,20 @@ def answers_are_right_and_whole(history: History):
 
 def communities_can_be_found_again(history: History) -> Iterator[str]:
     """The reference accepts many answers of `leiden`, but one question must always get the same."""
-    first: dict[tuple[str, str], tuple[str, str]] = {}
+    first: dict[tuple[str, str], tuple[str, bytes]] = {}
     for download in history.downloads:
         if history.asked.get(download.job, {}).get("algorithm") == "leiden":
-            question = (history.dataset_asked(download.job), _question(history, download.job))
-            job, digest = first.setdefault(question, (download.job, download.digest))
-            if digest != download.digest:
+            question = (history.batch_of(download.job)["graph"], _question(history, download.job))
+            pages = _pages(history.folder / "results" / download.digest)
+            job, first_pages = first.setdefault(question, (download.job, pages))
+            if pages != first_pages:
                 yield f"{download.job} asked what {job} did, and got other communities"
+
+
+def _pages(parquet: Path) -> bytes:
+    """All of a file but its footer, which names the job."""
+    content = parquet.read_bytes()
+    return content[: -8 - int.from_bytes(content[-8:-4], "little")]
 
 
 def _question(history: History, job: str) -> str:
