@@ -174,12 +174,12 @@ impl Chooser for Moving<'_> {
     #[inline(always)]
     fn decide(&self, index: usize, (weight, own): (u64, Candidate), mut best: Appeal) -> Option<(Name, f32)> {
         let level = self.level;
-        let staying = self.objective.gain(level.volume(index))(weight, own.volume - level.volume(index));
-        // A block can be alone in the community that it names, unless others are in that. A hub cannot tell what it would lose.
-        if staying < 0.0
-            && level.name(index) != self.communities[index]
-            && level.heaviest_links(index).places().len() == level.degree(index)
-        {
+        let others = own.volume - level.volume(index);
+        // The links that a hub passes over may all be to those others. If it left for less, they would follow it for ever.
+        let weight = (weight + level.weight_passed_over(index)).min(others);
+        let staying = self.objective.gain(level.volume(index))(weight, others);
+        // A block can be alone in the community that it names, unless others are in that.
+        if staying < 0.0 && level.name(index) != self.communities[index] {
             best = best.or(self.appeal(index)(level.name(index), 0, self.describe(index)));
         }
         (best.gain > staying).then(|| (best.group, self.objective.rise(best.gain - staying) as f32))

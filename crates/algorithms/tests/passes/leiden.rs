@@ -70,3 +70,19 @@ async fn every_checkpoint_of_leiden_resumes_to_the_same_communities_on_another_l
         }
     }
 }
+
+#[tokio::test]
+async fn a_hub_that_sees_only_its_heaviest_links_is_not_chased_from_one_community_to_the_next() {
+    let spokes = (1..200_000).map(|v| (v, 0)).chain((1..200_000).step_by(3).map(|v| (v, v + 1)));
+    let rig = Rig::with_payments(&Vec::from_iter(spokes), USUAL);
+    let bytes_an_iteration = async |weight: &str| {
+        let job = pass([json!({"algorithm": "leiden", "weight": weight})]);
+        let (report, _) = rig.check(&job, Cadence::Adaptive, None).await;
+        report.bytes_sent / (report.supersteps - 3)
+    };
+    // If all weigh the same it sees none, and never moves.
+    let equal = bytes_an_iteration("1 + 0 * ts").await;
+    let nearly_equal = bytes_an_iteration("1000000 + ts").await;
+    println!("{nearly_equal} bytes against {equal}");
+    assert!(nearly_equal < 3 * equal);
+}

@@ -236,4 +236,13 @@ impl Level {
         }
         row.slice(0..row.weights.partition_point(|&weight| weight > row.weights[most]))
     }
+
+    /// The weight of a block's links that are not among its [heaviest](Self::heaviest_links).
+    #[inline]
+    pub fn weight_passed_over(&self, index: usize) -> u64 {
+        match self.degree(index) {
+            ..=LONG_ROW => 0,
+            len => self.links(index).slice(self.heaviest_links(index).to.len()..len).weight_to(|_| true),
+        }
+    }
 }
