@@ -7,72 +7,67 @@ GVE-Leiden) let threads race, and differ from run to run.
 
 ## The design
 
-- **Turns.** A hash of its key puts each block in one of 16 turns. All blocks of a turn choose from the same state, and then move. Volumes and weights
+- **Turns.** A hash of its key puts each block in one of 8 turns. All blocks of a turn choose from the same state, and then move. Volumes and weights
   are integers, and ties go by hashed keys. In refinement no block may join one that chooses in the same turn, so parts are connected.
 - **The answer is the last level's blocks,** not its communities. They are connected however the moves went, and need no pass to split them.
-- **Levels are real contractions,** each block on its leader's node. A level whose size is under 4 MiB is copied to every node, where blocks move one at a
-  time with no barrier. That limit is a constant, since one that followed `--memory` would change the answer.
-- **An iteration is one superstep,** and only each vertex's leader outlasts it. Checkpoints therefore hold no level, and resume on any layout.
-  The price is that the first level is listed again in each iteration, at least 5% of the time, and that a fault loses up to one iteration.
-- **Iterations go on until one gains less than 0.0001.** Two, as igraph runs by default, are not enough: on a random graph its own modularity
-  rises from 0.298 to 0.314 after them. A graph of under 33,000 edges is searched up to eight times, and the best is kept.
-- **A hub looks only at its heaviest links,** if it has more than 32,768. Its neighbours come to it, so no node fetches a value for each of them.
+- **Levels are real contractions,** each block on its leader's node. A link takes 4 bytes, and 8 more if it has a weight. It leads to a block here or to a *ghost*, so a neighbour's community is one read of an array.
+- **A turn takes three barriers:** to ask for the volumes of communities that could beat the best one here, to answer, and to announce the moves.
+- **A sweep first drops the blocks that cannot gain,** in one plain pass: those whose other links together weigh less than staying is worth.
+- **A level under 4 MiB is copied to every node,** and has 128 turns with no barrier. That limit is a constant, since it changes the answer.
+- **A first level that one node has room for is gathered there.** It keeps its 8 turns, so this may depend on the memory. It serves jobs whose filter leaves few edges.
+- **An iteration is one superstep,** and only each vertex's leader is saved. The first level is kept between iterations, and listed again after a resume.
+- **Iterations go on until the n-th gains less than 0.002/n², or 0.0001.** Two, as igraph runs by default, are not enough on a random graph. A graph of under 33,000 edges is searched up to eight times.
+- **A hub looks only at its heaviest links,** if it has more than 32,768, and takes the rest to lie in its own community. Its neighbours come to it.
 
-These were weighed and not built, so they have no numbers:
-
-| option | why not |
-|---|---|
-| never contract, and move sets of vertices on the stored graph | every sweep of every level would read all the edges |
-| keep a copy of each remote neighbour's community | fewer barriers, but about 50 bytes for each remote neighbour, which the census bounds only by the edges. A turn fetches a sixteenth of that |
-| gather a level on one node when it fits its memory | the answer would depend on the memory, and every node would ask that one for its vertices' blocks |
+Blocks are named in 32 bits, which limits a snapshot to about 4e9 vertices.
 
 ## Modularity
 
-At resolution 1, with one run of each. The graphs down to `two-hubs` are those of `tests/peers/test_leiden.py`, which also tries 0.4 and 3.
+Against one run of igraph with 40 iterations, in ten-thousandths, at resolutions 1, 0.4 and 3, and at 1 with log-normal weights. The promise is −100.
+Most of the graphs are those of `tests/peers/test_leiden.py`. Small levels had 512 turns in these runs.
 
-| graph | edges | `leiden` | its iterations | igraph, 2 iterations | igraph, until nothing changes | NetworKit's ParallelLeiden |
-|---|---|---|---|---|---|---|
-| `lfr` | 76,699 | 0.5645 | 2 | 0.5646 | 0.5646 | |
-| `blurred-lfr` | 62,672 | 0.2570 | 10 | 0.2539 | 0.2607 | |
-| `power-law` | 60,000 | 0.3278 | 17 | 0.3200 | 0.3300 | 0.3183 |
-| `tree` | 29,999 | 0.9873 | 4 | 0.9873 | 0.9873 | |
-| `grid` | 44,700 | 0.9356 | 7 | 0.9343 | 0.9370 | |
-| `fragments` | 35,978 | 0.9882 | 5 | 0.9874 | 0.9884 | |
-| `two-hubs` | 99,662 | 0.3461 | 2 | 0.3461 | 0.3461 | |
-| uniform, 20,000 vertices | 100,000 | 0.3141 | 32 | 0.2978 | 0.3135 | 0.2808 |
-| uniform, 1,500 vertices | 150,000 | 0.0530 | 2 | 0.0539 | 0.0560 | |
-| planted, 1e5 vertices | 965,893 | 0.6878 | 5 | 0.6880 | 0.6881 | 0.6875 |
-| planted, 1e6 vertices | 9,661,803 | 0.6903 | 4 | 0.6904 | | 0.6900 |
-
-The planted graphs have communities of 200, and 30% of their edges lead anywhere. The widest gap is 0.0037. On the uniform and power-law graphs
-NetworKit's defaults miss the 0.01.
+| graph | `leiden` | igraph with 2 iterations |
+|---|---|---|
+| `tiny-random` | −36, 0, 71, 0 | −141, 0, 48, −45 |
+| `lfr` | −1, −14, 0, 2 | −1, −3, 0, −67 |
+| `blurred-lfr` | −11, 0, 0, −11 | −40, 0, −79, −21 |
+| `power-law` | −7, 0, −25, 0 | −87, 0, −66, −9 |
+| `grid` | −9, −15, −23, −2 | −24, −16, −29, −7 |
+| uniform, 20,000 vertices and 100,000 edges | −21, 0, 24, −6 | −193, 0, −103, −21 |
+| uniform, 1,500 and 150,000 | −9, 0, −4, −26 | 12, 0, −3, −43 |
+| preferential attachment, 30,000 and 90,000 | −24, 0, −1, −4 | −121, 0, −129, −8 |
+| seven other families, at worst | −11 | −163 |
 
 ## Time
 
-The host had 32 cores and a load of 170 to 340, so these are seconds of processor time, from one run each, and only rough. `leiden` ran on one
-node with four threads, under `perf`, and NetworKit 11.3 with four threads.
+Core-seconds at 1e7 rows, on four cores of a host with a load of 90 to 150 on 32. Each figure is one run, and only rough. Phantom's include listing the
+graph and storing the result. GVE-Leiden reports only its seconds, on four threads.
 
-| on the planted graph of 1e6 vertices | seconds |
+| | payments | planted | R-MAT |
+|---|---|---|---|
+| `leiden`, one node of four threads | 4.6, 5.1 | 9.1 | 7.3, 8.3, 8.8 |
+| on four nodes of one thread | 6.1, 6.7 | | |
+| with weights, on one node | 12.4, 13.1 | | |
+| NetworKit's ParallelLeiden | 16.2 | 31.5 | 11.7 |
+| GVE-Leiden, seconds | 0.75 | 3.9 | 1.4 |
+| modularity: `leiden`, NetworKit, GVE-Leiden | 0.5789, 0.5789, 0.5788 | 0.6924, 0.6922, 0.6924 | 0.0787, 0.0787, 0.0687 |
+
+The planted graph has a million vertices in communities of 200, and 30% of its edges lead anywhere. **So it takes under a third of NetworKit's time where there are
+communities, and misses the aim of a half on R-MAT,** which needs four iterations. The same cores do less as several nodes than as one.
+
+## Tried
+
+| change | what it gained by itself |
 |---|---|
-| igraph, 2 iterations | 47 |
-| NetworKit | 34 |
-| `leiden` as first written, 4 iterations | 60 |
-| `leiden`, 4 iterations | 44 |
+| The first design, until `ed4ce26a`: links of 16 bytes, no ghosts, five barriers in each of 16 turns, and the first level listed in every iteration | It took 44 core-seconds on the planted graph, beside NetworKit's 34. The parts of the new design were not timed apart |
+| Asking only about the communities that could win | Four nodes took 2.3 times the processor time of one before it, and 1.3 times after |
+| Gathering the first level, together with 128 turns for 512 | Ten filtered jobs of the analysts' night on four nodes fell from 18.1 to 5.6 core-seconds, and from 226 to 30 MB. One node had taken 4.9 |
+| Louvain's method in the first iteration (`5710c423`, removed) | It saved a tenth: 4.2 against 4.5 on payments, and 8.2 against 8.9 on planted. On the sparse uniform graph it ended 0.004 to 0.022 below igraph, by the thresholds |
+| 4 or 16 turns | −60 and −40 on that graph, against −48 for 8, all with a looser threshold than today's |
 
-**The aim of twice NetworKit's speed is missed.** The last row differs from the one before it in two ways, which were not timed apart. A row's
-neighbours are all looked up before any is added, so that their cache misses overlap, and a phase ends when 1 block in 256 moves, not 1 in 1,000.
+**Wrong guesses.**
 
-Both rows are of a version in which each row of links was an allocation of its own, so that a contraction could free rows as it went. That took 13% of the
-time, and seems to have left the heap in pieces: in one run of `crates/algorithms/tests/footprints.rs`, `summary` and `cycles` then took up to 6% more than their footprints when they ran
-after `leiden`. Rows are now in a few long arrays, which has not been timed.
-
-What is left:
-
-- Links of the first level could take 4 bytes rather than 16, and a few passes over all blocks are on one thread.
-- The last iteration only shows that there is nothing to gain.
-- A turn takes five barriers on several nodes. On that host the first version took 11 s for `power-law` on three nodes of one thread, and 1 s on
-  one node of four, and 22 s against 4 s for the smaller planted graph. A graph that fits on one node is best run in a group of one.
-- A level's links are on the nodes of their blocks' leaders, and nothing evens them out. The footprint allows a node two levels and a little more, each the size of its share of the first.
-
-**A wrong guess.** Blocks that move together were expected to cost modularity, so that more turns or damping would be needed. Sixteen turns were
-within 0.004 of igraph at the first try, and were not tuned.
+- Ghosts were first rejected for their memory, at 50 bytes each. They take 8, and 12 more while a level is worked on.
+- Gathering a level was rejected because the answer would depend on the memory. That holds only if the gathered level is also treated differently.
+- Blocks that move together were expected to cost modularity. The start and the threshold matter far more than the turns.
+- A weighted hub judged its own community by its heaviest links. With 300,000 leaves that did no harm. With three million the first iteration had not ended after a minute.

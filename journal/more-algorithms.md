@@ -21,7 +21,7 @@ count of iterations differs from the reference's: 30 against 23 in one test. Suc
 
 **Triangles.** The usual algorithm sends a vertex's list only to its neighbours of higher degree, and then credits each triangle's
 other two corners. Sending it to all neighbours needs no second message and gives the directed coefficient too, but sends and
-searches more. It is the place to start if `triangles` is to be faster.
+searches more. That design has since been [replaced](triangles-and-distances.md), so its figures below are old.
 
 **Cycles.** A search from every vertex would cross the hubs each time. Here a vertex that has been searched from leaves the graph.
 The hope was that the graph would fall apart after a fifth of its vertices. At about a hundred vertices a

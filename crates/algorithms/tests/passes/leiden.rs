@@ -83,6 +83,5 @@ async fn a_hub_that_sees_only_its_heaviest_links_is_not_chased_from_one_communit
     // If all weigh the same it sees none, and never moves.
     let equal = bytes_an_iteration("1 + 0 * ts").await;
     let nearly_equal = bytes_an_iteration("1000000 + ts").await;
-    println!("{nearly_equal} bytes against {equal}");
-    assert!(nearly_equal < 3 * equal);
+    assert!(nearly_equal < 3 * equal, "{nearly_equal} bytes against {equal}");
 }
