@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::RowsColumn;
+use crate::{BatchId, RowsColumn};
 
 /// The most steps in a trace. Of a longer path it has the last ones.
 pub const MAX_TRACE_STEPS: usize = 24;
@@ -28,6 +28,8 @@ pub struct TraceRequest {
 pub enum Trace {
     /// A job of the caller's is looking for the cycle's steps. Repeat the request, which removes that job in the end.
     Searching {
+        /// The batch of that job.
+        batch: BatchId,
         /// Why that job has not started, if it has not.
         waiting: Option<String>,
     },

@@ -98,7 +98,7 @@ where
 
         let checking = FILTER_EXPANSION * text.len().min(LONGEST_FILTER);
         let granted = (needed + checking).max(SMALLEST_GRANT);
-        let budget = match (is_small, bound.names_paths) {
+        let budget = match (is_small, bound.may_wait) {
             (true, true) => &server.limits.small_transfers,
             (true, false) => &server.limits.small_parsing,
             (false, _) => &server.limits.parsing,

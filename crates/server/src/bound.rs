@@ -27,15 +27,15 @@ pub(crate) struct Bound {
     pub answer: Option<usize>,
     /// What the coordinator allocates for it.
     pub memory: usize,
-    /// Whether it names paths, and so may keep its memory while it waits for a mount.
+    /// Whether it may keep its memory while it waits for a mount or for a job.
     #[serde(skip)]
-    pub names_paths: bool,
+    pub may_wait: bool,
 }
 
 impl Bound {
     /// For a route that names one thing, and says little of it.
     pub const SMALL: Self =
-        Self { request: 16 * KIB, answer: Some(64 * KIB), memory: 16 * MIB, names_paths: false };
+        Self { request: 16 * KIB, answer: Some(64 * KIB), memory: 16 * MIB, may_wait: false };
 
     /// For a route that takes a small request, and has a long answer.
     pub const fn answering(answer: usize, memory: usize) -> Self {
@@ -47,9 +47,9 @@ impl Bound {
         Self { request, ..self }
     }
 
-    /// The same, for a route whose requests name paths.
-    pub const fn naming_paths(self) -> Self {
-        Self { names_paths: true, ..self }
+    /// The same, for a route whose requests may wait for long.
+    pub const fn waiting(self) -> Self {
+        Self { may_wait: true, ..self }
     }
 }
 

@@ -6,6 +6,7 @@
 //! | bodies that are being received            | [`Limits::uploads`]                                 |
 //! | bodies that are being parsed and checked  | [`Limits::parsing`], by the estimate in `crate::body` |
 //! | lists that are being put together         | [`Limits::listing`]                                 |
+//! | results that are being made into files    | [`Limits::download`]                                |
 //! | paths that are being resolved             | [`Limits::resolve`]                                 |
 //! | answers that are being sent               | [`Limits::answers`]                                 |
 //!
@@ -46,7 +47,7 @@ pub struct Limits {
     pub(crate) parsing: Budget,
     /// In bytes, for small bodies.
     pub(crate) small_parsing: Budget,
-    /// In bytes, for those of loads and exports instead. They may wait for a mount, and no batch must wait behind them.
+    /// In bytes, for those of loads, exports and traces instead. They may wait for long, and no batch must wait behind them.
     pub(crate) small_transfers: Budget,
     /// In lists, each of which is up to about 20 MB.
     listings: Budget,
@@ -94,6 +95,15 @@ impl Limits {
     /// Waits for the caller's turn to have a result made into a file.
     pub(crate) async fn download(&self, caller: &Caller) -> Lease {
         self.downloads.take(caller.name(), 1).await
+    }
+
+    /// Waits for the memory to parse a kept job of so many `bytes`, and to copy it. A short one needs no grant.
+    pub(crate) async fn parse_job(&self, caller: &Caller, bytes: usize) -> Option<Lease> {
+        const EXPANSION: usize = 32;
+        if bytes <= SMALL_ANSWER_BYTES {
+            return None;
+        }
+        Some(self.parsing.take(caller.name(), EXPANSION * bytes).await)
     }
 
     /// Makes a `call` that blocks on some `paths`, or says why it cannot yet. A client repeats a request that gets no answer,

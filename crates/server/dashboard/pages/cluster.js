@@ -8,7 +8,7 @@ const MOST_LARGE_CELLS = 400;
 const MOST_NAMED_MACHINES = 100;
 const TIGHT = 0.9;
 
-export function clusterPage({ known, problem }) {
+export function clusterPage({ known, problem, user }) {
   const { nodes, coordinators } = known.status;
   const up = nodes.filter((node) => node.state === "up");
   const limits = up.every((node) => node.memory_limit) && sum(up, (node) => node.memory_limit);
@@ -24,7 +24,7 @@ export function clusterPage({ known, problem }) {
       figure("Coordinators", `${coordinators.filter(({ state }) => state === "up").length}`, `of ${coordinators.length} up`,
         h(".legend", {}, leader && dot("up", `led by ${leader.id}`), coordinators.filter((it) => !it.leader).map(standby)))),
     machines(known.status),
-    known.batches && troubles(known),
+    known.batches && troubles(known, user),
   ];
 }
 

@@ -25,6 +25,6 @@ export function overviewPage(session) {
     runningLoads(session),
     jobList(session, showsEarlier || search ? session.jobsOf("all", known.batches) : ofLatest, toggle),
     main && timeline(session, main),
-    troubles(known),
+    troubles(known, session.user),
   ];
 }

@@ -37,7 +37,7 @@ export const nodesFigure = ({ nodes, under_replicated }) =>
 
 const line = (tone, subject, ...what) => h("li", {}, dot(tone, subject), h("span.quiet", {}, " ", what));
 
-export function troubles({ status, batches, graphs, failedLoads }) {
+export function troubles({ status, batches, graphs, failedLoads }, user) {
   const { nodes, coordinators, racks_with_both_copies, set_aside } = status;
   const machine = ([name, own]) => {
     const down = own.filter((node) => node.state === "down").length;
@@ -62,5 +62,5 @@ export function troubles({ status, batches, graphs, failedLoads }) {
     ...byMachine(nodes.filter((node) => node.failures > 0 || node.state === "down")).map(machine),
     resumes > 0 && line("running", plural(resumes, "restart"), "of jobs, after a fault or to run them elsewhere"),
   ].filter(Boolean);
-  return card("troubles", "Failures and recoveries", null, lines.length > 0 ? h("ul", {}, lines) : note("Nothing has failed."));
+  return card("troubles", "Failures and recoveries", null, lines.length > 0 ? h("ul", {}, lines) : note(user ? "No machine has failed, and nothing of yours." : "Nothing has failed."));
 }

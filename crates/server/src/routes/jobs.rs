@@ -217,11 +217,25 @@ pub async fn trace(
     Query(wait): Query<Wait>,
     body: Parsed<TraceRequest>,
 ) -> Reply<Trace> {
-    let turn = server.limits.pick(&caller).await;
     let request = TraceRequest { key: caller.scope(&format!("trace/{}", body.value.key)), ..body.value };
+    let id = job.id;
+    drop(job);
     let trace = async move {
-        let _turn = turn;
-        Tracer::new(&*server.service, caller.user(), &job)?.trace(request, wait.duration()).await
+        // The wait may be long, so it holds neither a turn nor the job's text.
+        let advance = || async {
+            let _turn = server.limits.pick(&caller).await;
+            let job = server.service.job(id).await?;
+            let bytes = job.spec.as_ref().map_or(0, |spec| spec.get().len());
+            let _memory = server.limits.parse_job(&caller, bytes).await;
+            Tracer::new(&*server.service, caller.user(), &job)?.trace(request.clone()).await
+        };
+        match advance().await? {
+            Trace::Searching { batch, .. } if !wait.duration().is_zero() => {
+                server.service.wait_for_batch(batch, 1, wait.duration()).await?;
+                advance().await
+            }
+            trace => Ok(trace),
+        }
     };
     Ok(Json(body.memory.spend_on(trace).await?))
 }

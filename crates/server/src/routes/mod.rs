@@ -71,7 +71,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(graphs::graphs), catalogue(64 * MIB))
         .with(
             routes!(graphs::load),
-            Bound::answering(8 * MIB, 128 * MIB).taking(MAX_LOAD_REQUEST_BYTES).naming_paths(),
+            Bound::answering(8 * MIB, 128 * MIB).taking(MAX_LOAD_REQUEST_BYTES).waiting(),
         )
         .with(routes!(graphs::remove_graph), Bound::SMALL)
         .with(routes!(loads::loads), Bound::SMALL)
@@ -98,13 +98,14 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(
             routes!(jobs::trace),
             Bound { answer: Some(MAX_TRACE_STEPS * 6 * MAX_ROWS_BYTES), ..parsed_job }
-                .taking(MAX_ROWS_REQUEST_BYTES),
+                .taking(64 * KIB)
+                .waiting(),
         )
         .with(routes!(download::download), Bound { answer: Some(MAX_DOWNLOAD_BYTES), ..parsed_job })
         .with(routes!(jobs::job_report), job)
         .with(
             routes!(exports::export),
-            Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_EXPORT_REQUEST_BYTES).naming_paths(),
+            Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_EXPORT_REQUEST_BYTES).waiting(),
         )
         .into_router()
 }

@@ -5,8 +5,6 @@
 
 mod ring;
 
-use std::time::Duration;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{
     EdgesRequest, ErrorKind, Graph, JobStatus, MAX_STEP_ROWS, MAX_TRACE_STEPS, Result, Rows, RowsRequest,
@@ -63,13 +61,13 @@ impl<'a> Tracer<'a> {
         Ok(Self { service, user, job, spec: spec.map_err(|error| ErrorKind::Invalid.because(error))? })
     }
 
-    /// Waits at most `patience` for a search.
-    pub async fn trace(&self, TraceRequest { key, to }: TraceRequest, patience: Duration) -> Result<Trace> {
+    /// Goes as far as it can without waiting for a search.
+    pub async fn trace(&self, TraceRequest { key, to }: TraceRequest) -> Result<Trace> {
         if self.job.algorithm != "cycles" {
             return self.path(to).await;
         }
-        Ok(match self.ring(&to, key, patience).await? {
-            Search::Open(waiting) => Trace::Searching { waiting },
+        Ok(match self.ring(&to, key).await? {
+            Search::Open(batch, waiting) => Trace::Searching { batch, waiting },
             Search::Found(hops) => {
                 Trace::Done { steps: self.steps(hops).await?, is_cut: false, no_rows: None }
             }

@@ -5,21 +5,21 @@
 
 use std::time::Duration;
 
-use phantom_api::{ErrorKind, Graph, JobState, Result, Rows, RowsRequest, Submission};
+use phantom_api::{BatchId, ErrorKind, Graph, JobState, Result, Rows, RowsRequest, Submission};
 use serde_json::{Value, json};
 
 use super::{Hop, Tracer, cell, enclosed, literal};
 
 /// How far the search has come.
 pub(super) enum Search {
-    /// With the reason that it waits, if it does.
-    Open(Option<String>),
+    /// With its batch, and the reason that it waits, if it does.
+    Open(BatchId, Option<String>),
     Found(Vec<Hop>),
 }
 
 impl Tracer<'_> {
-    /// Starts the search with this `key` or follows it, for at most `patience`.
-    pub(super) async fn ring(&self, source: &Value, key: String, patience: Duration) -> Result<Search> {
+    /// Starts the search with this `key` or follows it.
+    pub(super) async fn ring(&self, source: &Value, key: String) -> Result<Search> {
         let none =
             || ErrorKind::NotFound.because(format!("the job has found no cycle that starts at {source}"));
         let own = RowsRequest { ids: Some(vec![source.clone()]), ..self.rows_request() };
@@ -37,10 +37,10 @@ impl Tracer<'_> {
             groups: None,
             user: self.user.map(str::to_owned),
         };
-        let batch = self.service.submit(submission).await?.id;
-        let search = self.service.batch(batch, 1, patience).await?.jobs.pop().ok_or_else(none)?;
+        let mut batch = self.service.submit(submission).await?;
+        let search = batch.jobs.pop().ok_or_else(none)?;
         let steps = match search.state {
-            JobState::Queued | JobState::Running => return Ok(Search::Open(search.waiting)),
+            JobState::Queued | JobState::Running => return Ok(Search::Open(batch.id, search.waiting)),
             JobState::Done => {
                 self.service.rows(search.id, RowsRequest { top: Some(100), ..self.rows_request() }).await
             }

@@ -32,6 +32,6 @@ async fn a_refresh_keeps_the_focus_and_what_was_typed() {
         link.focus();
         await fetch("v1/jobs/125/cancel", { method: "POST", headers: { Authorization: "Bearer right" } });
         await find("#jobs td .cancelled");
-        document.body.dataset.said = [document.activeElement === link, document.querySelector("#search").value]"##;
-    assert_shows(&drive(Night::new(), "token=right", script).await, &[r#"said="true,job-12""#], &[]);
+        document.body.dataset.said = [document.activeElement.textContent, document.querySelector("#search").value]"##;
+    assert_shows(&drive(Night::new(), "token=right", script).await, &[r#"said="job-125,job-12""#], &[]);
 }
