@@ -2,23 +2,23 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from . import _html, _tables
 from ._command import Command, StrPath
-from .errors import InvalidInput, NotFound
+from .errors import Conflict, InvalidInput, JobFailed, NotFound
 from .jobs import Job, JobStatus, _poll, _statuses
 from .options import listed
 
 if TYPE_CHECKING:
     import pandas
-
-DOWNLOADS_AT_ONCE = 4
 
 
 class Batch(Mapping[str, Job]):
@@ -68,12 +68,14 @@ class Batch(Mapping[str, Job]):
         It has a row for each vertex that is in any of them, by ascending `id`. The columns are those of a
         joined export: `<name>_<column>`, NULL where the job has no row, or a boolean `<name>` for ids alone.
         """
-        jobs = [self[name] for name in (self if names is None else listed(names))]
-        if not jobs:
+        if names is None:
+            with tempfile.TemporaryDirectory(prefix="phantom-results-") as folder:
+                self.save(folder)
+                results = {name: pq.read_table(os.path.join(folder, name)) for name in self}
+        else:
+            results = {name: self[name].to_arrow() for name in listed(names)}
+        if not results:
             raise InvalidInput("give the name of at least one job")
-        self._await_ends({job.name for job in jobs})
-        with ThreadPoolExecutor(DOWNLOADS_AT_ONCE) as pool:
-            results = dict(pool.map(lambda job: (job.name, job.to_arrow()), jobs))
         ids = _tables.all_ids(results.values())
         columns = [
             ("id", ids),
@@ -104,14 +106,14 @@ class Batch(Mapping[str, Job]):
 
     def save(self, out: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
         """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none."""
-        self._await_ends(self)
-        with ThreadPoolExecutor(DOWNLOADS_AT_ONCE) as pool:
-            saves = [
-                pool.submit(job.save, os.path.join(out, name), with_columns=with_columns)
-                for name, job in self.items()
-            ]
-        for save in saves:
-            save.result()
+        with contextlib.suppress(JobFailed):
+            self.wait()
+        try:
+            self._command("result", batch=self.id, out=out, **{"with": listed(with_columns)})
+        except Conflict:
+            # This says which job has no result, and why.
+            self.wait()
+            raise
 
     def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
         """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
@@ -137,10 +139,6 @@ class Batch(Mapping[str, Job]):
     def report(self) -> dict[str, Any]:
         """What the batch has cost so far, as `phantom report --json` gives it."""
         return dict(self._command("report", batch=self._checked_id()))
-
-    def _await_ends(self, names: Container[str]) -> None:
-        """Waits on this thread, which an interrupt can stop, unlike those that download."""
-        _poll(self.status, lambda jobs: all(job.ended for job in jobs if job.name in names), None, None)
 
     def _checked_id(self) -> int:
         """Its id, unless that now names another batch."""

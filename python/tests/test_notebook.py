@@ -44,6 +44,14 @@ def test_a_batch_is_the_table_that_a_joined_export_writes(graph: Graph, tmp_path
         graph.submit([JOBS[0], {**JOBS[1], "name": "near_parent"}]).to_arrow()
 
 
+def test_a_batch_with_a_failed_job_saves_the_rest_and_no_stale_table(graph: Graph, tmp_path: Path) -> None:
+    graph.submit(JOBS[:1]).save(tmp_path)
+    with pytest.raises(phantom.JobFailed, match="near"):
+        graph.submit([{**JOBS[0], "sources": [99]}, JOBS[1]]).save(tmp_path)
+    assert list(tmp_path.glob("*/*.parquet")) == [tmp_path / "dense/result.parquet"]
+    assert graph.submit([{**JOBS[1], "name": "k=2"}]).to_arrow().column_names == ["id", "k=2"]
+
+
 def test_an_analyst_reads_her_share_of_the_operators_night(cluster: Cluster, graph: Graph) -> None:
     night = graph.submit([{**JOBS[0], "user": "una"}, {**JOBS[1], "user": "vic"}])
     hers = phantom.connect(cluster.dir, token=cluster.issue_token("una"))

@@ -41,6 +41,14 @@ pub async fn in_folder<T: Send + 'static>(
     Ok(tokio::task::spawn_blocking(move || call(&folder)).await??)
 }
 
+/// Gives a download a thread, since decoding takes more time than fetching.
+pub async fn on_own_thread<T: Send + 'static>(download: impl AsyncFnOnce() -> T + Send + 'static) -> T {
+    let runtime = tokio::runtime::Handle::current();
+    tokio::task::spawn_blocking(move || runtime.block_on(download()))
+        .await
+        .expect("a download does not panic")
+}
+
 /// Tells the tables of all other jobs from those of `job`. A copy of its own result may be the last one there is.
 pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<> {
     let own = Some((job.id.0, job.submitted_at));

@@ -1,26 +1,32 @@
-//! `result`: downloads one job's result, or only its leading rows, those of some vertices, or a path.
+//! `result`: downloads a job's result or a batch's, or only its leading rows, those of some vertices, or a path.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use phantom_api::{BatchId, ErrorKind, JobId, MAX_ROWS, RowsRequest};
+use anyhow::{Result, bail};
+use futures::{StreamExt, stream};
+use phantom_api::{BatchId, ErrorKind, JobId, JobStatus, MAX_ROWS, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
+use phantom_format::jobs::check_name;
 use phantom_publish::output::{self, Shape};
 use serde_json::json;
 
 use super::batch_file::has_no_result;
-use super::download::{blobs_of, checked_label, destination, download, in_folder, is_of_another};
+use super::download::{
+    blobs_of, checked_label, destination, download, in_folder, is_of_another, on_own_thread,
+};
+use super::job_folders::FOLDERS_AT_ONCE;
 use crate::console::{Console, table};
 use crate::units::count;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("wanted").required(true).multiple(true))]
 pub struct Args {
-    /// The job's id, as `jobs` shows it, or with --batch its name
-    id: String,
+    /// The job's id, as `jobs` shows it, or with --batch its name [default: each of the batch's, to DIR/<name>/]
+    #[arg(required_unless_present = "batch")]
+    id: Option<String>,
     /// The batch that the job is in
     #[arg(long, value_name = "ID")]
     batch: Option<BatchId>,
@@ -47,7 +53,6 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let Self { id, batch, out, top, ids, whole_ids, path_to, with } = self;
-        let id = find(client, &id, batch).await?;
         let ids: Vec<_> = ids.into_iter().chain(whole_ids).map(Into::into).collect();
         let request = RowsRequest {
             user: None,
@@ -56,6 +61,11 @@ impl Args {
             path_to: path_to.map(Into::into),
             with,
         };
+        let id = match (id, batch, &out) {
+            (Some(meant), ..) => find(client, &meant, batch).await?,
+            (None, Some(batch), Some(out)) => return save_batch(client, batch, &request, out, console).await,
+            _ => bail!("name one of the batch's jobs, or give --out for all of them"),
+        };
         let Some(out) = &out else {
             let rows = chosen_rows(client, id, &request).await?;
             // A cycle's rows are shown as `edges` shows them.
@@ -63,29 +73,57 @@ impl Args {
             print(&rows, if are_edges { iso_8601 } else { format_timestamp }, console);
             return Ok(());
         };
-        let job = client.job(id).await?;
-        let is_whole = matches!(request, RowsRequest { top: None, ids: None, path_to: None, .. });
-        // An earlier table stays until its replacement is whole, unless there will be none.
-        if has_no_result(&job) {
-            let is_stale = is_of_another(&job);
-            in_folder(out, move |folder| output::withdraw(folder, is_stale)).await?;
-        } else {
-            let shape = if is_whole { Shape::Downloaded } else { Shape::Chosen };
-            in_folder(out, move |folder| output::check(folder, shape)).await?;
-        }
-        let rows = if is_whole {
-            download(client, &job, &request.with, out).await?
-        } else {
-            let chosen = chosen_rows(client, id, &request).await?;
-            let label = checked_label(client, &job, &request).await?;
-            let rows = chosen.columns[0].len() as u64;
-            chosen.save(Destination { folder: out, label: &label }).await?;
-            rows
-        };
+        let rows = save(client, &client.job(id).await?, &request, out).await?;
         let text = format!("Wrote {} rows to {}.", count(rows), out.display());
         console.answer(&json!({ "id": id, "rows": rows, "out": out }), text);
         Ok(())
     }
+}
+
+/// Writes the rows that `request` asks for to `out`, and returns their number.
+async fn save(client: &Client, job: &JobStatus, request: &RowsRequest, out: &Path) -> Result<u64> {
+    let is_whole = matches!(request, RowsRequest { top: None, ids: None, path_to: None, .. });
+    // An earlier table stays until its replacement is whole, unless there will be none.
+    if has_no_result(job) {
+        let is_stale = is_of_another(job);
+        in_folder(out, move |folder| output::withdraw(folder, is_stale)).await?;
+    } else {
+        let shape = if is_whole { Shape::Downloaded } else { Shape::Chosen };
+        in_folder(out, move |folder| output::check(folder, shape)).await?;
+    }
+    if is_whole {
+        return download(client, job, &request.with, out).await;
+    }
+    let chosen = chosen_rows(client, job.id, request).await?;
+    let label = checked_label(client, job, request).await?;
+    let rows = chosen.columns[0].len() as u64;
+    chosen.save(Destination { folder: out, label: &label }).await?;
+    Ok(rows)
+}
+
+/// Saves each of the caller's jobs of a batch in a folder of its name. One that fails does not stop the others.
+async fn save_batch(
+    client: &Client,
+    batch: BatchId,
+    request: &RowsRequest,
+    out: &Path,
+    console: &Console,
+) -> Result<()> {
+    let jobs = client.jobs_of(batch).await?;
+    in_folder(out, output::create_parent).await?;
+    let save_job = async |job: JobStatus| {
+        // An earlier release took names that are no folder's.
+        check_name(&job.name).map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        let client = client.clone();
+        let request = request.clone();
+        let folder = out.join(&job.name);
+        on_own_thread(async move || save(&client, &job, &request, &folder).await).await
+    };
+    let outcomes: Vec<_> = stream::iter(jobs).map(save_job).buffered(FOLDERS_AT_ONCE).collect().await;
+    let rows = outcomes.into_iter().sum::<Result<u64>>()?;
+    let text = format!("Wrote {} rows to the jobs' folders in {}.", count(rows), out.display());
+    console.answer(&json!({ "batch": batch, "rows": rows, "out": out }), text);
+    Ok(())
 }
 
 /// The job that is `meant`. A name may be a number, and then comes before the job with that id.

@@ -12,11 +12,9 @@ use futures::channel::mpsc;
 use futures::{StreamExt, stream};
 use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
-use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
 
 use super::batch_file::{BatchFile, has_no_result};
-use super::download::{destination, download};
+use super::download::{destination, download, on_own_thread};
 use super::job_folders::{FOLDERS_AT_ONCE, JobFolders, is_superseded_by};
 use crate::console::Console;
 
@@ -207,14 +205,12 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
     Ok(batch)
 }
 
-/// Downloads a result to its folder in `out`. Decoding takes more time than fetching, so it gets a thread.
+/// Downloads a result to its folder in `out`.
 async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()> {
     let client = client.clone();
     let id = job.id;
     let own_job = job.clone();
     let folder = out.join(&job.name);
-    let runtime = Handle::current();
-    let thread = spawn_blocking(move || runtime.block_on(download(&client, &own_job, &[], &folder)));
-    let outcome = thread.await.expect("a download does not panic");
+    let outcome = on_own_thread(async move || download(&client, &own_job, &[], &folder).await).await;
     outcome.map(drop).with_context(|| format!("cannot download {:?}; try `phantom result {id}`", job.name))
 }

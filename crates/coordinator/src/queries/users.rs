@@ -6,6 +6,7 @@ use phantom_api::{Grant, Quota, Resource, Result};
 use phantom_format::columns::Field;
 use phantom_ingest::Source;
 use phantom_protocol::Allowance;
+use serde_json::Value;
 
 use crate::job_line::JobLine;
 use crate::tables::records::SnapshotRecord;
@@ -51,7 +52,8 @@ pub fn allow_load(view: View, user: &str, bytes: u64) -> Result<()> {
 }
 
 /// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other
-/// snapshots. One that has been removed keeps its record for as long as it has results.
+/// snapshots. One that has been removed keeps its record for as long as it has results. No quota bounds the number of
+/// those, so their sources count too.
 pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
     // A record lists each column twice.
     let bytes = |fields: &[Field]| {
@@ -59,7 +61,9 @@ pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
     };
     let own = view.tables.snapshots.iter().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
     let loaded = own.map(|snapshot| {
+        let kept_source = snapshot.graph.source.as_ref().filter(|_| snapshot.removed);
         bytes(&snapshot.shape.fields)
+            + kept_source.map_or(0, text_bytes)
             + bytes(&snapshot.shape.edge_fields)
             + snapshot.graph.warnings.iter().map(|it| it.len() as u64).sum::<u64>()
     });
@@ -70,6 +74,20 @@ pub fn allow_columns(view: View, user: &str, source: &Source) -> Result<()> {
         return Ok(());
     }
     view.tables.jobs.quotas().allow_text(user, other, added, view.tables.room)
+}
+
+/// About how long a value is as JSON. Writing it out would take too long under the leader's lock.
+fn text_bytes(value: &Value) -> u64 {
+    const PUNCTUATION: u64 = 4;
+    PUNCTUATION
+        + match value {
+            Value::String(text) => text.len() as u64,
+            Value::Array(items) => items.iter().map(text_bytes).sum(),
+            Value::Object(fields) => {
+                fields.iter().map(|(name, it)| name.len() as u64 + PUNCTUATION + text_bytes(it)).sum()
+            }
+            _ => PUNCTUATION,
+        }
 }
 
 /// What an attempt at a load may really take. The load was accepted on the estimate of its source, and counts at that.

@@ -463,28 +463,47 @@ fn load_for_eve(rig: &mut Rig, name: &str, table: &tempfile::NamedTempFile) -> a
     rig.begin(&Request::new(LoadRequest { user: Some("eve".into()), ..request }))
 }
 
+/// How the first of Eve's loads is refused, in a store of 1 MiB that must not fill. If she `removes` each, a result keeps it.
+fn refusal_of_loads(removes: bool, load: impl Fn(&mut Rig, &str) -> api::Result<()>) -> Option<ErrorKind> {
+    let mut rig = Rig::new(2, None);
+    (0..40).find_map(|number| {
+        assert!(measure_room(&mut rig, 1 << 20) > 1 << 18, "the store is nearly full");
+        let name = format!("own{number}");
+        if let Err(refusal) = load(&mut rig, &name) {
+            return Some(refusal.kind);
+        }
+        if removes {
+            let submission = rig.submission(vec![json!({"name": "a", "user": "eve", "algorithm": "cc"})]);
+            let submission = Submission { graph: name.clone(), user: Some("eve".into()), ..submission };
+            rig.act(|cluster| cluster.submit(submission)).unwrap();
+            rig.finish();
+            rig.act(|cluster| cluster.remove_graph(&name, Some("eve"))).unwrap();
+        }
+        None
+    })
+}
+
 #[test]
 fn the_names_of_a_users_columns_do_not_fill_the_catalogue_though_their_snapshots_are_removed() {
     let table = table_with_columns((0..10).map(|number| format!("{number}{}", "n".repeat(2000))));
     for removes in [false, true] {
-        let mut rig = Rig::new(2, None);
-        let refusal = (0..40).find_map(|number| {
-            assert!(measure_room(&mut rig, 1 << 20) > 1 << 18, "the store is nearly full");
-            let name = format!("own{number}");
-            if let Err(refusal) = load_for_eve(&mut rig, &name, &table) {
-                return Some(refusal.kind);
-            }
-            if removes {
-                let submission = rig.submission(vec![json!({"name": "a", "user": "eve", "algorithm": "cc"})]);
-                let submission = Submission { graph: name.clone(), user: Some("eve".into()), ..submission };
-                rig.act(|cluster| cluster.submit(submission)).unwrap();
-                rig.finish();
-                rig.act(|cluster| cluster.remove_graph(&name, Some("eve"))).unwrap();
-            }
-            None
-        });
-        assert_eq!(refusal, Some(ErrorKind::OverQuota));
+        assert_eq!(
+            refusal_of_loads(removes, |rig, name| load_for_eve(rig, name, &table)),
+            Some(ErrorKind::OverQuota)
+        );
     }
+}
+
+#[test]
+fn the_sources_of_a_users_removed_snapshots_do_not_fill_the_catalogue() {
+    let table = table_with_columns(["a".to_owned()].into_iter());
+    let source =
+        json!({"files": {"edges": [table.path()], "edge_where": format!("a = 1 -- {}", "x".repeat(50_000))}});
+    let load = |rig: &mut Rig, name: &str| {
+        let request = serde_json::from_value(json!({"key": name, "name": name, "source": source})).unwrap();
+        rig.begin(&Request::new(LoadRequest { user: Some("eve".into()), ..request }))
+    };
+    assert_eq!(refusal_of_loads(true, load), Some(ErrorKind::OverQuota));
 }
 
 #[test]
