@@ -11,7 +11,9 @@ One file for each decision: the problem, the options with their numbers, the cho
 **The engine**
 - [One program a pass](one-program-a-pass.md), which took the place of tasks in lockstep
 - [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md), and [fewer bytes for those](pagerank-bytes.md)
+- [Rounding ranks at random, and guessing them](random-rounding.md)
 - [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md), [a cheaper level](gathering-paths.md), and [what it keeps](room-for-paths.md)
+- [Betweenness on machines: memory, bytes and waiting](paths-on-machines.md)
 - [Passes in scarce memory](scarce-memory.md): turns, and when a thin pass may start
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)
@@ -45,10 +47,12 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), [columns that no job names](wide-tables.md), and [the lake](the-lake.md)
 - [Carrying rows over from last night, and objects that snapshots share](carried-rows.md)
+- [Which of an Iceberg table's files was committed](iceberg-commits.md)
 - [A load in fewer bytes, with smaller tasks](leaner-load.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
+- [What a load needs at the real size](load-at-the-real-size.md)
 - [More than 2³² edges on a node](many-edges.md)
 - [Blocks and outputs on disk](stored-formats.md), and [blobs in packs](storage.md)
 
@@ -70,6 +74,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Groups: moving the graph instead of the messages](groups.md)
 - [Dealing work by what the night measures](dealing.md), in place of the forecast
 - [One rule for turns](one-rule-for-turns.md): deadlines, one way to suspend and one budget, in place of a turn within a minute
+- [Planning a real night](planning-a-real-night.md), where memory is scarcer than cores or links
 - [What holds a batch on real machines](batch-on-machines.md): six designs that gained nothing, and when single machines win
 - [Building a layout fast enough to do it every night](building-layouts.md)
 - [A compressed layout](compressed-layout.md)
@@ -79,6 +84,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The tests side by side](quicker-tests.md)
 - [Fault tests that changed with the designs](changed-fault-tests.md)
 - [The audit](audit.md)
+- [An audit without excuses](audit-without-excuses.md)
 - [Checks of the promises](promise-checks.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
@@ -89,6 +95,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Users**
 - [Seeing where a night went](timeline.md): `busy` and the timeline
+- [The dashboard](dashboard.md): what it polls, what a night is, downloads, rings and footers
 - [The client, and a cluster on one host](clients.md)
 - [Jobs that use other jobs' results](uses.md)
 - [Exports by the nodes, and picking a few rows](export.md)
