@@ -1,10 +1,13 @@
 //! The asker's part in reshaping a column: it pulls one shard's rows from every source in order, and cuts them into chunks.
+//!
+//! All shards need their rows in the same order. If all asked in that order too, the whole cluster would queue at a few holders.
+//! So each begins at another holder, and keeps the first answers until their turns come. Usually those are all the rows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use phantom_format::columns::{Column, Kind};
 use phantom_format::graph::{Order, Piece, decode_column, decode_repeats};
 use phantom_protocol::{Fault, Route, Snapshot};
@@ -27,6 +30,9 @@ const TOLD_AT_ONCE: usize = 32;
 /// The bounds on the size of one answer.
 const SMALLEST_ANSWER: usize = 32 << 10;
 const LARGEST_ANSWER: usize = 2 << 20;
+
+/// A gather asks for a window of so many bytes a row, which holds all of a column of numbers or short texts.
+const USUAL_ROW: usize = 16;
 
 /// About how many bytes of chunks go to the shelf together.
 const KEPT_AT_ONCE: usize = 256 << 10;
@@ -61,32 +67,36 @@ async fn gather(
     let routes =
         Vec::from_iter(sources.routes.iter().filter(|route| sources.snapshot.is_source(route.shard)));
     let runs = Vec::from_iter(routes.chunk_by(|a, b| a.sources.first() == b.sources.first()));
-    // All nodes may be asking the same holder, since all begin with the first.
-    let enough = (node.reshaping.window / runs.len().max(1)).clamp(SMALLEST_ANSWER, LARGEST_ANSWER);
+    let rows = lengths.iter().map(|&length| length as usize).sum::<usize>();
+    let (window, _room) = node.reshaping.window(rows * USUAL_ROW).await;
+    let enough = (window / runs.len().max(1)).clamp(SMALLEST_ANSWER, LARGEST_ANSWER);
     let suppliers = Vec::from_iter(runs.into_iter().map(|routes| Supplier::new(routes, wanted, enough)));
     if is_first_of_column {
         tokio::spawn(announce(node.clone(), suppliers.iter().skip(ASKED_AHEAD).cloned().collect()));
     }
 
     let mut kept = Vec::new();
-    let begin = |mut supplier: Supplier| async move { (supplier.next(node).await, supplier) };
-    let mut begun = stream::iter(suppliers).map(begin).buffered(ASKED_AHEAD);
-    while let Some((mut answer, mut supplier)) = begun.next().await {
-        loop {
-            let Rows { mut repeated, are_last, bulk } = answer?;
-            for bytes in bulk {
-                let rows = with_room(bytes.len(), || decode_column(&bytes))?;
-                let new = rows.len().checked_sub(repeated).ok_or_else(mismatch)?;
-                chunks.add(repeats.set_aside(rows.slice(std::mem::take(&mut repeated), new)))?;
-                supplier.pull.after += new;
+    let begin = |mut supplier: Supplier| async move { Ok((supplier.next(node).await?, supplier)) };
+    for suppliers in suppliers.chunks(ASKED_AHEAD.max(window / enough)) {
+        for (mut answer, mut supplier) in
+            ask_all(suppliers, wanted.shard as usize + wanted.column, begin).await?
+        {
+            loop {
+                let Rows { mut repeated, are_last, bulk } = answer;
+                for bytes in bulk {
+                    let rows = with_room(bytes.len(), || decode_column(&bytes))?;
+                    let new = rows.len().checked_sub(repeated).ok_or_else(mismatch)?;
+                    chunks.add(repeats.set_aside(rows.slice(std::mem::take(&mut repeated), new)))?;
+                    supplier.pull.after += new;
+                }
+                if chunks.encoded.iter().map(Vec::len).sum::<usize>() >= KEPT_AT_ONCE {
+                    kept.extend(file.keep(node, std::mem::take(&mut chunks.encoded)).await);
+                }
+                if are_last {
+                    break;
+                }
+                answer = supplier.next(node).await?;
             }
-            if chunks.encoded.iter().map(Vec::len).sum::<usize>() >= KEPT_AT_ONCE {
-                kept.extend(file.keep(node, std::mem::take(&mut chunks.encoded)).await);
-            }
-            if are_last {
-                break;
-            }
-            answer = supplier.next(node).await;
         }
     }
     // A shard that has no rows still has a chunk.
@@ -97,6 +107,20 @@ async fn gather(
     kept.extend(file.keep(node, chunks.encoded).await);
     repeats.fill(node, &file, wanted.snapshot, &lengths, &mut kept).await?;
     Ok(kept)
+}
+
+/// Gives the answers of some suppliers in their order. Askers with consecutive numbers begin with different ones.
+async fn ask_all<S: Clone, A, F: Future<Output = Result<A, Fault>>>(
+    suppliers: &[S],
+    asker: usize,
+    ask: impl Fn(S) -> F,
+) -> Result<Vec<A>, Fault> {
+    let mut numbered = Vec::from_iter(suppliers.iter().cloned().enumerate());
+    numbered.rotate_left(asker * ASKED_AHEAD % suppliers.len());
+    let asked =
+        stream::iter(numbered).map(|(number, supplier)| ask(supplier).map_ok(move |answer| (number, answer)));
+    let answers: BTreeMap<_, _> = asked.buffer_unordered(ASKED_AHEAD).try_collect().await?;
+    Ok(answers.into_values().collect())
 }
 
 /// Has holders begin to scatter, which they would otherwise do one after another as their turns came.
@@ -182,5 +206,33 @@ impl Chunks {
             self.encoded.push(with_room(2 * bytes, || Column::concat(self.kind, &parts).encode()));
         }
         if rows.is_empty() { Ok(()) } else { Err(mismatch()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::try_join_all;
+    use tokio::sync::Mutex;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_shards_of_a_large_cluster_do_not_queue_at_the_same_holders() {
+        const NODES: usize = 128;
+        const AN_ANSWER: Duration = Duration::from_millis(10);
+        let holders = Vec::from_iter(0..NODES);
+        let links = &[(); NODES].map(Mutex::new);
+        let ask = |holder: usize| async move {
+            let asked = Instant::now();
+            let _link = links[holder].lock().await;
+            sleep(AN_ANSWER).await;
+            assert!(asked.elapsed() <= AN_ANSWER * 3 * ASKED_AHEAD as u32, "{:?}", asked.elapsed());
+            Ok(holder)
+        };
+        let answers = try_join_all((0..NODES).map(|asker| ask_all(&holders, asker, ask))).await.unwrap();
+        assert!(answers.iter().all(|answers| *answers == holders));
     }
 }

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, RunId};
 use phantom_transport::Server;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::shelf::Shelves;
 pub use self::shelf::tidy;
@@ -29,6 +29,9 @@ use crate::context::Context;
 /// How much of a node's slack it takes for one more source to be scattered at once, or one more shard to be gathered.
 const SLACK_A_SCATTER: u64 = 32 << 20;
 const SLACK_A_GATHER: u64 = 6 << 20;
+
+/// About so many gathers still run side by side, however large they are.
+const FEWEST_GATHERS: usize = 4;
 
 /// One shard's part of one column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -46,8 +49,11 @@ pub struct Reshaping {
     node: OnceLock<Weak<Context>>,
     scatter_turns: Arc<Semaphore>,
     gather_turns: Arc<Semaphore>,
-    /// How many bytes of rows each gather may have on their way.
-    window: usize,
+    /// The room for rows that are on their way has a part for each gather that may be under way.
+    parts_of_room: Semaphore,
+    part_bytes: usize,
+    /// The most parts that one gather takes.
+    most_parts: usize,
 }
 
 /// Adds the handler through which other nodes ask this one for rows.
@@ -66,8 +72,17 @@ impl Reshaping {
             node: OnceLock::new(),
             scatter_turns: Semaphore::new(scatters).into(),
             gather_turns: Semaphore::new(gathers).into(),
-            window: shares.slack as usize / 4 / gathers,
+            parts_of_room: Semaphore::new(gathers),
+            part_bytes: shares.slack as usize / 4 / gathers,
+            most_parts: gathers.div_ceil(FEWEST_GATHERS),
         }
+    }
+
+    /// Waits for room for about so many bytes of rows, and says for how many it is. Large gathers thus run fewer at a time.
+    async fn window(&self, bytes: usize) -> (usize, SemaphorePermit<'_>) {
+        let parts = bytes.div_ceil(self.part_bytes).clamp(1, self.most_parts);
+        let room = self.parts_of_room.acquire_many(parts as u32).await.expect("the room is never closed");
+        (parts * self.part_bytes, room)
     }
 
     /// Returns once this node has the chunks. A [`Fault::Input`] says that the column is damaged, which nothing will mend.
