@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [the tenth](the-tenth.md), a pass of betweenness reserved 380 to 430 bytes a master, sent 80 GB, and waited at barriers for one to four times as long as it computed.
+On [the tenth](the-tenth.md), a pass of betweenness reserved 380 to 430 bytes for each vertex of the average node, sent 80 GB, and waited at barriers for one to four times as long as it computed.
 We traced each superstep of the night's 20 jobs on `lifted` at 1e8 edges and 16 × 1. They are 209 sources in 13 rounds.
 
 | supersteps | how many | core-s | MB sent |
@@ -24,7 +24,7 @@ their 32-bit form, so saving that form loses nothing. Members are saved by their
 |---|---|---|
 | 16 lanes | 386 | 325 |
 
-The tenth's 432 also had 9% of unused master numbers, and the filters. One job of 16 sources on a uniform graph now reserves 276 and takes 231 at most, whenever it saves.
+One job of 16 sources on a uniform graph now reserves 276 and takes 231 at most, whenever it saves.
 
 Worked out and not built:
 
@@ -53,6 +53,9 @@ We had guessed that seven in ten would be repeats, since lanes meet at hubs. Thr
   and spread what it brings afterwards. A listed level is shared out by the plan's pieces, and no longer by its number of members, so a hub's own row is shared too.
 - **Local sums came before the exchange,** with the link idle, and then the cores idled behind the link and at the barrier. They are now done in place of those waits, 2 ms at a time. Pulling takes no lock,
   so it cannot run beside the adding of what arrives. Taking turns with it needs none either.
+
+One unfiltered job at 6e7 edges on 3 × 1, behind links of 10 MB/s and 2 ms, took 2.8, 2.8 and 3.1 s at ed4ce26a, and now takes 2.2, 2.2 and 2.0. It sends 38 MB in place of 48, which explains
+0.33 s. The rest, 0.4 s, is the overlap. The builds did not take turns, and these answers were not checked. **Sharing hubs has not been timed,** for want of idle cores.
 
 ## The sieve
 

@@ -30,6 +30,13 @@ Three things were needed to make pulling work. A holder says *not yet* every hal
 do the same work. The work belongs to no request, or a client that gives up after 20 s would never see a large column. And all holders are told at once
 to begin, since every asker starts with the first of them.
 
+That order would not have lasted on 128 machines. Each runs up to 32 gathers, and all would have asked the same eight holders at once, each on a connection of its own: 4,000 TLS handshakes on one
+thread, at about 3 ms each, and eight links for the whole cluster. This is worked out, and was not seen. Each gather now begins at another holder, and keeps the first answers until their turns come.
+A large shard takes a larger window, so that those answers are all its rows, and fewer gathers then run at once.
+
+On one host that changes nothing, since handshakes are nearly all of the cost there. The first filter on 32 nodes of 8 threads with TLS dialled 5,657 times before and 5,331 after, and took 36 core-seconds
+both times. Dialling each peer one connection at a time should halve that, but a call would then wait behind another's silent handshake. It was not built.
+
 ## Figures
 
 `generate --model payments --edges 2e7 --wide`, and `benchmarks/load.py` with 8 nodes of one thread on four busy cores. One run each.
