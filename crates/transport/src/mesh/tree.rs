@@ -15,7 +15,7 @@ const FAN_OUT: usize = 8;
 /// The most roots that report to each other.
 const MOST_ROOTS: usize = 16;
 /// Beyond so many machines, several share a tree.
-const MOST_TREES: usize = 64;
+const MOST_TREES: usize = 128;
 
 /// One member's place in its tree.
 pub(super) struct Tree {
