@@ -26,7 +26,8 @@ use phantom_storage::Object;
 pub use self::grants::Grants;
 pub use self::jobs::Jobs;
 pub use self::quotas::{Quotas, no_room};
-pub use self::receipts::{Receipts, Subject, Ticket};
+pub use self::receipts::{Receipts, Ticket};
+pub use self::records::Subject;
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
     SplitsRecord, VotersRecord,

@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use phantom_api::{Command, ErrorKind, FailedLoad, JobId, MAX_FAILED_LOADS, Result, Timing};
 use phantom_catalogue::Room;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::receipts_gone::{Gone, is_trace, trace_key};
-use super::records::{ReceiptRecord, Record};
+use super::records::{ReceiptRecord, Record, Subject};
 use crate::context::Context;
 use crate::fingerprint::Fingerprint;
 
@@ -39,20 +39,6 @@ const PART_WHEN_SHORT: usize = 8;
 const DROPPED_AT_ONCE: usize = 2;
 /// How much of a refusal's message is kept.
 const MESSAGE_BYTES: usize = 1000;
-
-/// What a command is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Subject {
-    /// Its receipts go with it, since its id never names another.
-    Job(JobId),
-    Submission,
-    Load,
-    /// Of a snapshot or a load.
-    Removal,
-    Export,
-    Administration,
-}
 
 /// Names the receipt of one command.
 #[derive(Clone)]

@@ -6,8 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::Subject;
-use super::records::ReceiptRecord;
+use super::records::{ReceiptRecord, Subject};
 use crate::fingerprint::Fingerprint;
 
 /// How many keys are kept for one caller.

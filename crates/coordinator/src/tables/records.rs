@@ -19,7 +19,6 @@ use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::receipts::Subject;
 use super::split::Split;
 use crate::fingerprint::Fingerprint;
 use crate::ids::PassId;
@@ -152,6 +151,20 @@ impl Voter {
     pub fn of(process: &Process) -> Self {
         Self { node: process.id.clone(), machine: process.machine.clone(), rack: process.rack.clone() }
     }
+}
+
+/// What a command is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// Its receipts go with it, since its id never names another.
+    Job(JobId),
+    Submission,
+    Load,
+    /// Of a snapshot or a load.
+    Removal,
+    Export,
+    Administration,
 }
 
 /// How a command came out. See [`Receipts`](super::Receipts).
