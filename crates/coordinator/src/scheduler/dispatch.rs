@@ -21,8 +21,8 @@ use super::passes::{self, Urgency};
 use super::plan::Plan;
 use super::portions::{LEAST_SECONDS, Share};
 use super::queue::{Queue, Queued, came_together};
-use super::{growth, layouts, slots};
-use crate::runs::Layout;
+use super::{growth, layouts, resuming, slots};
+use crate::runs::{Attempt, Layout};
 use crate::view::View;
 use crate::work::Pass;
 
@@ -82,7 +82,8 @@ impl<'a> Dispatcher<'a> {
             Place::Groups => {
                 // A group that is too small for the pass would have all groups made larger, so that is the last resort.
                 let layouts = self.offers().map(|(_, layout)| layout);
-                let (roomy, cramped): (Vec<_>, _) = layouts.partition(|it| passes::fits(self.view, pass, it));
+                let (roomy, cramped): (Vec<_>, _) =
+                    layouts.partition(|it| resuming::fits(self.view, pass, it));
                 let layouts = if roomy.is_empty() { cramped } else { roomy };
                 first_to_accept(layouts.into_iter().map(|layout| self.resume_on(layout, pass)))
             }
@@ -92,6 +93,9 @@ impl<'a> Dispatcher<'a> {
     /// Forms a pass around a job.
     pub fn form(&self, job: &Queued) -> Result<Decision, Verdict> {
         match self.place(job.id)? {
+            _ if self.outlook().is_gathering => {
+                Err(Obstacle::Snapshot(Wait::for_time("other users' batches are still arriving")).into())
+            }
             Place::Ring(_)
                 if !self.is_overdue && !slots::has_slot_beside_groups(self.view, &job.job.user) =>
             {
@@ -181,9 +185,11 @@ impl<'a> Dispatcher<'a> {
             && (takes_one_at_a_time || offer.backlog > least.max(*share))
     }
 
-    fn share_of(&self, layout: &Layout, algorithm: &str) -> Share {
+    fn share_of<'b>(&'b self, layout: &Layout, algorithm: &'b str) -> Share<'b> {
         let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
         Share {
+            measured: &self.plan.measured,
+            algorithm,
             shape,
             seconds: self.outlook().share,
             unlike: self.outlook().unlike(algorithm),
@@ -193,28 +199,23 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn resume_on(&self, layout: &Layout, pass: &Pass) -> Result<Decision, Verdict> {
-        passes::resume(
-            self.view,
-            &self.plan.measured,
-            pass,
-            layout,
-            self.share_of(layout, &pass.record.lanes[0].algorithm),
-        )
+        resuming::resume(self.view, pass, layout, self.share_of(layout, &pass.record.lanes[0].algorithm))
     }
 
     fn form_on(&self, layout: &Layout, job: &Queued, share: Share) -> Result<Decision, Verdict> {
-        let Self { view, queue, plan, forecasts, is_overdue, .. } = *self;
-        let is_beside_long_work =
-            forecasts.is_any_long_for(view, layout.group.nodes(), &Candidate::Job(job.id));
-        passes::form(
-            view,
-            queue,
-            &plan.measured,
-            job,
-            layout,
-            Urgency { is_overdue, is_beside_long_work },
-            share,
-        )
+        let Self { view, queue, forecasts, is_overdue, .. } = *self;
+        // On a large graph a thin pass is long itself, so each would let the rest of its night start another.
+        let is_of_its_night = |attempt: &Attempt| {
+            attempt
+                .pass()
+                .is_some_and(|(id, _)| view.passes[id].jobs().any(|it| came_together(view, it, job.id)))
+        };
+        let is_beside_long_work = view.runs.attempts().any(|attempt| {
+            forecasts.is_long_for(view, attempt, &Candidate::Job(job.id))
+                && attempt.group.overlaps(layout.group.nodes())
+                && (is_overdue || !is_of_its_night(attempt))
+        });
+        passes::form(view, queue, job, layout, Urgency { is_overdue, is_beside_long_work }, share)
     }
 
     /// Where a job should run, or else the next step towards a layout for it.

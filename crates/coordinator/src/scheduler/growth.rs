@@ -14,6 +14,7 @@ use super::measurements::{Measurements, Shape};
 use super::outlook::Outlook;
 use super::plan::Plan;
 use super::queue::Queue;
+use super::suspension::SAVED_PART;
 use crate::runs::Layout;
 use crate::view::View;
 
@@ -21,8 +22,6 @@ use crate::view::View;
 const MUCH: f64 = 1.5;
 /// Machines that are started together join within this time of each other.
 const ARRIVING: Duration = Duration::from_millis(500);
-/// A checkpoint seldom has more than one byte for so many of its pass's memory.
-const MEMORY_PER_SAVED_BYTE: u64 = 4;
 
 /// Whether more nodes may be about to join, so that a layout for those that have would be wasted.
 pub fn is_growing(view: View) -> bool {
@@ -52,7 +51,7 @@ pub fn decide(view: View, queue: &Queue, snapshot: RunId, plan: &Plan) -> Option
         passes.iter().map(|(pass, it)| drafts::seconds_left(pass, it, old, &plan.measured)).sum();
     let queued = Outlook::new(view, queue, snapshot, plan).queued;
     let gain = (running / growth + queued) * (growth - 1.0);
-    let saved = passes.iter().map(|(_, attempt)| attempt.memory).sum::<u64>() / MEMORY_PER_SAVED_BYTE;
+    let saved = passes.iter().map(|(_, attempt)| (SAVED_PART * attempt.memory as f64) as u64).sum();
     let cost = plan.measured.seconds_to_form(new) + Measurements::seconds_to_move(saved, old, new);
     (gain > cost + ARRIVING.as_secs_f64()).then_some(Decision::VacateLayout(layout.id))
 }

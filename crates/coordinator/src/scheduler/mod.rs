@@ -9,7 +9,8 @@
 //! - [`grouping`]: which of the [`divisions`] of the ring a snapshot's work runs on. The answer is kept as a [`plan`];
 //! - [`dispatch`]: which pass runs next and in which group, given the [`outlook`]. It also lets quick jobs, *expresses*,
 //!   in ahead of all this;
-//! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`], [`leeway`], [`portions`] and [`slots`];
+//! - [`passes`] and [`resuming`]: which jobs form a new pass, and how an interrupted one goes on, using [`lanes`], [`leeway`],
+//!   [`portions`], [`slots`] and [`waits`];
 //! - [`layouts`]: which layouts are built and dropped.
 //!
 //! If the obstacle is running work, [`room`] says what may start meanwhile, and whether there is to be a [`suspension`].
@@ -45,10 +46,12 @@ mod plan;
 mod portions;
 mod queue;
 mod reasons;
+mod resuming;
 mod room;
 mod round;
 mod slots;
 mod suspension;
+mod waits;
 
 use phantom_api::JobId;
 use phantom_format::jobs::Job;

@@ -21,7 +21,7 @@ pub const SHARE: f64 = 0.05;
 /// The budget holds no more seconds than this, unless a suspension waits for more.
 const MOST_CREDIT: f64 = 30.0;
 /// Until its saving has been timed, work is expected to send this part of its memory each way, in at least so many seconds.
-const SAVED_PART: f64 = 0.25;
+pub const SAVED_PART: f64 = 0.25;
 const LEAST_SECONDS: f64 = 0.25;
 
 /// How long an attempt runs before it may be suspended.
