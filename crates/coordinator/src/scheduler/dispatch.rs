@@ -93,9 +93,6 @@ impl<'a> Dispatcher<'a> {
     /// Forms a pass around a job.
     pub fn form(&self, job: &Queued) -> Result<Decision, Verdict> {
         match self.place(job.id)? {
-            _ if self.outlook().is_gathering => {
-                Err(Obstacle::Snapshot(Wait::for_time("other users' batches are still arriving")).into())
-            }
             Place::Ring(_)
                 if !self.is_overdue && !slots::has_slot_beside_groups(self.view, &job.job.user) =>
             {

@@ -2,7 +2,6 @@
 //! work would be, and which passes are long. It is worked out again after every decision.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use phantom_protocol::RunId;
 
@@ -10,18 +9,10 @@ use super::drafts::{self, Draft};
 use super::measurements::Shape;
 use super::plan::Plan;
 use super::portions::LEAST_SECONDS;
-use super::queue::{Piece, Queue, Queued};
+use super::queue::{Piece, Queue};
 use super::slots::USUAL_OVERLAP;
-use crate::effort::MANY_SWEEPS;
 use crate::ids::{LayoutId, NodeId};
 use crate::view::View;
-
-/// Users' batches that follow each other within this part of the queued work's time are awaited, so that they share passes.
-const GAP: f64 = 0.01;
-/// The bounds on that, in seconds. The scheduler would not look again as soon as after the lower.
-const GAPS: Range<f64> = 0.1..1.0;
-/// No job waits for more than so many gaps.
-const MOST_GAPS: f64 = 5.0;
 
 /// A group of the plan.
 #[derive(Clone, Copy)]
@@ -62,8 +53,6 @@ pub struct Outlook {
     pub next_formed_in: f64,
     /// In how many seconds the last of the work is expected to end.
     pub seconds_left: f64,
-    /// Whether more jobs are likely to come in a moment.
-    pub is_gathering: bool,
 }
 
 impl Outlook {
@@ -135,18 +124,7 @@ impl Outlook {
                 *by_algorithm.entry(draft.algorithm().to_owned()).or_default() += seconds;
             }
         }
-        let is_gathering = is_gathering(view, queue, snapshot, queued);
-        Self {
-            offers,
-            share,
-            queued,
-            queued_turns,
-            by_algorithm,
-            waiting,
-            next_formed_in,
-            seconds_left,
-            is_gathering,
-        }
+        Self { offers, share, queued, queued_turns, by_algorithm, waiting, next_formed_in, seconds_left }
     }
 
     /// The seconds of waiting work, for each group, that is of other algorithms than this.
@@ -154,20 +132,6 @@ impl Outlook {
         let others = self.by_algorithm.iter().filter(|(other, _)| *other != algorithm);
         others.map(|(_, seconds)| seconds).sum::<f64>() / self.offers.len() as f64
     }
-}
-
-/// Whether several users have only just submitted jobs, and none has waited long, beside so many `seconds` of queued work.
-fn is_gathering(view: View, queue: &Queue, snapshot: RunId, seconds: f64) -> bool {
-    let gap = (GAP * seconds).min(GAPS.end);
-    let jobs = &view.tables.jobs;
-    let age =
-        |job: &Queued| view.cx.timestamp().abs_diff(jobs.batch_of(&jobs[job.id]).submitted_at) as f64 / 1e3;
-    let mut fresh = queue.on(snapshot).filter(|job| age(job) < gap && job.demand.sweeps <= MANY_SWEEPS);
-    gap >= GAPS.start
-        && queue.on(snapshot).all(|job| age(job) < MOST_GAPS * gap)
-        && fresh
-            .next()
-            .is_some_and(|one| fresh.any(|other| other.batch != one.batch && other.job.user != one.job.user))
 }
 
 /// For how long the snapshot's passes that are computing on these nodes will keep them busy.
