@@ -40,7 +40,7 @@ On one host nothing waits for a link, so there a pass keeps its width.
 
 - **One or two whole passes for each algorithm.** They took 303, 273 and 248 s where cut ones took 293, 257 and 238, in an earlier fit. A pass's turns come one after another, so the longest pass is the night.
   The real run of 8f6c7d99 agrees: its one pass of betweenness took 362 s. So betweenness still has about seven passes. The first takes half of the sources, and their turns are full.
-- **Dealing passes to algorithms in proportion to their work,** by D'Hondt's method, or simply the longest first. Both were within 3% of the simpler rule on two nights of three, and 6% on the other.
+- **Dealing passes to algorithms in proportion to their work,** by D'Hondt's method, or simply the longest first. Over nine nights the first took 1.3% less than the simpler rule, and the second 0.1% more.
 - **Taking turns of PageRank back from the last pass.** It changed none of twelve nights.
 
 ## Groups
@@ -56,6 +56,21 @@ a third of the night takes most of it. The estimate that five to ten groups gain
 
 The scheduler had chosen one group, but narrowly: at the tenth it expected 249 s of four groups and 272 of one. It now counts widths as the powers of two that they are, whole passes in memory, the wait for the
 slowest member, and no fetching for a layout over all nodes. It expects 300 and 278 there, and at the real size 612 s of two groups and 554 of one. That order holds after both faults.
+
+## Forty users
+
+Batches that wait for the load took 280, 247 and 219 s, where one batch took 278, 240 and 227. These are with betweenness's [smaller footprint](paths-on-machines.md).
+Batches that came 20 ms apart to an idle cluster took 316, 268 and 276 s, in up to 40 passes.
+
+The first batch starts thin passes. At this size each lasts over a minute and is cheap to suspend, so it is *long* for every other user, whose pass may then be thin too. No small night shows that.
+
+| | seconds |
+|---|---|
+| **A pass of the same night makes another thin only if that is overdue** | 289, 265, 259 |
+| and passes are held back while batches keep arriving (ccfc49f7) | the same: the first batch has taken the slots by then |
+| A pass of the same night is never long while it keeps to its forecast | 286, 265, 235 |
+
+The last is a little quicker. But a user who came within 30 s of a hostile one would wait five minutes instead of one, so it was not kept. **Such trickling nights take up to 1.14 times one batch, and miss the aim of 1.1.**
 
 ## The forecast
 

@@ -94,8 +94,10 @@ fn at_a_tenth_pagerank_runs_beside_betweenness_whose_turns_are_full_and_the_fore
 #[test]
 fn at_a_tenth_forty_users_batches_end_about_as_soon_as_one() {
     let one = night(TENTH, 0, 0).finish();
-    let forty = night_by_user(TENTH, 0, false).finish();
-    assert!(forty * 10 <= one * 11, "{forty} s against {one} s");
+    for is_after_load in [false, true] {
+        let forty = night_by_user(TENTH, 0, is_after_load).finish();
+        assert!(forty * 10 <= one * 11, "{forty} s against {one} s");
+    }
 }
 
 #[test]
