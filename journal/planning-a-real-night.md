@@ -75,3 +75,10 @@ The last is a little quicker. But a user who came within 30 s of a hostile one w
 ## The forecast
 
 On the real machines the first forecast was 285 s. It was half the truth only later, when betweenness was all that was left. A source of that costs about as much as three sweeps of PageRank, and was counted as 1.3.
+
+There was a second cause. What the first short pass said of its own slowdown was applied to the assumed rates of all other algorithms, so the forecast fell as soon as one ended. Each algorithm now has its own.
+
+## On real machines
+
+8b9936b1 has the rules of the first two sections, fewer bytes for PageRank and a smaller betweenness, so its one run does not tell them apart. The tenth's batch took **206 s** where it had taken 301, and all answers were right.
+Five passes ran at once, and betweenness had five in all. The end was at second 352, and the forecasts that we sampled lay between 329 and 382.

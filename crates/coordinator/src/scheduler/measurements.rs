@@ -170,6 +170,8 @@ struct SweepRates {
     bytes_a_slot: Rate,
     /// For each that was [assumed](assumed_supersteps).
     supersteps: Rate,
+    /// The time that its passes took, over what the three parts explain. It says nothing of another algorithm's assumed rates.
+    slowdown: Rate,
 }
 
 /// What is known of one snapshot on this cluster.
@@ -182,8 +184,6 @@ pub struct Measurements {
     barrier_seconds: Rate,
     imbalance: Rate,
     seconds_to_lay_out_an_edge: Rate,
-    /// The time that passes took, over what its three parts explain.
-    slowdown: Rate,
 }
 
 /// Predictions.
@@ -204,7 +204,7 @@ impl Measurements {
             effort.shared() * shape.edges_a_thread() * rates.seconds_an_edge.or(SECONDS_TO_WALK_AN_EDGE);
         let bytes = effort.total * shape.slots() * rates.bytes_a_slot.or(BYTES_A_SLOT);
         let supersteps = assumed_supersteps(effort) * rates.supersteps.or(1.0);
-        let slowdown = self.slowdown.or(1.0);
+        let slowdown = rates.slowdown.or(1.0);
         let waiting = self.waiting(walking, supersteps, shape);
         Time { exclusive: slowdown * (walking + shape.seconds_to_send(bytes)), shared: slowdown * waiting }
     }
@@ -285,7 +285,8 @@ impl Measurements {
             exclusive: walking + shape.seconds_to_send(bytes),
             shared: self.waiting(walking, supersteps, shape),
         };
-        self.slowdown.add(progress.served, time.among((seconds / progress.served).max(1.0)));
+        let rates = self.by_algorithm.get_mut(algorithm).expect("it has just been entered");
+        rates.slowdown.add(progress.served, time.among((seconds / progress.served).max(1.0)));
     }
 }
 
