@@ -69,3 +69,8 @@ one was a grantee's; and keeping the source after `rm --graph` let a user fill t
 
 The leader remembers a failed load for ten minutes, and not at all if it failed while it was planned, as with a missing path. The receipts of commands already
 hold every such outcome for a day, durably, so the list and the metric read those. They lack the snapshot's name, unless the message has it.
+
+## A batch as one frame
+
+Python first started two processes for each job. With `result --batch`, one process fetches all, and the snapshot's ids only twice. Saving 200 results
+of 35,000 vertices, in a release build on 2 cores and in turn: 6.1, 7.2 and 6.4 s before, and 2.0, 2.7 and 2.1 s after. The joined frame takes 3.6 to 4.4 s in all.

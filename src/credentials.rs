@@ -9,7 +9,7 @@ use phantom_runtime::private;
 use phantom_server::new_token;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use serde_json::json;
 
@@ -83,12 +83,13 @@ pub fn load(dir: &Path, name: &str) -> Result<String> {
 }
 
 /// The authority signs one certificate and its key is then forgotten, so it cannot be stolen.
+/// The keys are P-256, since every connection between two nodes pays for a handshake.
 fn certificates(hosts: &[String]) -> Result<[String; 3], rcgen::Error> {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, "Phantom cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority_key = KeyPair::generate()?;
+    let authority_key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     let authority_pem = authority.self_signed(&authority_key)?.pem();
 
     let names = [phantom_client::SERVER_NAME, "localhost", "127.0.0.1"].map(String::from);
@@ -97,7 +98,18 @@ fn certificates(hosts: &[String]) -> Result<[String; 3], rcgen::Error> {
     member.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     member.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     let certificate = member.signed_by(&key, &Issuer::new(authority, authority_key))?;
     Ok([authority_pem, certificate.pem(), key.serialize_pem()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_key_is_of_the_curve_that_is_quick_to_shake_hands_with() {
+        let [.., key] = certificates(&[]).unwrap();
+        assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
+    }
 }
