@@ -70,3 +70,9 @@ PageRanks sent 154 bytes an edge, and kept the links full at 355 MB/s. So times 
 | **machines held** | about 14 minutes, and 2 to start them: **about 280 core-hours**. The tenth's time alone, scaled, gives 260 |
 
 So the cores would be about a third busy, and the aim of 50% is likely to be missed on these links. Half the size on 64 machines would cost about half.
+
+## The real size
+
+**Does the night end rightly at 3e9 vertices and 6e10 edges, through two faults, and what waits there?** Only the size itself can say. No run has had over 2^31 vertices, a hub of 7e8 edges, or
+128 machines that each hold a full share. Fewer machines cannot hold it: [the real density](the-tenth.md#the-third-question) already filled 21 GB of a 25 GB disk, so the padding is 64 bytes.
+The night is given `--groups 1`, since the scheduler has just chosen groups badly at this density, and that would cost a third of the run.

@@ -82,3 +82,25 @@ All 200 answers were right in both. The aim is missed by a factor of two. The ma
 results and repair, but no run has had 4.7e8 edges on a machine since the load was rebuilt. One host cannot hold even four such nodes. So one night has the real density on 16 machines
 (7.5e9 edges in 24 GiB), with four racks, one machine slowed and one lost. Before it, one plain tenth says what fewer bytes and narrower passes have gained on real links,
 and whether [the model](planning-a-real-night.md) that predicts the real size's cost can be believed.
+
+### 8b9936b1 took 352 s, and 736 s at the real density with two faults
+
+All 200 answers were right in both. The two nights held their machines for 43 core-hours. The machines were again others, so only the bytes compare exactly.
+
+| | 4293b544 | 8b9936b1 | the same at 7.5e9 edges, with racks and faults |
+|---|---|---|---|
+| load + batch, s | 165 + 301 | **146 + 206** | 181 + 555 |
+| core-seconds; during the load | 22,700; 6,700 | 21,500; 6,500 | 38,500; 7,900 |
+| busy; after the load | 38% | 48%; 57% | 41%; 43% |
+| sent, GB; during the load; by passes that ended | 772; 234 | 572; 212; 249 | 969; 254; 209 |
+| passes | 16 | 15 | 23 |
+| the largest peak, GB | 21 of 27 | 21 of 27 | 22 of 26 |
+| the fullest disk, of 25 GB | | 16 | 21, with 96 bytes of padding and checked results removed |
+| the finish that was expected first, and halfway | | 369, 334 | 1,134, 543 |
+
+- **The links no longer bind.** They carried 109 MB/s after the load. The model had said 271 s for the batch, without the fewer bytes.
+- **The parts are even now.** A machine's processor time was 0.89 to 1.18 of the mean.
+- **The load is now the larger miss.** Its first 66 s are reading, registering and ranking. In those the check solves its 200 jobs and takes every idle core, about 300 core-seconds a machine.
+- **At the real density the scheduler chose two groups, which the model had not foreseen.** Nothing ran for 37 s while they formed, and then passes had 2 to 8 lanes.
+  The slow machine was found after 4 s, and the lost one after 8. Two copies were back 96 s after the loss. Of 52 interrupted jobs, one had a checkpoint.
+- The second night's raw samples and profile were not kept.
