@@ -24,19 +24,19 @@ Blocks are named in 32 bits, which limits a snapshot to about 4e9 vertices.
 ## Modularity
 
 Against one run of igraph with 40 iterations, in ten-thousandths, at resolutions 1, 0.4 and 3, and at 1 with log-normal weights. The promise is −100.
-Most of the graphs are those of `tests/peers/test_leiden.py`. Small levels had 512 turns in these runs.
+Most of the graphs are those of `tests/peers/test_leiden.py`.
 
 | graph | `leiden` | igraph with 2 iterations |
 |---|---|---|
 | `tiny-random` | −36, 0, 71, 0 | −141, 0, 48, −45 |
-| `lfr` | −1, −14, 0, 2 | −1, −3, 0, −67 |
-| `blurred-lfr` | −11, 0, 0, −11 | −40, 0, −79, −21 |
-| `power-law` | −7, 0, −25, 0 | −87, 0, −66, −9 |
-| `grid` | −9, −15, −23, −2 | −24, −16, −29, −7 |
-| uniform, 20,000 vertices and 100,000 edges | −21, 0, 24, −6 | −193, 0, −103, −21 |
-| uniform, 1,500 and 150,000 | −9, 0, −4, −26 | 12, 0, −3, −43 |
-| preferential attachment, 30,000 and 90,000 | −24, 0, −1, −4 | −121, 0, −129, −8 |
-| seven other families, at worst | −11 | −163 |
+| `lfr` | −1, −19, 0, 5 | −1, −3, 0, −67 |
+| `blurred-lfr` | −13, 0, −4, −11 | −40, 0, −79, −21 |
+| `power-law` | −5, 0, −17, 0 | −87, 0, −66, −9 |
+| `grid` | −13, −9, −15, −2 | −24, −16, −29, −7 |
+| uniform, 20,000 vertices and 100,000 edges | −28, 0, 23, −2 | −193, 0, −103, −21 |
+| uniform, 1,500 and 150,000 | −9, 0, −4, −21 | 12, 0, −3, −43 |
+| preferential attachment, 30,000 and 90,000 | −14, 0, −7, −5 | −121, 0, −129, −8 |
+| eight other families, at worst | −32 | −163 |
 
 ## Time
 
@@ -45,8 +45,8 @@ graph and storing the result. GVE-Leiden reports only its seconds, on four threa
 
 | | payments | planted | R-MAT |
 |---|---|---|---|
-| `leiden`, one node of four threads | 4.6, 5.1 | 9.1 | 7.3, 8.3, 8.8 |
-| on four nodes of one thread | 6.1, 6.7 | | |
+| `leiden`, one node of four threads | 3.7 to 5.1 in five runs | 9.1 | 7.3, 8.3, 8.8 |
+| on four nodes of one thread | 6.1 to 7.5 | | |
 | with weights, on one node | 12.4, 13.1 | | |
 | NetworKit's ParallelLeiden | 16.2 | 31.5 | 11.7 |
 | GVE-Leiden, seconds | 0.75 | 3.9 | 1.4 |
@@ -70,4 +70,5 @@ communities, and misses the aim of a half on R-MAT,** which needs four iteration
 - Ghosts were first rejected for their memory, at 50 bytes each. They take 8, and 12 more while a level is worked on.
 - Gathering a level was rejected because the answer would depend on the memory. That holds only if the gathered level is also treated differently.
 - Blocks that move together were expected to cost modularity. The start and the threshold matter far more than the turns.
-- A weighted hub judged its own community by its heaviest links. With 300,000 leaves that did no harm. With three million the first iteration had not ended after a minute.
+- A weighted hub judged its own community by its heaviest links. With three million leaves the first iteration had not ended after a minute, and with 200,000 of nearly
+  equal weight the modularity was 0.012 too low. The former now takes 6 s in all on eight nodes, within the memory that `estimate` advises.

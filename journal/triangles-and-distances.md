@@ -10,7 +10,7 @@ higher neighbours. Its list goes once to each node that has lower neighbours of 
 | option | outcome |
 |---|---|
 | Fetch the lists of higher neighbours | Not built. No census bounds what a node would hold |
-| Credit each corner with an atomic addition at once | Those took 30% of the time. Listing the credits and claiming their cache lines ahead took payments from 1.7 to 1.8 core-seconds down to 1.2 to 1.3 |
+| Credit each corner with an atomic addition at once | Those took 30% of the time. Listing the credits and claiming their cache lines ahead took payments from 1.7 to 1.8 core-seconds down to 1.2 to 1.3. Later runs on a busier host took 1.6 |
 | A ghost for every remote neighbour | A hub's node would hold about 30 bytes for each leaf, which no footprint had. A name now travels with its degree, and lower ones are dropped |
 | Sort the lists, and stop each at the middle corner | Not built. It would halve the probes, which matters on R-MAT |
 
