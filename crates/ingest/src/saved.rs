@@ -38,6 +38,11 @@ impl Saved {
         }
     }
 
+    /// Whether no attempt is using it.
+    pub fn is_idle(&self) -> bool {
+        self.work.try_lock().is_some()
+    }
+
     /// About how much memory it takes, unless an attempt is using it.
     pub fn memory(&self) -> u64 {
         let memory = |work: &SavedWork| work.edges.memory() + work.placement.memory();

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
@@ -19,7 +20,7 @@ use phantom_ingest::{Error, Saved, Sink, Source, StoredProperties, Summary, Vert
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{
-    Allowance, Build, Event, Fault, HeldSplit, Like, Load, Peers, Route, Snapshot, Usage,
+    Allowance, Build, Event, Fault, Haste, HeldSplit, Like, Load, Peers, Route, Snapshot, Usage,
 };
 use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
@@ -71,8 +72,10 @@ pub async fn load(
     );
     let attempt = Attempt { run, order: &order, open: &open, input: &input, writer: writer.clone() };
     let work = async {
-        let (loaded, ()) =
-            futures::try_join!(attempt.store_and_lay_out(), inherited::check_splits(run, &order))?;
+        let mut copies = Some(inherited::check_splits(run, &order));
+        let beside = try_join_all(copies.take_if(|_| order.haste == Haste::None));
+        let (loaded, _) = futures::try_join!(attempt.store_and_lay_out(), beside)?;
+        try_join_all(copies).await?;
         writer.splits.finish().await?;
         Ok::<_, Fault>(loaded)
     };
@@ -358,6 +361,7 @@ struct ShardWriter {
     run: Run,
     open: Arc<OpenLoad>,
     has_ample_memory: bool,
+    haste: Haste,
     routes: Vec<Route>,
     like: Option<Like>,
     /// The pieces that a layout is built from, the ids, and the edge columns.
@@ -396,6 +400,7 @@ impl ShardWriter {
             run: run.clone(),
             open,
             has_ample_memory: order.has_ample_memory,
+            haste: order.haste,
             routes: order.routes.clone(),
             like: order.like.clone(),
             topology: upload(),
@@ -500,9 +505,10 @@ impl Sink for SharedWriter {
     }
 
     fn has_little_work(&self) -> bool {
+        let is_little_work =
+            self.0.open.awaited.lock().as_ref().is_some_and(|awaited| awaited.is_little_work);
         // Placed, the graph also takes less memory.
-        self.0.has_ample_memory
-            && self.0.open.awaited.lock().as_ref().is_some_and(|awaited| awaited.is_little_work)
+        self.0.has_ample_memory && (is_little_work || self.0.haste == Haste::SkipsSearch)
     }
 
     fn progress(&self, fraction: f64) {

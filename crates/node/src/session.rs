@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, heartbeat};
+use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, Term, heartbeat};
 use phantom_runtime::memory::Precedence;
 use phantom_storage::{Failure, Kind, Object};
 use phantom_transport::Epoch;
@@ -77,7 +77,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         never = report_damage(node, &queue) => never,
         never = report_leaving(node, &queue) => never,
     };
-    node.open_loads.clear();
+    node.open_loads.leave();
     node.reshaping.whereabouts.set_leader(None);
     if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");
@@ -139,6 +139,8 @@ impl Session {
         let (deletions, to_delete) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
         tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
+        let own_node = node.clone();
+        tasks.spawn(async move { own_node.open_loads.expire_left(Term::of(epoch)).await });
         let mut session = Self {
             node,
             reports,
@@ -164,7 +166,7 @@ impl Session {
             Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();
-                let open = self.node.open_loads.of(order.load);
+                let open = self.node.open_loads.resume(order.load, order.plan);
                 let input = load::reader(&self.node, &order);
                 let own_input = input.clone();
                 self.start(id, |run| async move {

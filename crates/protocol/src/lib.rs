@@ -34,7 +34,7 @@ pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};
 pub use order::{
-    Awaited, Build, ForeignResult, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum,
+    Awaited, Build, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum,
 };
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, SilentMount, check_sampled_ids};

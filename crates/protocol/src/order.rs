@@ -108,6 +108,10 @@ pub struct Awaited {
 pub struct Load {
     /// Names the load in all its attempts. A node saves its work under this number, for the next attempt.
     pub load: RunId,
+    /// The same for any leader's load of the same splits by the same user, which may go on from that work.
+    pub plan: phantom_ingest::Identity,
+    /// What it does about the nodes that earlier attempts have lost.
+    pub haste: Haste,
     /// What to read.
     pub source: Arc<Source>,
     /// Whether it has far more memory than it needs, so that its steps may overlap.
@@ -134,6 +138,17 @@ pub struct Load {
     pub stored_splits: Vec<crate::HeldSplit>,
     /// The stored splits of which it must have a sound copy before it reports the load done.
     pub copies: Vec<Want>,
+}
+
+/// What a load puts off or gives up while nodes keep failing, so that the steps which cannot be resumed fit between two failures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Haste {
+    /// Nothing.
+    None,
+    /// The lost copies of its splits are replaced only once all else is stored.
+    CopiesLast,
+    /// Nor does it search for a placement.
+    SkipsSearch,
 }
 
 /// An earlier snapshot, as one node of a load needs to know it.

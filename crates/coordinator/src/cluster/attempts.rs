@@ -106,6 +106,7 @@ impl Cluster {
     fn start_load(&mut self, key: LoadKey, replicas: ByShard, memory: Option<u64>) {
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
+        self.loads.get_mut(&key).note_attempt(group.nodes());
         if self.start_completion(&key, &group) {
             return;
         }
@@ -138,6 +139,8 @@ impl Cluster {
                 run,
                 protocol::Load {
                     load: load.id,
+                    plan: load.plan,
+                    haste: load.haste(),
                     source,
                     has_ample_memory,
                     splits,

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use phantom_protocol::{RunId, StoredSplit};
+use phantom_protocol::{Haste, RunId, StoredSplit};
 use phantom_storage::{Object, Want};
 use phantom_transport::Address;
 
@@ -83,10 +83,12 @@ impl Cluster {
         self.release_splits(left.into_iter().map(|(_, split)| split));
     }
 
-    /// The splits that running attempts have inherited.
-    pub(super) fn splits_in_use(&self) -> BTreeSet<Object> {
+    /// The splits that running attempts have inherited, each with its load's haste.
+    pub(super) fn splits_in_use(&self) -> BTreeMap<Object, Haste> {
         let running = self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_some());
-        running.flat_map(|load| &load.splits.inherited).map(|(split, _)| split.object()).collect()
+        running
+            .flat_map(|load| load.splits.inherited.iter().map(|(split, _)| (split.object(), load.haste())))
+            .collect()
     }
 
     /// Credits the copies that a complete attempt has made of the splits that it inherited.

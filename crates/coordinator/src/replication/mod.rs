@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_protocol::{Fault, Order, RunId, StoredSplit};
+use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
 use self::inventory::{CommitCount, Inventory};
@@ -321,7 +321,7 @@ impl Replication {
     pub fn repair(
         &mut self,
         members: &Membership,
-        in_use: &BTreeSet<Object>,
+        in_use: &BTreeMap<Object, Haste>,
         cx: &mut Context,
     ) -> Vec<NodeId> {
         let now = cx.now();
@@ -335,7 +335,7 @@ impl Replication {
         // Even one machine can save what is only on disks that hang.
         if has_enough_machines || (members.keeps_hung_disks() && members.ring().machines() > 0) {
             let begins_sweep = self.planned_up_to.is_none();
-            self.plan_repairs(&mut plan, members);
+            self.plan_repairs(&mut plan, members, in_use);
             self.put_off_failures(&mut plan, begins_sweep);
         }
         if has_enough_machines {
@@ -345,7 +345,7 @@ impl Replication {
         // Not all may get their task, so those whose last one is the oldest go first.
         let mut tasks = Vec::from_iter(plan.into_tasks());
         for (_, planned) in tasks.iter_mut().filter(|(node, _)| !roster.is_draining(*node)) {
-            planned.task.drop.retain(|spare| !in_use.contains(&spare.object));
+            planned.task.drop.retain(|spare| !in_use.contains_key(&spare.object));
         }
         tasks.sort_by_key(|(node, _)| self.workers[node].next_listing_at);
         let mut listed_objects = 0;
@@ -403,7 +403,12 @@ impl Replication {
             || (members.expects_copies_from(node) && self.under_replicated(members) > 0)
     }
 
-    fn plan_repairs(&mut self, plan: &mut RepairPlan, members: &Membership) {
+    fn plan_repairs(
+        &mut self,
+        plan: &mut RepairPlan,
+        members: &Membership,
+        in_use: &BTreeMap<Object, Haste>,
+    ) {
         let mut latest = self.planned_up_to.take();
         while let Some(object) = self.inventory.next_unsettled(latest) {
             if plan.is_full() {
@@ -411,6 +416,10 @@ impl Replication {
                 return;
             }
             latest = Some(object);
+            if in_use.get(&object) >= Some(&Haste::CopiesLast) && self.listers.get(&object) == Some(&1) {
+                // Only that load needs it, and could read it again.
+                continue;
+            }
             let snapshot = self.inventory.get(object).expect("it is unsettled").snapshot;
             if let Some(Sharding { replicas: None, single_pieces, .. }) = self.snapshots.get(&snapshot) {
                 plan.note_placement(single_pieces.len());

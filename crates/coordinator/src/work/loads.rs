@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use phantom_api::{Error, Graph, Property, Reused};
 use phantom_format::columns::Field;
-use phantom_ingest::{Source, Summary};
+use phantom_ingest::{Identity, Source, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::Shares;
-use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
+use phantom_protocol::{Awaited, Event, Fault, Haste, RunId, ShardSize, Snapshot, Term};
 
 use super::cut_off::{CutOff, QUICK_SEARCH};
 use super::followers::Follower;
@@ -58,6 +58,11 @@ pub struct Load {
     pub input: Fingerprint,
     /// Stands for the snapshot until an attempt has made one. The nodes save their work under this number.
     pub id: RunId,
+    /// By this the nodes know what they saved for it under another leader.
+    pub plan: Identity,
+    /// The nodes of its last attempt, and how many of its attempts have lacked one that the attempt before had.
+    pub nodes: Vec<NodeId>,
+    pub losses: u32,
     /// Known from its first attempt on.
     pub division: Option<Division>,
     pub splits: Splits,
@@ -160,6 +165,9 @@ impl Load {
             asked_at: now,
             input,
             id,
+            plan: Identity::of(&planned.former_fingerprint.loaded_by(request.load.user.as_deref())),
+            nodes: Vec::new(),
+            losses: 0,
             division: None,
             stored: None,
             room_at_start: None,
@@ -214,6 +222,21 @@ impl Load {
         self.search_time += age;
         self.changes_of_readers += u32::from(!is_quick);
         true
+    }
+
+    /// Notes that an attempt by these `nodes` begins.
+    pub fn note_attempt(&mut self, nodes: &[NodeId]) {
+        self.losses += u32::from(self.nodes.iter().any(|node| !nodes.contains(node)));
+        self.nodes = nodes.to_vec();
+    }
+
+    /// After a single loss, the copies are best replaced beside the rest, which then leaves the links idle.
+    pub fn haste(&self) -> Haste {
+        match self.losses {
+            0..2 => Haste::None,
+            2..4 => Haste::CopiesLast,
+            _ => Haste::SkipsSearch,
+        }
     }
 
     /// Makes each of its text files one split from now on. Returns false if that changes nothing.

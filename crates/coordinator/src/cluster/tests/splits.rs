@@ -202,3 +202,22 @@ fn no_copy_of_a_split_is_dropped_under_the_attempt_that_inherited_it() {
     rig.wait(60);
     assert_eq!(rig.nodes_with(object).len(), 2);
 }
+
+#[test]
+fn a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its_search() {
+    use phantom_protocol::Haste::{self, CopiesLast, SkipsSearch};
+
+    let mut rig = Rig::new(12, None);
+    let object = rig.store_split("h");
+    let holders = rig.nodes_with(object);
+    let victims = (0..12).filter(|node| !holders.contains(node)).take(3).chain([holders[0]]);
+    for (victim, haste) in victims.zip([Haste::None, CopiesLast, CopiesLast, SkipsSearch]) {
+        rig.destroy(&[victim]);
+        rig.wait(60);
+        assert!(rig.latest_attempt().1.values().all(|order| order.haste == haste));
+    }
+    assert_eq!(rig.nodes_with(object).len(), 1);
+    assert!(rig.end_attempt());
+    assert_eq!(rig.nodes_with(object).len(), 2);
+    assert!(!rig.listed_graph("h").lost);
+}
