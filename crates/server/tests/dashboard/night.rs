@@ -16,6 +16,7 @@ pub struct Night {
     jobs: Mutex<Vec<JobStatus>>,
     pub status: Status,
     pub loads: Vec<LoadStatus>,
+    pub failed_loads: Vec<FailedLoad>,
     pub graphs: Vec<Graph>,
 }
 
@@ -54,7 +55,13 @@ impl Night {
             ..Status::default()
         };
         let graphs = vec![Graph { name: "night".into(), vertices: 3000, edges: 60_000, ..Graph::default() }];
-        Self { jobs: Mutex::new((0..200).map(job).collect()), status, loads: Vec::new(), graphs }
+        Self {
+            jobs: Mutex::new((0..200).map(job).collect()),
+            status,
+            loads: Vec::new(),
+            failed_loads: Vec::new(),
+            graphs,
+        }
     }
 
     /// The same night, with every job done and no node ever down.
@@ -69,6 +76,24 @@ impl Night {
         night.status.nodes.truncate(3);
         night.status.under_replicated = 0;
         night.status.expected_finish = None;
+        night
+    }
+
+    /// So many finished nights of 200 jobs, a day apart, and then this one.
+    pub fn after_nights(nights: u64) -> Self {
+        let mut night = Self::new();
+        let finished = std::mem::take(Self::finished().jobs_mut());
+        let jobs = night.jobs_mut();
+        jobs.splice(..0, (0..nights).flat_map(|_| finished.clone()));
+        for (job, number) in jobs.iter_mut().zip(0..) {
+            let age = (nights - number / 200) * 86_400_000;
+            job.id = JobId(number);
+            job.batch = BatchId(number / 200);
+            job.graph = format!("night-{}", job.batch);
+            job.submitted_at -= age;
+            job.started_at = job.started_at.map(|at| at - age);
+            job.ended_at = job.ended_at.map(|at| at - age);
+        }
         night
     }
 
@@ -117,6 +142,28 @@ fn timeline() -> BatchTimeline {
     BatchTimeline { busy, groups: (0..128).map(group).collect() }
 }
 
+fn summary(jobs: &[JobStatus]) -> BatchSummary {
+    let count = |state| jobs.iter().filter(|job| job.state == state).count() as u32;
+    let unreadable =
+        jobs.iter().filter(|job| job.state == JobState::Done && job.error.is_some()).count() as u32;
+    BatchSummary {
+        id: jobs[0].batch,
+        graph: jobs[0].graph.clone(),
+        first_job: jobs[0].id,
+        last_job: jobs[jobs.len() - 1].id,
+        jobs: jobs.len() as u32,
+        queued: count(JobState::Queued),
+        running: count(JobState::Running),
+        done: count(JobState::Done) - unreadable,
+        unreadable,
+        failed: count(JobState::Failed),
+        cancelled: count(JobState::Cancelled),
+        submitted_at: jobs[0].submitted_at,
+        last_ended_at: jobs.iter().filter_map(|job| job.ended_at).max(),
+        ..BatchSummary::default()
+    }
+}
+
 fn unused<T>() -> Result<T> {
     Err(ErrorKind::Refused.because("the dashboard does not call this"))
 }
@@ -131,12 +178,27 @@ impl Service for Night {
         Ok(self.status.clone())
     }
 
-    async fn job_page(&self, user: Option<&str>, _: JobId) -> Result<JobPage> {
+    async fn batch_page(&self, user: Option<&str>, after: JobId) -> Result<BatchPage> {
+        let jobs = self.job_page(user, after).await?.jobs;
+        Ok(BatchPage { batches: jobs.chunk_by(|a, b| a.batch == b.batch).map(summary).collect(), next: None })
+    }
+
+    async fn failed_loads(&self, _: Option<&str>) -> Result<Vec<FailedLoad>> {
+        Ok(self.failed_loads.clone())
+    }
+
+    async fn cut_manifest(&self, _: JobId) -> Result<Manifest> {
+        unused()
+    }
+
+    async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage> {
         if let Some(reason) = &self.status.waiting {
             return Err(ErrorKind::Unavailable.because(reason.clone()));
         }
         let mut jobs = self.jobs.lock().unwrap().clone();
         jobs.retain(|job| user.is_none() || job.user.as_deref() == user);
+        // Its first job has the id 0, which no cluster gives.
+        jobs.retain(|job| job.id > after || after == JobId(0));
         Ok(JobPage { jobs, next: None })
     }
 
@@ -145,7 +207,7 @@ impl Service for Night {
     }
 
     async fn quotas(&self) -> Result<Vec<Quota>> {
-        unused()
+        Ok(vec![Quota::default()])
     }
 
     async fn set_quota(&self, _: QuotaChange) -> Result<Quota> {
@@ -265,8 +327,8 @@ impl Service for Night {
     async fn rows(&self, _: JobId, _: phantom_api::RowsRequest) -> Result<phantom_api::Rows> {
         let column =
             |name: &str, kind: &str, values| RowsColumn { name: name.into(), kind: kind.into(), values };
-        let ids = column("id", "int64", EXTREME_IDS.map(Into::into).into());
-        let labels = column("label", "string", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
+        let ids = column("id", "integer", EXTREME_IDS.map(Into::into).into());
+        let labels = column("label", "text", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
         Ok(Rows { columns: vec![ids, labels], rest_of_path: None })
     }
 
