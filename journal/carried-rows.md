@@ -60,6 +60,31 @@ Sixty nights of 1.5e6 rows (`benchmarks/nights.py`), each like the last, which w
 Message slots were 1.051 times a fresh placement's on night 33 and 1.060 on night 45, since the search had become better than [when the vote was tuned](kept-placement.md). A vertex's turn to move was drawn anew each
 night, so a new one waited sixteen nights on average. Turns in rotation halve that at no cost: 1.036 on night 33, 1.048 on night 45 and 1.036 on night 60.
 
+### Measured again
+
+The same command on 35787eba, one run on an overloaded host: 7.3 core-seconds and 283 MB, against 12.6 and 512 afresh. That is 0.58 and 0.55, and the second has risen because the fresh load sends less.
+
+| phase | carrying | registering, recalling, ranking | the vote | migrating | the shuffle | packing | storing and the layout |
+|---|---|---|---|---|---|---|---|
+| share of its time | 20% | 10% | 10% | 3% | 20% | 11% | 26% |
+
+A third of all samples are in the kernel, and half of those clear new pages. None of our functions has 4%. The last two phases, which any whole new snapshot needs, are 0.21 of a fresh load, and its second copy
+is 0.30 of the bytes. So the aim leaves 0.14 and 0.05 for what now takes 0.37 and 0.25. By estimate, sending ids once for registering and recalling, migrating by old index and not marking the ends would each save
+under 5%. Only a second pipeline would do, in which old vertices never visit their hash shards and blocks are renumbered in place. It was not built.
+
+Sixty-one nights of 3e6 rows (`--edges 3e6 --nights 61 --compare-every 3`) all kept the first placement:
+
+| night | 3 | 15 | 33 | 45 | 57 | 60 |
+|---|---|---|---|---|---|---|
+| slots, against a fresh placement | 1.000 | 0.995 | 1.015 | 1.021 | 1.046 | 1.030 |
+| disk, MB | 31.2 | 31.5 | 31.6 | 31.6 | 31.6 | 31.6 |
+| resident, MB | 209 | 220 | 215 | 229 | 231 | 231 |
+
+## Losing the leader
+
+A node dropped its saved edges with its session, so the next leader had every file read again: 2.09 readings in `test_load_outlives_leader.py`. It now keeps them for two minutes of the next term, and hands them
+to a load with the same hash of plan and user. Nothing is added to the catalogue: the new leader deals the splits as the old one first did, and a node that is dealt others reads those afresh.
+
 ## Losing a node
 
 A load of the same rows on eight nodes sends 750 MB. With a node killed at a share of its usual time:
@@ -70,6 +95,8 @@ A load of the same rows on eight nodes sends 750 MB. With a node killed at a sha
 
 It was 1.76 at 80%, and the aim was 1.3. The last figure is of a load that had stored everything and lacked only its layout: the next attempt now just replaces the lost copies. Before that point the ends are registered and the edges
 shuffled again, and whatever was sent of the second copies is wasted too. Keeping the packed blocks would not help as things are, because the next attempt deals the shards out anew, and most would move.
+
+On 35787eba the load sends 619 MiB, and the same loss cost 1.46 at 60%, 1.43, 1.28 and 1.38 at 80%, and 1.47 at 90%. The aim is still missed, for that reason.
 
 With one of six machines restarted every half of a load's usual time, on four busy cores, one load had not ended after 11 restarts, and another ended after 4. Its log showed attempts that gave up all their
 splits, because a piece was missing a second after the machine had come back. Its return made a third copy, which repair was free to drop from under the attempt. Spare copies now stay until the attempt ends. Two loads then ended after 1 restart and after 5, and gave up nothing. The margin is thin, since an attempt still needs about half of the usual time.

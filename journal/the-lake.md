@@ -57,4 +57,4 @@ Ten tables that Iceberg's Java library 1.12 wrote, in formats 2 and 3, with equa
 - All of a table's folder is listed, even if the filter keeps one day.
 - With `--like`, a spec's table is read again whenever its `where` changes.
 - The later tables' values of one column in one shard must fit in memory while they are joined.
-- Nothing here has been timed.
+- Only small tables have been timed. On ed4ce26a, 3,000 partitions of ten rows loaded in 2 s as Hive folders, Delta or Iceberg, and thirty of them in 0.2 to 0.4 s.

@@ -117,6 +117,12 @@ def test_the_rows_of_a_writer_that_died_before_its_commit_are_not_loaded(near: L
     near.check_loads(1, 2, 3)
 
 
+def test_a_table_of_pyiceberg_is_read_as_any_catalogue_has_committed_it(lake: Lake) -> None:
+    with lake.failing() as table:
+        table.append(rows(666))
+    assert lake.payers(lake.table()) == [1]
+
+
 def test_a_writer_that_hangs_with_the_catalogue_locked_has_not_committed(near: Lake) -> None:
     with near.failing() as table:
         table.append(rows(666))
