@@ -10,15 +10,19 @@ import threading
 import time
 from collections.abc import Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
 import boto3
 import flask
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from audit.testbed import network
+from deltalake import write_deltalake
 from moto.s3.responses import S3Response
 from moto.server import ThreadedMotoServer
+from pyiceberg.catalog.sql import SqlCatalog
 
 from .rigs import SCRATCH, Cluster, Machines, require, until, write_file
 
@@ -69,6 +73,25 @@ def test_a_leader_that_alone_cannot_reach_s3_has_a_node_survey():
     until("the standbys", lambda: [it["state"] for it in cluster.status()["coordinators"]] == ["up"] * 3)
     with cut_from_s3([until("a leader", cluster.leader)]):
         assert_a_load_succeeds(cluster)
+
+
+@pytest.mark.slow
+@pytest.mark.needs("etcd", "nft")
+def test_a_node_reads_the_logs_of_tables_that_the_leader_cannot_reach() -> None:
+    start_s3(network.CLIENTS)
+    s3 = boto3.client("s3")
+    lake = SCRATCH / "lake"
+    rows = pa.table({"src": [1, 2, 3], "dst": [4, 5, 6]})
+    write_deltalake(lake / "delta", rows[:1])
+    catalog = SqlCatalog("lake", uri="sqlite:///:memory:", warehouse=lake.as_uri())
+    catalog.create_namespace("bank")
+    catalog.create_table("bank.payments", rows.schema).append(rows[1:])
+    for file in filter(Path.is_file, lake.rglob("*")):
+        s3.put_object(Bucket="graphs", Key=str(file.relative_to(lake)), Body=file.read_bytes())
+    cluster = Machines(2)
+    tables = ["--edges", "s3://graphs/delta", "--edges", "s3://graphs/bank/payments"]
+    with cut_from_s3(cluster.heads):
+        assert cluster.json("load", "g", *tables)["edges"] == 3, "some rows are missing"
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 """The leader is lost during a load, and the next one is asked for it again."""
 
+import os
 import re
 import signal
 from pathlib import Path
@@ -32,7 +33,10 @@ def load_under_two_leaders(is_rewritten: bool) -> tuple[int, float]:
     until("the reading to end", lambda: readings() >= before + 1)
     require(not cluster.logged("a load has ended"), "the load ended too soon")
     if is_rewritten:
+        old = edges.stat()
         edges.write_text(payments(7))
+        os.utime(edges, ns=(old.st_atime_ns, old.st_mtime_ns))
+        require(edges.stat().st_size == old.st_size, "the size has changed")
     cluster.kill(leader)
     cluster.revive(leader)
     assert load.wait() == 0, "the load failed"
@@ -46,5 +50,5 @@ def test_the_next_leader_goes_on_from_the_edges_that_were_read() -> None:
     assert payees == 5 and readings < 1.5, f"{payees} payees, from {readings:.2f} readings of the file"
 
 
-def test_a_file_that_was_rewritten_between_two_leaders_is_read_again() -> None:
+def test_a_file_that_was_rewritten_with_the_same_size_and_time_is_read_again() -> None:
     assert load_under_two_leaders(is_rewritten=True)[0] == 7, "the snapshot has rows of the old file"

@@ -36,6 +36,8 @@ pub struct Planned {
     pub fingerprint: Fingerprint,
     /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
     pub former_fingerprint: Fingerprint,
+    /// That of its files' stamps, which both fingerprints leave out.
+    pub stamps: Option<Identity>,
     pub asked: Asked,
     /// By split of the vertex table.
     pub identities: Arc<[Option<Identity>]>,
@@ -59,7 +61,8 @@ impl Planned {
         };
         let identities = source.vertex_identities().into();
         let origins = source.origins().into();
-        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities, origins }
+        let stamps = if let Source::Files(plan) = &source { Some(plan.identity_of_stamps()) } else { None };
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, stamps, asked, identities, origins }
     }
 }
 

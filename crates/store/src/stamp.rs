@@ -98,6 +98,11 @@ impl Stamp {
         (self.inode, self.changed_at) == (metadata.ino(), (metadata.ctime(), metadata.ctime_nsec()))
     }
 
+    /// What is equal in all stamps of one version of one file, whenever they were taken.
+    pub fn version(self) -> impl Serialize {
+        (self.inode, self.changed_at, self.ends, self.basis)
+    }
+
     /// Whether both were taken from one file system by one kernel, so that they differ only if the file does.
     pub fn is_comparable(&self, other: &Self) -> bool {
         let has_same_view = self.mounts == other.mounts || self.inode == other.inode;

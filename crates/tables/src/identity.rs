@@ -32,6 +32,12 @@ pub(crate) fn of_spec(splits: &[Split]) -> BTreeMap<usize, Identity> {
 }
 
 impl Plan {
+    /// That of its files' stamps, which show a change that has left a file's size and time as they were.
+    pub fn identity_of_stamps(&self) -> Identity {
+        let stamps = self.edges.iter().chain(&self.vertices).filter_map(|split| split.file.stamp);
+        Identity::of(&Vec::from_iter(stamps.map(|stamp| stamp.version())))
+    }
+
     /// That of each split of the vertex table. One has none if nothing would show that its file has changed.
     pub fn vertex_identities(&self) -> Vec<Option<Identity>> {
         let tables = of_tables(&self.vertices);

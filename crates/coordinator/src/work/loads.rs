@@ -165,7 +165,7 @@ impl Load {
             asked_at: now,
             input,
             id,
-            plan: Identity::of(&planned.former_fingerprint.loaded_by(request.load.user.as_deref())),
+            plan: Identity::of(&(&planned.former_fingerprint, planned.stamps, &request.load.user)),
             nodes: Vec::new(),
             losses: 0,
             division: None,
