@@ -83,7 +83,7 @@ Sixty-one nights of 3e6 rows (`--edges 3e6 --nights 61 --compare-every 3`) all k
 ## Losing the leader
 
 A node dropped its saved edges with its session, so the next leader had every file read again: 2.09 readings in `test_load_outlives_leader.py`. It now keeps them for two minutes of the next term, and hands them
-to a load with the same hash of plan, stamps and user. The first version left out the stamps, and so kept the rows of a file that was rewritten with the same size and time.
+to a load with the same hash of plan, stamps and user. The first version left out the stamps, and so went on from a file that had been rewritten with the same size and time.
 A leader that sees another copy of the files has other stamps, and has them read again. Nothing is added to the catalogue: the new leader deals the splits as the old one first did, and a node that is dealt others reads those afresh.
 
 ## Losing a node
