@@ -82,3 +82,11 @@ There was a second cause. What the first short pass said of its own slowdown was
 
 8b9936b1 has the rules of the first two sections, fewer bytes for PageRank and a smaller betweenness, so its one run does not tell them apart. The tenth's batch took **206 s** where it had taken 301, and all answers were right.
 Five passes ran at once, and betweenness had five in all. The end was at second 352, and the forecasts that we sampled lay between 329 and 382.
+
+**The next run, at 7.5e9 edges and 24 GiB, formed two groups, which the model had never done.** It stood idle for 37 s, and had 119 jobs done after 300 s. It had expected 1,106 s of two groups and 1,293 of one,
+and two seconds later 306 of one. Two facts were missing at the moment of choice, and the model had supplied both.
+
+- The load had ended 7 ms after its preview began, so no layout had been counted, and only a preview was waited for. The ring is now never divided before a layout has been counted.
+- The links had been measured while the load filled them, at 45 MB/s. The check-up found 320. The scheduler now takes their speed only from a check-up.
+
+Neither mend has run on real machines.

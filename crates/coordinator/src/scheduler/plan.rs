@@ -55,7 +55,7 @@ pub struct Plan {
 struct Basis {
     ring: Vec<NodeId>,
     is_hedging: bool,
-    /// Whether a load is about to leave the snapshot's first layout, which shows how much its passes will send.
+    /// Whether no layout has shown yet how much the snapshot's passes will send. Counts alone may say twice as much.
     awaits_layout: bool,
     constraints: Constraints,
 }
@@ -119,7 +119,7 @@ impl Plans {
         let constraints = Constraints { required, too_small: plan.too_small };
         let ring = view.members.ring().nodes().to_vec();
         let awaits_layout = required.is_none()
-            && view.loads.previewed_as(snapshot).is_some()
+            && (view.loads.previewed_as(snapshot).is_some() || view.runs.latest_cut(snapshot).is_none())
             && view.runs.layouts_of(snapshot).next().is_none()
             && !plan.has_groups();
         let basis =

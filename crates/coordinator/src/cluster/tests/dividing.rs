@@ -210,3 +210,17 @@ fn a_small_night_runs_on_single_machines_only_if_its_graph_is_cut_badly() {
     // These are the cuts of the payments graph and of Chung and Lu's.
     assert_eq!([0.54, 1.27].map(groups), [0, 16]);
 }
+
+#[test]
+fn no_groups_are_formed_by_counts_alone_if_the_load_has_left_no_layout() {
+    let mut rig = Rig::new(16, None);
+    (rig.edges, rig.share_of_slots, rig.loads_hang) = (1_000_000_000, 0.01, true);
+    rig.begin(&load_request("large", "large", 1000, None)).unwrap();
+    rig.submit_to("large", pageranks(100), 0);
+    let (run, orders) = rig.loads.pop_last().unwrap();
+    for (node, order) in orders {
+        rig.finish_load(run, &order);
+        rig.tell(node, Report::Run(run, Event::Loaded(None, rig.summary(&order))));
+    }
+    assert_eq!(rig.busy_groups(), [Vec::from_iter(0..16)].into());
+}

@@ -50,6 +50,9 @@ fn share_a_host(peers: &[Peer]) -> bool {
     peers.iter().all(|peer| peer.address.host() == peers[0].address.host())
 }
 
+/// A check-up has compared all links within this time.
+const CHECK_UP_LASTS: Duration = Duration::from_secs(5);
+
 pub struct Health {
     /// In the order in which findings are reported. A node that is stopped also seems to have a slow link.
     watches: [Watch; 3],
@@ -58,8 +61,9 @@ pub struct Health {
     /// For each node on a machine whose link has been found slow, what was found.
     slow_links: BTreeMap<NodeId, Finding>,
     median_cores: usize,
-    next_check_up_at: Duration,
     is_check_up_wanted: bool,
+    checked_up_at: Option<Duration>,
+    link_speed: Option<f64>,
 }
 
 #[derive(Default)]
@@ -76,8 +80,9 @@ impl Default for Health {
             activity: BTreeMap::new(),
             slow_links: BTreeMap::new(),
             median_cores: 0,
-            next_check_up_at: Duration::ZERO,
             is_check_up_wanted: false,
+            checked_up_at: None,
+            link_speed: None,
         }
     }
 }
@@ -88,9 +93,10 @@ impl Health {
         self.watches.iter().find_map(|watch| watch.finding(node)).or(self.slow_links.get(&node).copied())
     }
 
-    /// The speed of a typical node's link, in bytes a second, once links have been measured.
+    /// The speed of a typical node's link, in bytes a second, as the latest check-up found it. Other measurements are made
+    /// because links are busy, and find only what the work leaves of them.
     pub fn link_speed(&self) -> Option<f64> {
-        self.watches[Resource::Link as usize].best_typical_speed()
+        self.link_speed
     }
 
     /// Takes in a heartbeat, and suspects whatever may be holding the node back.
@@ -139,11 +145,16 @@ impl Health {
 
     /// Reaches the verdicts for which the evidence is in, and returns the measurements to order next.
     pub fn tick(&mut self, peers: &[Peer], now: Duration) -> Vec<(NodeId, Measurement)> {
+        let links = &self.watches[Resource::Link as usize];
+        if self.checked_up_at.is_some_and(|at| (at..at + CHECK_UP_LASTS).contains(&links.compared_at)) {
+            self.link_speed = links.best_typical_speed();
+        }
         let cores = self.activity.values().map(|activity| activity.vitals.cores as f64);
         self.median_cores = verdict::median(cores.collect()).unwrap_or(0.0) as usize;
         let wants_check_up = std::mem::take(&mut self.is_check_up_wanted);
-        if wants_check_up && now >= self.next_check_up_at && !share_a_host(peers) {
-            self.next_check_up_at = now + CHECK_UP_INTERVAL;
+        let is_rested = self.checked_up_at.is_none_or(|at| now >= at + CHECK_UP_INTERVAL);
+        if wants_check_up && is_rested && !share_a_host(peers) {
+            self.checked_up_at = Some(now);
             self.watches[Resource::Link as usize].examine_all(peers, now);
             self.watches[Resource::Disk as usize].examine_all(peers, now);
         }

@@ -371,3 +371,15 @@ fn sound_nodes_on_a_starved_host_are_not_blamed_and_still_get_their_respites() {
     rig.wait(600.0);
     assert!(rig.flukes.len() > 300, "{} measurements", 600 - rig.flukes.len());
 }
+
+#[test]
+fn what_a_load_leaves_of_the_links_is_not_taken_for_their_speed() {
+    let mut rig = Rig::new(5);
+    (0..5).for_each(|node| rig.set(node, Resource::Link, 0.1));
+    rig.wait(20.0);
+    assert_eq!(rig.health.link_speed(), None);
+    (0..5).for_each(|node| rig.set(node, Resource::Link, 1.0));
+    rig.health.request_check_up();
+    rig.wait(2.0);
+    assert_eq!(rig.health.link_speed(), Some(healthy(Resource::Link)));
+}

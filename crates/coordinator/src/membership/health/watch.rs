@@ -61,7 +61,7 @@ pub struct Watch {
     next_round_at: Duration,
     /// What the latest comparisons found, the newest last.
     typical_speeds: VecDeque<f64>,
-    compared_at: Duration,
+    pub compared_at: Duration,
 }
 
 /// What is known of one node.
