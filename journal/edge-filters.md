@@ -33,6 +33,19 @@ They sent 925, 743 and 832 MB. Sixteen windows cost 11.4 there, and one 4.2.
 
 A night that names no edge column took 17.9, 14.9 and 17.0, in turn with 16.9, 14.9 and 15.9 at 8f6c7d99. One PageRank took 1.46, 1.59 and 1.24, against 1.37, 1.38 and 1.60.
 
+### On a quiet host
+
+`benchmarks/edge_filters.py --only rank` at 705569b9, with 1e8 rows on 8 nodes of 4 threads. Three runs each, whose answers were not checked.
+
+| | seconds | core-seconds | sent, MB |
+|---|---|---|---|
+| PageRank | 0.51, 0.48, 0.49 | 11.2, 10.8, 11.1 | 212 |
+| in one window | 0.56, 0.56, 0.61 | 11.7, 11.9, 13.0 | 153 |
+| 16, in 16 windows | 2.52, 2.52, 2.51 | 63.2, 63.4, 62.2 | 2,462 |
+| weighted, in one window | 1.60, 1.15, 1.17 | 37.9, 26.6, 27.3 | 711 |
+
+So weights take 2.4 times as long as none, where the aim is 1.5, and 16 windows 4.5 times as long as one, where it is 4.
+
 ## What each change gained
 
 1. **A table of masks in the walk.** Testing each lane's bit looked like sixteen equal operations. The compiler made a branch of the highest,

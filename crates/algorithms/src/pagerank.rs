@@ -323,7 +323,9 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         }
 
         let readings = Vec::from_iter(running.iter().filter_map(|member| {
-            Some(Walk::reading(member.lane(&walk)?, jobs[member.job].iterations(), member.influence(jobs)))
+            let job = &jobs[member.job];
+            let steps = if job.tolerance.is_some() { Walk::ENDLESS } else { job.iterations() };
+            Some(Walk::reading(member.lane(&walk)?, steps, member.influence(jobs)))
         }));
         let step = *iteration + 1;
         walk.step(graph, step, &readings, rank, add_to_series(&walk, &running, step)).await?;

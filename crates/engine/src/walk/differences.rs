@@ -4,7 +4,7 @@
 //! differences shrink, at a rate of each lane's own. So they are sent in [columns](super::columns), in [`tiers`].
 //!
 //! A narrow number is rounded to a [grid](super::grid), and is sent as the number of points between it and the guess of a
-//! [trend](super::trend). Any other is sent whole, as the difference between its bits and the slot's last ones.
+//! [trend](super::trend). Any other may lose its lowest bits, and is sent as the difference between its bits and the slot's last ones.
 
 use std::cell::Cell;
 
@@ -13,7 +13,7 @@ use phantom_format::groups::GROUP;
 use super::MOST_LANES;
 use super::columns::Columns;
 use super::grid::{Dice, Grid};
-use super::precision::Precision;
+use super::precision::{DroppedBits, Precision};
 use super::tiers::{self, Cuts};
 use super::trend::{self, Change, Sample, Trend, Trends};
 use super::vectors::{WIDEST, with_widest_vectors};
@@ -41,8 +41,8 @@ pub(super) struct Codec {
 /// How a run's values are sent.
 #[derive(Clone, Copy)]
 pub(super) enum Form<'a> {
-    Bits,
-    DifferencesOfBits,
+    Bits(&'a DroppedBits),
+    DifferencesOfBits(&'a DroppedBits),
     Points(&'a Precision),
     Misses(&'a Precision, Past<'a>),
 }
@@ -69,8 +69,11 @@ impl Codec {
     pub fn write(&mut self, form: Form, dice: Dice, out: &mut Vec<u8>) {
         let dice = |precision: &Precision| dice.for_key(precision.step as usize);
         self.for_columns(form, |word, Column { values, bases, reaches, changes }| match form {
-            Form::Bits => {}
-            Form::DifferencesOfBits => combine(values, bases, |value, base| zigzag(value.wrapping_sub(base))),
+            Form::Bits(dropped) => values.iter_mut().for_each(|value| *value >>= dropped[word]),
+            Form::DifferencesOfBits(dropped) => combine(values, bases, |value, base| {
+                let kept = u32::MAX << dropped[word];
+                zigzag(((value & kept).wrapping_sub(base & kept) as i32 >> dropped[word]) as u32)
+            }),
             Form::Points(now) => {
                 round(values, reaches, now.grids[word], dice(now));
                 combine(values, reaches, |value, reach| now.grids[word].for_reach(reach).index(value));
@@ -99,9 +102,9 @@ impl Codec {
             tiers::read(bytes, place.len(), &mut self.values, place.start)?;
         }
         self.for_columns(form, |word, Column { values, bases, reaches, changes }| match form {
-            Form::Bits => {}
-            Form::DifferencesOfBits => {
-                combine(values, bases, |value, base| unzigzag(value).wrapping_add(base))
+            Form::Bits(dropped) => values.iter_mut().for_each(|value| *value <<= dropped[word]),
+            Form::DifferencesOfBits(dropped) => {
+                combine(values, bases, |value, base| (unzigzag(value) << dropped[word]).wrapping_add(base))
             }
             Form::Points(now) => {
                 combine(values, reaches, |index, reach| now.grids[word].for_reach(reach).point(index))
@@ -255,10 +258,10 @@ mod tests {
         split::<WORDS>(&codec.columns, slots.len(), row, &mut codec.values);
         split(&codec.columns, slots.len(), |_| [9; WORDS], &mut codec.bases);
         let mut bytes = Vec::new();
-        codec.write(Form::DifferencesOfBits, Dice::default(), &mut bytes);
+        codec.write(Form::DifferencesOfBits(&[0; _]), Dice::default(), &mut bytes);
 
         let mut unread = &bytes[..];
-        codec.read(Form::DifferencesOfBits, &mut unread).unwrap();
+        codec.read(Form::DifferencesOfBits(&[0; _]), &mut unread).unwrap();
         assert!(unread.is_empty());
         let got = joined::<WORDS>(&codec, slots.len());
         let carried = |slot: usize| {
@@ -266,7 +269,7 @@ mod tests {
         };
         assert_eq!(got, Vec::from_iter((0..slots.len()).map(carried)));
         if let Some((_, mut cut_short)) = bytes.split_last() {
-            assert!(codec.read(Form::DifferencesOfBits, &mut cut_short).is_none());
+            assert!(codec.read(Form::DifferencesOfBits(&[0; _]), &mut cut_short).is_none());
         }
         bytes.len()
     }

@@ -27,6 +27,8 @@ pub(super) struct Weights {
     values: Arc<EdgeValues>,
     numbers: Arc<Beside<u32>>,
     scale: f64,
+    /// Whether any, on any node, is near either end of a float's range.
+    pub are_extreme: bool,
     /// By side and terminal.
     is_phantom: [Vec<bool>; 2],
 }
@@ -64,8 +66,10 @@ impl Edges {
             side.peers.iter().for_each(|slots| flags[slots.phantoms.clone()].fill(true));
             flags
         };
+        let exponents = graph.engine.channel.reduce(&[exponents]).await?[0];
         Ok(Self::Weighted(Weights {
-            scale: scale_for(graph.engine.channel.reduce(&[exponents]).await?[0])?,
+            scale: scale_for(exponents)?,
+            are_extreme: are_extreme(exponents),
             values: input.values,
             numbers: graph.edge_numbers().expect("a job has values"),
             is_phantom: graph.engine.context.layout.sides.each_ref().map(is_phantom),
@@ -202,10 +206,14 @@ impl Engine {
     }
 }
 
+fn are_extreme([Max(most), Max(minus_least)]: Exponents) -> bool {
+    most.max(minus_least) >= 500
+}
+
 fn scale_for(exponents @ [Max(most), Max(minus_least)]: Exponents) -> Result<f64> {
     /// Sums need this much more room above the weights than shares do below them.
     const HEADROOM: i64 = 20;
-    if exponents == Exponents::NOTHING || most.max(minus_least) < 500 {
+    if !are_extreme(exponents) {
         return Ok(1.0);
     }
     // A pair's sum stops at the largest float, and would then get less than its share.

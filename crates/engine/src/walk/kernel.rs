@@ -1,8 +1,9 @@
 //! Preparing a walk on this node, and the second half of a step: each master adds up what has reached it, and works out
 //! what it sends next, while the sum is still in the cache.
 
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -10,11 +11,12 @@ use super::amounts::{Amounts, Half};
 use super::code::{Code, Format, for_format};
 use super::degrees::{Degrees, Hub};
 use super::edges::Edges;
-use super::precision::{Precision, Reading};
+use super::precision::{DroppedBits, Precision, Reading};
 use super::reach::Reaches;
 use super::route::Route;
 use super::traffic::{Rounding, Step};
 use super::trend::{Changes, Trends};
+use super::vectors::with_widest_vectors;
 use super::{Arrival, MOST_LANES, Walk};
 use crate::bits::Bits;
 use crate::engine::Engine;
@@ -37,6 +39,8 @@ pub(super) struct Kernel {
     route: Route,
     /// Present if the numbers are narrow.
     rounding: Option<Rounding>,
+    /// If they are not, what slots leave out of them. The first step fixes it, since later ones send differences.
+    dropped_bits: OnceLock<DroppedBits>,
     /// Whether it has taken a step, which has left bases for the next one's differences.
     has_stepped: bool,
 }
@@ -93,6 +97,7 @@ impl Kernel {
             degrees,
             route: route(leaving ^ usize::from(counts_degrees)),
             rounding: None,
+            dropped_bits: OnceLock::new(),
             has_stepped: false,
         };
         if is_filtered {
@@ -205,6 +210,9 @@ impl Kernel {
         let precision = self.rounding.as_ref().map(|it| Precision::of(number, readings, &it.vertices));
         let mut step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
         step.rounding = self.rounding.as_ref().zip(precision);
+        if format == Format::Double && !self.route.has_extreme_weights() {
+            step.dropped_bits = *self.dropped_bits.get_or_init(|| Reading::dropped_bits(readings));
+        }
         step.fit_trends();
         let total = engine.channel.exchange(&step, &[value]).await?;
         engine.channel.report.work += step.packed.into_inner();
@@ -236,6 +244,7 @@ impl Kernel {
             open,
             has_bases,
             rounding: None,
+            dropped_bits: DroppedBits::default(),
             trends: Trends::default(),
             packed: 0.into(),
         }
@@ -246,45 +255,66 @@ impl Kernel {
         &self,
         settling: &Settling<impl Fn(Arrival) -> f64 + Sync, impl Fn(Vertex, &[f64]) + Sync>,
     ) {
-        let Settling { context, amounts, open, amount, observe, .. } = settling;
+        let Settling { context, amounts, .. } = settling;
         let half = amounts.half();
         let total = Mutex::new([0.0; MOST_LANES]);
         let sent = settling.dangling.map(|_| half);
         self.route.for_sums::<C, W>(context, amounts, sent, &self.members, &|masters, sums| {
-            // SAFETY: sums read only the present half, each master's is given once, and nothing writes the sources.
-            let (next, sources) = unsafe {
-                (&amounts.rows::<[C; W]>()[amounts.rows_of(half.other())], settling.sources.share(context))
-            };
-            let dangling = settling.dangling.unwrap_or([1.0; _]);
-            let mut now_dangling = [0.0; W];
-            for (first, members) in self.members.words(masters.clone()) {
-                for master in crate::bits::ones(first, members) {
-                    let sum = &sums[master - masters.start];
-                    let is_in = indicators::<W>(self.lanes[master].load(Relaxed) & open);
-                    let is_source = indicators::<W>(sources[master].get());
-                    let degrees = self.degrees.get::<W>(master);
-                    let mut new_amounts = [0.0; W];
-                    let mut shares = [0.0; W];
-                    for lane in 0..W {
-                        let received = sum[lane] * C::SCALE;
-                        let arrival =
-                            Arrival { lane, received, dangling: dangling[lane], is_source: is_source[lane] };
-                        let amount = is_in[lane] * amount(arrival);
-                        let edges = if degrees[lane] > 0.0 { degrees[lane] } else { 1.0 };
-                        // The difference is 1 for a vertex with no out-edge, and else 0.
-                        now_dangling[lane] += amount * (edges - degrees[lane]);
-                        new_amounts[lane] = amount;
-                        shares[lane] = amount / edges;
-                    }
-                    next[master].set(shares.map(C::of));
-                    // SAFETY: no vertex was lent before, and each master's sum is given once.
-                    observe(unsafe { Vertex::lend(context, master) }, &new_amounts);
-                }
-            }
-            total.lock().iter_mut().zip(now_dangling).for_each(|(total, part)| *total += part);
+            // SAFETY: no vertex was lent before, and each master's sum is given once.
+            let dangling = with_widest_vectors(
+                #[inline(always)]
+                || unsafe { self.settle_block::<C, W>(settling, masters, sums) },
+            );
+            total.lock().iter_mut().zip(dangling).for_each(|(total, part)| *total += part);
         });
         *amounts.dangling.lock() = total.into_inner();
         amounts.turn();
+    }
+
+    /// Gives some masters their next amounts, and says how much of those is dangling.
+    ///
+    /// # Safety
+    /// None of the masters may be lent, or be settled by another thread.
+    #[inline(always)]
+    unsafe fn settle_block<C: Code, const W: usize>(
+        &self,
+        settling: &Settling<impl Fn(Arrival) -> f64, impl Fn(Vertex, &[f64])>,
+        masters: Range<usize>,
+        sums: &[[f64; W]],
+    ) -> [f64; W] {
+        let Settling { context, amounts, open, amount, observe, .. } = settling;
+        let half = amounts.half();
+        // SAFETY: sums read only the present half, the masters are this thread's, and nothing writes the sources.
+        let (next, sources) = unsafe {
+            (&amounts.rows::<[C; W]>()[amounts.rows_of(half.other())], settling.sources.share(context))
+        };
+        let dangling = settling.dangling.unwrap_or([1.0; _]);
+        let mut now_dangling = [0.0; W];
+        for (first, members) in self.members.words(masters.clone()) {
+            for master in crate::bits::ones(first, members) {
+                let sum = &sums[master - masters.start];
+                let is_in = indicators::<W>(self.lanes[master].load(Relaxed) & open);
+                let is_source = indicators::<W>(sources[master].get());
+                let degrees = self.degrees.get::<W>(master);
+                let mut new_amounts = [0.0; W];
+                let mut shares = [0.0; W];
+                for lane in 0..W {
+                    let received = sum[lane] * C::SCALE;
+                    let arrival =
+                        Arrival { lane, received, dangling: dangling[lane], is_source: is_source[lane] };
+                    let amount = is_in[lane] * amount(arrival);
+                    let edges = if degrees[lane] > 0.0 { degrees[lane] } else { 1.0 };
+                    // The difference is 1 for a vertex with no out-edge, and else 0.
+                    now_dangling[lane] += amount * (edges - degrees[lane]);
+                    new_amounts[lane] = amount;
+                    shares[lane] = amount / edges;
+                }
+                next[master].set(shares.map(C::of));
+                // SAFETY: by the caller's promise.
+                observe(unsafe { Vertex::lend(context, master) }, &new_amounts);
+            }
+        }
+        now_dangling
     }
 }
 

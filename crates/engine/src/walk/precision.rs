@@ -33,7 +33,8 @@ pub struct Reading<F> {
 }
 
 impl Walk {
-    /// A result that is taken from a lane, and is complete after so many steps.
+    /// A result that is taken from a lane, and is complete after so many steps. One that is [endless](Self::ENDLESS)
+    /// keeps the full precision of `f64`.
     ///
     /// `influence` is given the number of a step, from 1. It says the most that a unit which one vertex receives then adds to
     /// the result, and must give the same bits on every node.
@@ -41,6 +42,9 @@ impl Walk {
         Reading { lane, steps, influence }
     }
 }
+
+/// For each word of a row, how many of its lowest bits do not travel.
+pub(super) type DroppedBits = [u32; MOST_LANES];
 
 /// The grid of each lane in one step.
 #[derive(Clone, Copy)]
@@ -65,6 +69,15 @@ impl<F: Fn(u64) -> f64> Reading<F> {
     /// A bit for each lane that any of these reads.
     pub(super) fn lanes(readings: &[Self]) -> u16 {
         readings.iter().fold(0, |lanes, reading| lanes | 1 << reading.lane)
+    }
+
+    /// What lanes of `f64` may cut from their lower words, so that all steps together take less than 2^-23 of any result.
+    pub(super) fn dropped_bits(readings: &[Self]) -> DroppedBits {
+        std::array::from_fn(|word| {
+            let steps =
+                readings.iter().filter(|reading| 2 * reading.lane == word).map(|reading| reading.steps);
+            steps.max().map_or(0, |steps| (52 - 23u32).saturating_sub(steps.max(1).ilog2() + 1))
+        })
     }
 
     /// Each step takes at most an equal part of what the earlier ones have left.

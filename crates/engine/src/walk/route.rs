@@ -97,6 +97,11 @@ impl Route {
         copies + self.inbox.as_ref().map_or(0, |inbox| inbox.len() * size_of::<f64>())
     }
 
+    /// Whether shares may be so near the least `f64` that they have no bits to spare.
+    pub fn has_extreme_weights(&self) -> bool {
+        matches!(&*self.edges, Edges::Weighted(weights) if weights.are_extreme)
+    }
+
     /// The index of the value that arrives at a mark. Terminals follow the proxies.
     pub fn index_of(&self, layout: &Layout, mark: usize) -> usize {
         if mark < layout.proxies() { mark } else { mark - self.terminal_marks_beyond_indices(layout) }

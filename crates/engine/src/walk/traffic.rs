@@ -17,7 +17,7 @@ use super::amounts::{Amounts, Half};
 use super::code::{Code, Format, for_format};
 use super::differences::{Codec, Form, Past};
 use super::grid::Dice;
-use super::precision::Precision;
+use super::precision::{DroppedBits, Precision};
 use super::reach::Reaches;
 use super::route::{Route, Section};
 use super::slots::SlotRun;
@@ -69,6 +69,8 @@ pub(super) struct Step<'a> {
     pub has_bases: bool,
     /// Present if the numbers are narrow.
     pub rounding: Option<(&'a Rounding, Precision)>,
+    /// For any other numbers.
+    pub dropped_bits: DroppedBits,
     /// Those of the values that leave.
     pub trends: Trends,
     /// How many slots it has packed.
@@ -174,8 +176,8 @@ impl Step<'_> {
                 Form::Misses(now, Past { precision, trends, changes })
             }
             Some((_, now)) => Form::Points(now),
-            None if self.has_bases => Form::DifferencesOfBits,
-            None => Form::Bits,
+            None if self.has_bases => Form::DifferencesOfBits(&self.dropped_bits),
+            None => Form::Bits(&self.dropped_bits),
         }
     }
 
