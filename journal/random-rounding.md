@@ -46,3 +46,40 @@ needs only four itself, so a change is kept in one byte, and only for the lanes 
 And we expected the late steps to be nearly free once predicted. They still take 9 to 11 bits, because rank keeps arriving down long chains.
 
 **Not built.** Subtractive dither on a true square root would save about 1.1 bits more by our reckoning, for three square roots in `f64` for each value. An entropy code would save at most 0.7, and is scalar.
+
+## Built
+
+The codec itself, on all sixteen lanes of that recording. Its guesses gain 1.7 and 1.1 bits.
+
+| bits a value | lifted | rough |
+|---|---|---|
+| differences of whole values | 19.5 | 18.7 |
+| the grid | 16.3 | 15.8 |
+| and the guess | 14.5 | 14.7 |
+| the grid where slots remember nothing, which had taken about 31 | 22.2 | 22.6 |
+
+The first row has one bit more than a lane of 20 steps had sent, so the gain over the last design is a fifth.
+
+The night's 40 PageRank jobs, with `phantom bench --in-cluster --groups 1` and one thread a node, against ed4ce26a. Bytes include the copies of the outputs. The new
+build's answers were verified on each graph. All ran on four cores of a host that was four times oversubscribed, so core-seconds, which include the load, are good only to a tenth.
+
+| | sent, MB | state, MB | core-seconds |
+|---|---|---|---|
+| lifted, 5e7 edges, 16 nodes, TLS | 1,717 to 1,372 | 950 to 993 | 76 and 79, to 86 and 74 |
+| rough with another seed, 2e7, 32 nodes | 1,150 to 917 | 428 to 463 | 46 to 49 |
+| hyperbolic, 2e7, 8 nodes | 86 to 66 | 224 to 224 | 17 to 17 |
+| Chung-Lu, 2e7, 8 nodes | 1,463 to 1,288 | 487 to 507 | 23, 27, 27 and 27, to 28, 31, 26 and 29 |
+
+**On loopback it is a loss,** of up to a tenth of these jobs' processor time. Rounding and guessing cost about 2 ns a value, and spare 20 core-nanoseconds of a real link.
+Chung-Lu gains least, probably because its slots merge many edges, and so carry values near 1/n. Sixteen lanes reserve 32 bytes more for each slot, though they use only what their filters keep.
+
+## Numbers of 64 bits
+
+Weighted jobs, and those of over 30 iterations, sent all 52 bits of their fraction. Slots now cut off as many as take less than 2^-23 of a result in all steps, which is 24 bits at 20 steps.
+One job of 40 iterations on rough at 2e7 edges and 8 nodes went from 256 MB to 110. A job with a `tolerance` keeps every bit, since it must stop at the reference's iteration. So does
+one whose weights are so extreme that shares may be subnormal.
+
+## AVX-512
+
+The same code is compiled twice, and chosen at run time (`walk/vectors.rs`). Summing and settling the 40 jobs on lifted at 2e7 edges, on one node, took 2.6 and 3.3 core-seconds without it, 3.1 and 3.1 with it in
+the sums, and 2.5 and 2.5 with it in both. So the sums, which wait for memory, show no gain. Settling had spilled its sixteen lanes from the narrower registers.
