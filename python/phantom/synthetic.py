@@ -29,11 +29,12 @@ def generate(
     wide: bool = False,
     night: int | None = None,
     fraud: bool = False,
+    days: int | None = None,
     jobs_only: bool = False,
     **generating: Unpack[Generating],
 ) -> Generated:
     """Writes a graph into the folder `out`, as `phantom generate` does. The default `model` is payments."""
     flags = {"model": "payments", **checked(generating, Generating)}
     flags |= {"string_ids": string_ids, "wide": wide, "night": night, "fraud": fraud, "jobs_only": jobs_only}
-    paths = Command()("generate", out=out, edges=edges, **flags)
+    paths = Command()("generate", out=out, edges=edges, days=days, **flags)
     return Generated(*(Path(paths[name]) for name in Generated._fields))

@@ -29,9 +29,12 @@ pub struct Args {
     /// Give each vertex 96 properties, of about 1 kB together
     #[arg(long)]
     wide: bool,
-    /// Write night N of consecutive nights of payments, from 0. Each has another day of thirty, and some new accounts
+    /// Write night N of consecutive nights of payments, from 0. Each is a day later, and has some new accounts
     #[arg(long, value_name = "N")]
     night: Option<u64>,
+    /// How many days the payments cover [default: 30]
+    #[arg(long, value_name = "N")]
+    days: Option<u64>,
     /// As --amounts, with planted rings, mules and shared devices, and a night for them in jobs-analysts.jsonl
     #[arg(long)]
     fraud: bool,
@@ -70,6 +73,7 @@ impl Args {
             has_uuids: self.string_ids,
             is_wide: self.wide,
             night: self.night,
+            days: self.days,
         };
         if self.jobs_only {
             spec.write_nights(variant, &self.out)?;

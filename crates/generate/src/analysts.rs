@@ -3,18 +3,23 @@
 //! Each of 40 analysts follows one of four lines of enquiry in five jobs, with days and thresholds of their own. It suits a graph
 //! with [planted fraud](crate::fraud), and names no id.
 
+use std::ops::Range;
+
+use phantom_format::columns::time::format_date;
 use phantom_format::jobs::Job;
 use serde_json::{Value, json};
 
+use crate::amounts::{DAYS, FIRST_DAY};
 use crate::random::{Random, Stream};
 
 pub const FILE_NAME: &str = "jobs-analysts.jsonl";
 
 const ANALYSTS: u64 = 40;
 
-pub fn night(seed: u64) -> Vec<Job> {
+/// The jobs for a graph whose rows cover a `window` of days.
+pub fn night(seed: u64, window: Range<u64>) -> Vec<Job> {
     let jobs_of = |analyst: u64| {
-        enquiry(analyst, &mut Random::new(seed, Stream::Job, analyst)).map(|mut job| {
+        enquiry(analyst, &window, &mut Random::new(seed, Stream::Job, analyst)).map(|mut job| {
             let own = |name: &mut Value| {
                 *name = format!("{}-{analyst:02}", name.as_str().unwrap_or_default()).into()
             };
@@ -27,10 +32,11 @@ pub fn night(seed: u64) -> Vec<Job> {
     (0..ANALYSTS).flat_map(jobs_of).collect()
 }
 
-fn enquiry(analyst: u64, random: &mut Random) -> [Value; 5] {
-    let [first, end] = [random.between(1, 14), random.between(21, 31)];
-    let days =
-        format!("ts >= TIMESTAMP '2026-03-{first:02} 00:00:00' AND ts < TIMESTAMP '2026-03-{end} 00:00:00'");
+fn enquiry(analyst: u64, window: &Range<u64>, random: &mut Random) -> [Value; 5] {
+    let length = window.end - window.start;
+    let offsets = [random.between(0, 13) * length / DAYS, (random.between(20, 30) * length).div_ceil(DAYS)];
+    let [first, end] = offsets.map(|offset| format_date((FIRST_DAY + window.start + offset) as i64));
+    let days = format!("ts >= TIMESTAMP '{first} 00:00:00' AND ts < TIMESTAMP '{end} 00:00:00'");
     let large = format!("{days} AND amount >= {}", random.between(150, 400));
     let risky = format!("flagged AND risk >= 0.{}", random.between(30, 70));
     match analyst % 4 {

@@ -29,9 +29,10 @@ pub struct Planted {
     pub payment: Payment,
 }
 
-/// The payment that takes the place of a row, if any does.
-pub fn payment(graph: &Graph, row: u64) -> Option<Planted> {
-    let number = row.is_multiple_of(ROW_ONE_IN).then_some(row / ROW_ONE_IN)?;
+/// The payment that takes the place of a row, if any does. A scheme comes again whenever it leaves a window of so many `days`.
+pub fn payment(graph: &Graph, days: u64, row: u64) -> Option<Planted> {
+    let place = row % graph.spec.edges;
+    let number = place.is_multiple_of(ROW_ONE_IN).then_some(place / ROW_ONE_IN)?;
     let payer = first_account(graph) + number;
     let (scheme, seat) = seat_of(graph, payer)?;
     let leader = payer - seat + MULES;
@@ -46,7 +47,7 @@ pub fn payment(graph: &Graph, row: u64) -> Option<Planted> {
             (6 + 3 * hop) * HOUR + random.below(3 * HOUR),
         ),
     };
-    let day = day_of(&graph.spec, scheme * SEATS * ROW_ONE_IN);
+    let day = day_of(&graph.spec, days, row - place + scheme * SEATS * ROW_ONE_IN);
     Some(Planted { ends: (payer, payee), payment: Payment { cents, day, second } })
 }
 
@@ -65,6 +66,11 @@ pub fn columns(graph: &Graph, vertices: Range<u64>) -> Vec<Column> {
     let (devices, roles): (Vec<_>, Vec<_>) =
         vertices.map(row).map(|(device, role)| (device as i64, role)).unzip();
     vec![Column::ints(devices), Column::from_values(Kind::Text, roles)]
+}
+
+/// Whether a vertex is an account of a scheme.
+pub fn is_planted(graph: &Graph, vertex: u64) -> bool {
+    seat_of(graph, vertex).is_some()
 }
 
 /// The accounts of schemes are personal ones that are not busy.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::amounts::payment_columns;
+use crate::amounts::{DAYS, payment_columns};
 use crate::chains::Chains;
 use crate::lift::Sheets;
 use crate::payments::Payments;
@@ -98,7 +98,7 @@ impl Graph {
         let (src, dst) =
             rows.clone().map(|row| self.edge(row)).map(|(src, dst)| (self.id(src), self.id(dst))).unzip();
         let columns =
-            if self.spec.amounts { payment_columns(&self.spec, rows, |_| None) } else { Vec::new() };
+            if self.spec.amounts { payment_columns(&self.spec, DAYS, rows, |_| None) } else { Vec::new() };
         Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst), columns }
     }
 }

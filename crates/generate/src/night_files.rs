@@ -31,8 +31,9 @@ impl NightFiles {
         let earlier = fs::read_to_string(folder.join(RECORD)).unwrap_or_default();
         let mut texts = Vec::new();
         let mut record = String::new();
-        let mut nights =
-            Vec::from_iter(variant.has_fraud.then(|| (analysts::FILE_NAME, analysts::night(spec.seed))));
+        let mut nights = Vec::from_iter(
+            variant.has_fraud.then(|| (analysts::FILE_NAME, analysts::night(spec.seed, variant.window()))),
+        );
         for night in [Night::Standard, Night::Distinct] {
             nights.push((night.file_name(), spec.night(night)?));
         }

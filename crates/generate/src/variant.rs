@@ -1,6 +1,6 @@
 //! Variants of a graph's files that are closer to a real lake's: with amounts and times, with UUIDs, wide, or of a later night.
 //!
-//! The edge table is a window of [`DAYS`] days, each of which has an equal run of rows. A later night has lost the first
+//! The edge table is a window of some days, each of which has an equal run of rows. A later night has lost the first
 //! days and gained as many. Meanwhile personal accounts are closed and opened: one takes another's place in the model, under
 //! a new id, every [`ACCOUNT_DAYS`] days. The vertex table has those that are open on the last day.
 
@@ -19,6 +19,7 @@ use crate::{Model, Spec, Table, properties, wide};
 
 const ACCOUNT_DAYS: u64 = 300;
 const LAST_NIGHT: u64 = 100_000;
+const MOST_DAYS: u64 = 10_000;
 
 /// How the files differ from the plain graph.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,6 +32,8 @@ pub struct Variant {
     pub is_wide: bool,
     /// Which of consecutive nights it is, from 0. Without one, no account is ever closed.
     pub night: Option<u64>,
+    /// How many days the rows cover, if not thirty.
+    pub days: Option<u64>,
     /// Some payments are [fraud](crate::fraud). It needs amounts.
     pub has_fraud: bool,
 }
@@ -41,7 +44,9 @@ impl Variant {
             Some(_) if spec.model != Model::Payments => {
                 Err(Error::Options("--night is only for --model payments".into()))
             }
-            Some(_) if self.has_fraud => Err(Error::Options("--fraud cannot be used with --night".into())),
+            _ if !(1..=MOST_DAYS).contains(&self.days()) => {
+                Err(Error::Options(format!("--days must be from 1 to {MOST_DAYS}")))
+            }
             Some(night) if night > LAST_NIGHT => {
                 Err(Error::Options(format!("--night must be at most {LAST_NIGHT}")))
             }
@@ -81,22 +86,22 @@ impl Variant {
         }
         let edges = u128::from(graph.spec.edges);
         // Rows are numbered from the first night's first.
-        let first_row = (u128::from(self.night.unwrap_or(0)) * edges).div_ceil(DAYS.into()) as u64;
+        let first_row = (u128::from(self.night.unwrap_or(0)) * edges).div_ceil(self.days().into()) as u64;
         let rows = first_row + rows.start..first_row + rows.end;
-        let day_of = |row: u64| day_of(&graph.spec, row);
-        let fraud = |row: u64| self.has_fraud.then(|| fraud::payment(graph, row))?;
+        let fraud = |row: u64| self.has_fraud.then(|| fraud::payment(graph, self.days(), row))?;
         let ends = |row: u64| {
             // The rings are planted anew whenever they leave the window.
             let place = row % graph.spec.edges;
             let is_planted = matches!(&graph.shape, Shape::Payments(payments) if payments.is_ring_row(place));
             let usual = graph.edge(if is_planted { place } else { row });
+            let day = day_of(&graph.spec, self.days(), row);
             let (src, dst) = fraud(row).map_or(usual, |it| it.ends);
-            (self.id(graph, src, day_of(row)), self.id(graph, dst, day_of(row)))
+            (self.id(graph, src, day), self.id(graph, dst, day))
         };
         let (src, dst): (Vec<_>, Vec<_>) = rows.clone().map(ends).unzip();
         let mut columns = vec![self.id_column(src.into_iter()), self.id_column(dst.into_iter())];
         if self.has_amounts {
-            columns.extend(payment_columns(&graph.spec, rows, |row| Some(fraud(row)?.payment)));
+            columns.extend(payment_columns(&graph.spec, self.days(), rows, |row| Some(fraud(row)?.payment)));
         }
         columns
     }
@@ -113,13 +118,24 @@ impl Variant {
         }
     }
 
-    fn last_day(self) -> u64 {
-        self.night.unwrap_or(0) + DAYS - 1
+    fn days(self) -> u64 {
+        self.days.unwrap_or(DAYS)
     }
 
-    /// The id of the account that is in a vertex's place on a day. Merchants and businesses stay.
+    /// The days of its rows, counted from the first night's first.
+    pub(crate) fn window(self) -> Range<u64> {
+        let first = self.night.unwrap_or(0);
+        first..first + self.days()
+    }
+
+    fn last_day(self) -> u64 {
+        self.window().end - 1
+    }
+
+    /// The id of the account that is in a vertex's place on a day. Merchants, businesses and the accounts of schemes stay.
     fn id(self, graph: &Graph, vertex: u64, day: u64) -> i64 {
-        if self.night.is_none() || vertex < 2 * graph.vertices / MERCHANT_ONE_IN {
+        let is_planted = || self.has_fraud && fraud::is_planted(graph, vertex);
+        if self.night.is_none() || vertex < 2 * graph.vertices / MERCHANT_ONE_IN || is_planted() {
             return graph.id(vertex);
         }
         let age = Random::new(graph.spec.seed, Stream::Account, vertex).below(ACCOUNT_DAYS);
