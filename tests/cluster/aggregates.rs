@@ -1,5 +1,7 @@
 //! Aggregates among other jobs, the rows in which an overflow matters, and the report of skipped sources.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use phantom_format::jobs::Id;
 use serde_json::{Value as Json, json};
@@ -115,8 +117,8 @@ fn the_report_lists_each_skipped_source_once() -> Result<()> {
     Ok(())
 }
 
-/// Payments among 400 accounts, of which one pair has more rows than a chunk. Some amounts are missing.
-pub fn payments(name: fn(u64) -> String) -> (String, String) {
+/// Writes payments among 400 accounts, of which one pair has more rows than a chunk. Some amounts are missing.
+pub fn payments(fixture: &Fixture, name: fn(u64) -> String) -> Result<[PathBuf; 2]> {
     let account = |draw| name(noise(draw) % 400 * (noise(draw + 7) % 400) / 400);
     let mut edges = "src,dst,amount,kind\n".to_owned();
     for row in 0..90_000 {
@@ -126,7 +128,8 @@ pub fn payments(name: fn(u64) -> String) -> (String, String) {
         edges += &format!("{src},{dst},{amount},{}\n", ["card", "wire", "cash"][noise(row) as usize % 3]);
     }
     let vertices = (0..390).map(|id| format!("{},{}\n", name(id), noise(id) % 10));
-    (edges, "id,score\n".to_owned() + &String::from_iter(vertices))
+    let vertices = "id,score\n".to_owned() + &String::from_iter(vertices);
+    Ok([fixture.write("edges.csv", edges)?, fixture.write("vertices.csv", vertices)?])
 }
 
 #[test]
@@ -134,16 +137,6 @@ fn aggregates_and_degrees_read_every_stored_row_that_passes() -> Result<()> {
     let fixture = Fixture::start("--nodes 4 --threads 1")?;
     let names: [fn(u64) -> String; 2] = [|id| id.to_string(), |id| format!("account-{id}")];
     for (graph, name) in ["integers", "strings"].into_iter().zip(names) {
-        let (edges, vertices) = payments(name);
-        let tables = [fixture.write("edges.csv", edges)?, fixture.write("vertices.csv", vertices)?];
-        let with_tables = |command: &str| {
-            fixture
-                .command(command)
-                .words("--edge-columns amount,kind")
-                .path("--edges", &tables[0])
-                .path("--vertices", &tables[1])
-        };
-        with_tables(&format!("load {graph}")).succeed()?;
         let third = if graph == "strings" { format!("'{}'", name(3)) } else { name(3) };
         let over_rows = json!({
             "rows": "count(*)",
@@ -151,6 +144,7 @@ fn aggregates_and_degrees_read_every_stored_row_that_passes() -> Result<()> {
             "most": "max(amount)",
             "wired": "avg(kind = 'wire')",
             "uphill": "sum(amount * (other.score > self.score) + other.c.core)",
+            "least": "min(other.score - amount)",
             "third": format!("sum(dst = {third})"),
         });
         let over_neighbours = json!({"count": "count(*)", "gap": "avg(other.score - self.score)"});
@@ -168,14 +162,36 @@ fn aggregates_and_degrees_read_every_stored_row_that_passes() -> Result<()> {
             }
             jobs.push(json!({"algorithm": "degree", "weight": "coalesce(amount, 0)", "where": filter, "edge_where": edge_where}));
         }
-        for flags in ["--groups 1 --checkpoint-every 1", "--groups 4"] {
-            fixture.submit(graph, &jobs)?.words(flags).path("--out", fixture.path(graph)).succeed()?;
-            with_tables("verify")
-                .arg(fixture.path("jobs.jsonl"))
-                .path("--results", fixture.path(graph))
-                .succeed()?;
-        }
+        let flags = ["--groups 1 --checkpoint-every 1", "--groups 4"];
+        fixture.load_and_verify(
+            graph,
+            &payments(&fixture, name)?,
+            "--edge-columns amount,kind",
+            &jobs,
+            flags,
+        )?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_neighbours_record_travels_once_for_each_node_and_in_several_turns() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 1")?;
+    let data = fixture.path("data");
+    fixture
+        .command("generate --model chung-lu --edges 4e5 --vertex-count 4e4 --amounts")
+        .path("--out", &data)
+        .succeed()?;
+    let job =
+        json!({"algorithm": "aggregate", "direction": "both", "values": {"v": "sum(amount * other.risk)"}});
+    let tables = ["edges", "vertices"].map(|name| data.join(name));
+    fixture.load_and_verify("g", &tables, "--edge-columns amount", &[job], ["--groups 3", "--groups 1"])?;
+    let report: Json = fixture.command("report").json()?;
+    // Each vertex has two peers. Its records take 32 bytes, and its totals about 12.
+    ensure!(
+        report["bytes_sent"].as_u64().is_some_and(|bytes| (20..48).contains(&(bytes / 40_000 / 2))),
+        "{report}"
+    );
     Ok(())
 }
 

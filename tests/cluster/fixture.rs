@@ -85,6 +85,30 @@ impl Fixture {
         Ok(())
     }
 
+    /// Loads the edges and the vertices in `tables` as `graph`, with some edge `columns`. It then runs `jobs` with each of some `flags`, and has
+    /// `verify` check them.
+    pub fn load_and_verify(
+        &self,
+        graph: &str,
+        [edges, vertices]: &[PathBuf; 2],
+        columns: &str,
+        jobs: &[Json],
+        flags: [&str; 2],
+    ) -> Result<()> {
+        let with_tables = |words: &str| {
+            self.command(words).words(columns).path("--edges", edges).path("--vertices", vertices)
+        };
+        with_tables(&format!("load {graph}")).succeed()?;
+        for flags in flags {
+            self.submit(graph, jobs)?.words(flags).path("--out", self.path(graph)).succeed()?;
+            with_tables("verify")
+                .arg(self.path("jobs.jsonl"))
+                .path("--results", self.path(graph))
+                .succeed()?;
+        }
+        Ok(())
+    }
+
     /// The latest job called `name`.
     pub fn job(&self, name: &str) -> Result<JobStatus> {
         let job = self.cluster.jobs()?.into_iter().rfind(|job| job.name == name);

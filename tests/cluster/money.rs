@@ -63,13 +63,8 @@ fn weights_and_times_of_every_type_give_the_references_answers() -> Result<()> {
     let fixture = Fixture::start("--nodes 4 --threads 1")?;
     let names: [fn(u64) -> Json; 2] = [Json::from, |id| format!("account-{id}").into()];
     for (graph, name) in ["integers", "strings"].into_iter().zip(names) {
-        let tables = write_payments(&fixture, name)?;
-        with_tables(fixture.command(&format!("load {graph}")), &tables).succeed()?;
-        for flags in ["--groups 1 --checkpoint-every 1", "--groups 4"] {
-            fixture.submit(graph, &jobs(name))?.words(flags).path("--out", fixture.path(graph)).succeed()?;
-            let verify = with_tables(fixture.command("verify"), &tables).arg(fixture.path("jobs.jsonl"));
-            verify.path("--results", fixture.path(graph)).succeed()?;
-        }
+        let flags = ["--groups 1 --checkpoint-every 1", "--groups 4"];
+        fixture.load_and_verify(graph, &write_payments(&fixture, name)?, COLUMNS, &jobs(name), flags)?;
     }
     Ok(())
 }
@@ -168,7 +163,10 @@ fn the_path_to_a_source_of_cycles_is_the_payments_of_its_ring() -> Result<()> {
 fn every_job_of_the_analysts_night_equals_the_references() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 2")?;
     let data = fixture.path("data");
-    fixture.command("generate --model payments --edges 5e4 --fraud").path("--out", &data).succeed()?;
+    fixture
+        .command("generate --model payments --edges 5e4 --fraud --night 40")
+        .path("--out", &data)
+        .succeed()?;
     let [edges, vertices, night] = ["edges", "vertices", "jobs-analysts.jsonl"].map(|name| data.join(name));
     let on_tables = |words| fixture.command(words).path("--edges", &edges).path("--vertices", &vertices);
     on_tables("load g --edge-columns amount,ts").succeed()?;

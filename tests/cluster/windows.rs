@@ -39,12 +39,6 @@ fn every_algorithm_sees_only_the_edges_that_pass_with_or_without_edge_columns() 
         ("b", string, columns, ["amount > 870", "src < dst OR amount IS NULL", "dst <> 'account-0'"]),
         ("c", string, "", ["src >= dst", "src BETWEEN 'account-2' AND dst OR dst < 'account-11'", "TRUE"]),
     ] {
-        let (edges, vertices) = payments(name);
-        let tables = [fixture.write("edges.csv", edges)?, fixture.write("vertices.csv", vertices)?];
-        let with_tables = |command: &str| {
-            fixture.command(command).words(columns).path("--edges", &tables[0]).path("--vertices", &tables[1])
-        };
-        with_tables(&format!("load {graph}")).succeed()?;
         let mut jobs = Vec::new();
         for (number, filter) in [filters[0]].into_iter().chain(filters).enumerate() {
             for mut job in every_algorithm() {
@@ -53,13 +47,8 @@ fn every_algorithm_sees_only_the_edges_that_pass_with_or_without_edge_columns() 
                 jobs.push(job);
             }
         }
-        for flags in ["--groups 1 --checkpoint-every 9", "--groups 2"] {
-            fixture.submit(graph, &jobs)?.words(flags).path("--out", fixture.path(graph)).succeed()?;
-            with_tables("verify")
-                .arg(fixture.path("jobs.jsonl"))
-                .path("--results", fixture.path(graph))
-                .succeed()?;
-        }
+        let flags = ["--groups 1 --checkpoint-every 9", "--groups 2"];
+        fixture.load_and_verify(graph, &payments(&fixture, name)?, columns, &jobs, flags)?;
     }
     Ok(())
 }

@@ -5,6 +5,9 @@
 //! pruned landmark labelling (Akiba, Iwata and Yoshida, SIGMOD 2013). Hubs go first, after which searches are small and
 //! most vertices are on no cycle that is left. Many landmarks are searched from at once, with a bit for each.
 //!
+//! That takes some supersteps for each hundred landmarks. So a job that asks about every vertex removes only the hubs in that way, and
+//! leaves the rest to [`cycle_balls`](crate::cycle_balls) if their searches are small enough.
+//!
 //! A job with a `time` is answered by [`timed_cycles`].
 
 use bytemuck::Zeroable;
@@ -16,12 +19,16 @@ use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
+use crate::cycle_balls::{Balls, BySide, Neighbours};
 use crate::cycle_members;
 use crate::landmarks::{BITS, Distances, FirstForEachBit, Landmarks, bit_of, hash};
 use crate::timed_cycles::{self, Question};
 
 /// About how many landmarks are chosen at a time. Choosing visits every edge that is left.
 const CHOSEN: u64 = 32 * BITS as u64;
+
+/// Landmarks are hubs if so many paths of two edges pass through them for each edge that is left.
+const PATHS_OF_HUBS: f64 = 16.0;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -72,11 +79,32 @@ impl Algorithm for Cycles {
         let open = graph.filter(&sources, is_open);
         let mut open_count = graph.count(&open).await?;
         let open_at_first = open_count.max(1);
+        let mut try_balls_from = if graph.has_sources() || self.max_length == 2 { u64::MAX } else { 0 };
         for round in 0.. {
             // Where many vertices are open, removing a hub helps them even if its own length is known.
             let is_many = open_count > CHOSEN.max(graph.count(remaining).await? / 4);
-            let landmarks = choose(graph, remaining, if is_many { remaining } else { &open }, round).await?;
-            while labelling.search_from_some(graph, &landmarks).await? {}
+            let degrees = trim(graph, remaining).await?;
+            let may_try_balls = round >= try_balls_from;
+            let takes_any = is_many || may_try_balls && open_count > CHOSEN;
+            let landmarks = choose(graph, &degrees, if takes_any { remaining } else { &open }, round).await?;
+            if may_try_balls && !are_hubs(graph, &landmarks, remaining, &degrees, open_count).await? {
+                let neighbours = &Neighbours::list(graph, remaining, &degrees).await?;
+                drop(degrees);
+                for radius in 2..=labelling.max_length.div_ceil(2) {
+                    let left = graph.count(&open).await? as f64 / open_at_first as f64;
+                    // Some of those will need a greater radius.
+                    let share = if 2 * radius < labelling.max_length { 0.5 } else { 1.0 };
+                    let report =
+                        |graph: &Graph, done| graph.report_progress(1.0 - left * (1.0 - share * done));
+                    if !(Balls { neighbours, length, radius }).settle(graph, &open, report).await? {
+                        try_balls_from = 2 * round + 2;
+                        break;
+                    }
+                }
+            } else {
+                drop(degrees);
+                while labelling.search_from_some(graph, &landmarks).await? {}
+            }
             graph.vertex_map(&open, |v| {
                 if !is_open(v) {
                     open.remove(v);
@@ -114,32 +142,57 @@ impl Algorithm for Cycles {
     }
 }
 
-/// Removes the vertices that have no edge left in or none out, and gives a sample of the best connected `candidates`.
-async fn choose(
-    graph: &mut Graph,
-    remaining: &VertexSet,
-    candidates: &Vertices,
-    round: u64,
-) -> Result<VertexSet> {
-    // The number of paths of two edges through a vertex.
-    let paths = graph.field::<u64>();
+/// Removes the vertices that have no edge left in or none out, and gives the degrees, of which some still count those.
+async fn trim(graph: &mut Graph, remaining: &VertexSet) -> Result<Field<BySide>> {
+    let degrees = graph.field::<BySide>();
     let ones = graph.mailbox();
-    graph.vertex_map(remaining, |v| paths.set(v, 1));
-    for direction in [Direction::Out, Direction::In] {
+    for (side, towards_it) in [Direction::In, Direction::Out].into_iter().enumerate() {
         graph.vertex_map(remaining, |v| ones.send(v, Sum(1u32)));
-        graph.edge_map(direction, &ones, remaining).await?;
+        graph.edge_map(towards_it, &ones, remaining).await?;
         graph.vertex_map(remaining, |v| {
-            paths.update(v, |paths| paths * u64::from(ones.received(v).0));
-            if paths.get(v) == 0 {
+            let mut known = degrees.get(v);
+            known[side] = ones.received(v).0;
+            degrees.set(v, known);
+            if known[side] == 0 {
                 remaining.remove(v);
             }
         });
     }
+    Ok(degrees)
+}
 
-    let Max(mut fewest) = graph.reduce(candidates, |v| Max(paths.get(v))).await?;
+/// The number of paths of two edges through a vertex.
+fn paths([successors, predecessors]: BySide) -> u64 {
+    u64::from(successors) * u64::from(predecessors)
+}
+
+/// Whether removing some landmarks saves the balls of so many open sources more than it costs.
+async fn are_hubs(
+    graph: &mut Graph,
+    landmarks: &Vertices,
+    remaining: &Vertices,
+    degrees: &Field<BySide>,
+    open_count: u64,
+) -> Result<bool> {
+    let tally = |v: Vertex| {
+        let saved = if landmarks.contains(v) { paths(degrees.get(v)) } else { 0 };
+        [1, degrees.get(v)[0].into(), saved].map(|count| Sum(count as f64))
+    };
+    let [Sum(vertices), Sum(edges), Sum(saved)] = graph.reduce(remaining, tally).await?;
+    Ok(saved * open_count as f64 > PATHS_OF_HUBS * edges * vertices)
+}
+
+/// A sample of the best connected `candidates`.
+async fn choose(
+    graph: &mut Graph,
+    degrees: &Field<BySide>,
+    candidates: &Vertices,
+    round: u64,
+) -> Result<VertexSet> {
+    let Max(mut fewest) = graph.reduce(candidates, |v| Max(paths(degrees.get(v)))).await?;
     loop {
         fewest = (fewest / 4).max(1);
-        let best = graph.filter(candidates, |v| paths.get(v) >= fewest);
+        let best = graph.filter(candidates, |v| paths(degrees.get(v)) >= fewest);
         let count = graph.count(&best).await?;
         if count >= CHOSEN / 2 || fewest == 1 {
             let one_in = count / CHOSEN + 1;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use phantom_engine::{Copies, Cost, edge_mask_bytes};
-use phantom_format::jobs::{Job, Wanted};
+use phantom_engine::{Copies, Cost, SLICED_ONE_IN, TimedRow, edge_mask_bytes};
+use phantom_format::jobs::{Job, Measure, OverRows, Tallies, Wanted};
 use phantom_layout::Census;
 
 use crate::entry::Entry;
@@ -15,11 +15,14 @@ const BLOCK_BYTES: u64 = 4;
 const FOLDED_ROW_BYTES: u64 = 16;
 const FOLDED_AT_ONCE: u64 = 1 << 22;
 
+/// The messages of a search from one hub that has all the rows, for each end of a row. No batch can be smaller than that.
+const HUB_MESSAGE_BYTES: usize = 20;
+
 /// What some jobs take on a node.
 pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
     let queries = BTreeSet::from_iter(jobs.iter().flat_map(|job| (entry.edge_query)(job)));
     let Some(job) = jobs.first().filter(|_| !queries.is_empty()) else { return 0 };
-    let rows_of = |edges: u64| edges.saturating_mul(job.rows_per_hundred_edges.unwrap_or(100)) / 100;
+    let rows_of = |edges| rows_of(job, edges);
     // An edge within a node has one value, and a census does not say how many of those there are.
     let edges = if census.slots == 0 { census.edges } else { census.edge_ends };
     let word = size_of::<u64>() as u64;
@@ -33,7 +36,43 @@ pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
         + if (entry.derives_layout)(job) { census.bytes } else { 0 }
         + BLOCK_BYTES * census.edge_ends
         + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
-        + (entry.needs)(jobs, 1).row_end_bytes as u64 * rows_of(census.edge_ends)
+}
+
+fn rows_of(job: &Job, edges: u64) -> u64 {
+    edges.saturating_mul(job.rows_per_hundred_edges.unwrap_or(100)) / 100
+}
+
+/// What a program is promised for its timelines, and what it could use beyond that.
+///
+/// Nobody knows yet how many rows pass an `edge_where`, lie within a window or meet at one hub. So it is promised room for all, unless memory is so short
+/// that copies are streamed. If it then has more rows than were guessed, it takes what its node has.
+pub fn timeline_bytes(entry: &Entry, jobs: &[&Job], census: &Census, copies: Copies) -> [u64; 2] {
+    let Some(job) = jobs.first().filter(|job| (entry.edge_query)(job).is_some()) else { return [0; 2] };
+    let least = (entry.needs)(jobs, 1).row_end_bytes;
+    if least == 0 {
+        return [0; 2];
+    }
+    let all = size_of::<TimedRow>();
+    let promised = match copies {
+        Copies::Stored => all + HUB_MESSAGE_BYTES,
+        Copies::Streamed if job.edge_where.is_some() => all / SLICED_ONE_IN,
+        Copies::Streamed => least,
+    };
+    // They take half of what is spare.
+    let optional = 2 * all.saturating_sub(promised);
+    [promised, optional].map(|bytes| bytes as u64 * rows_of(job, census.edge_ends))
+}
+
+/// What it takes to aggregate some jobs' measures over the stored rows, in the largest of their sweeps.
+pub fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
+    let far_ends = if census.slots == 0 { 0 } else { OverRows::far_ends_at_once(census.edge_ends / 2) };
+    let of_sweep = |measures: &[Measure]| {
+        let tallies = measures.iter().flat_map(|it| &it.rows).map(|rows| Tallies::bytes_for(&rows.functions));
+        let vertex = tallies.sum::<usize>() + size_of::<u64>() * Measure::most_words_of_parts(measures);
+        (census.vertices + far_ends) * vertex as u64 + BLOCK_BYTES * census.edge_ends
+    };
+    let of_job = |job: &&Job| (entry.measures)(job).chunks(Measure::MOST_IN_A_SWEEP).map(of_sweep).max();
+    jobs.iter().filter(|job| job.reads_stored_rows).filter_map(of_job).max().unwrap_or(0)
 }
 
 /// The state that a shared algorithm holds beside the lists: the edges' numbers and the lanes' masks. For any other, a rehearsal

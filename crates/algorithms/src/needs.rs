@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 
 use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
-use phantom_format::jobs::{Job, Measure, Totals};
+use phantom_format::jobs::Job;
 use phantom_layout::Census;
 
-use crate::edge_needs::{bytes_beside_lists, can_share_edges, deriving_bytes, edge_bytes};
+use crate::edge_needs::{
+    bytes_beside_lists, can_share_edges, deriving_bytes, edge_bytes, folding_bytes, timeline_bytes,
+};
 use crate::entry::Entry;
 use crate::registry::Registry;
 
@@ -45,29 +47,23 @@ fn joining_bytes(jobs: &[&Job], census: &Census) -> u64 {
     if widths.is_empty() { 0 } else { census.vertices * (INDEXED + words * size_of::<u64>()) as u64 }
 }
 
-/// What it takes to aggregate any one of some jobs' measures over the stored rows.
-fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
-    /// A node has at least so many shards' worth of edges, and lists the blocks that one shard holds at a time.
-    const SHARDS: u64 = 8;
-    /// An edge in such a list, with its far end's index.
-    const LISTED: usize = 24;
-    let measures = jobs.iter().filter(|job| job.reads_stored_rows).flat_map(|job| (entry.measures)(job));
-    let bytes = |measure: Measure| {
-        let vertex = size_of::<Totals>() + size_of::<u64>() * measure.most_words_of_parts();
-        census.vertices * vertex as u64 + census.edge_ends / 2 / SHARDS * (vertex + LISTED) as u64
-    };
-    measures.map(bytes).max().unwrap_or(0)
-}
-
 /// Adds the inputs of some jobs to their program's footprint. They have been made before the program takes any memory.
-fn with_inputs(footprint: Footprint, entry: &Entry, jobs: &[&Job], census: &Census) -> Footprint {
+fn with_inputs(
+    footprint: Footprint,
+    entry: &Entry,
+    jobs: &[&Job],
+    census: &Census,
+    copies: Copies,
+) -> Footprint {
     let making = (deriving_bytes(entry, jobs, census)
         + joining_bytes(jobs, census)
         + folding_bytes(entry, jobs, census))
     .saturating_sub(footprint.total());
     let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
     let state = footprint.state + bytes_beside_lists(entry, jobs, census);
-    Footprint { fixed, state, scratch: footprint.scratch + making, ..footprint }
+    let [timelines, more_timelines] = timeline_bytes(entry, jobs, census, copies);
+    let optional = footprint.optional + more_timelines;
+    Footprint { fixed: fixed + timelines, state, scratch: footprint.scratch + making, optional, ..footprint }
 }
 
 impl Registry {
@@ -99,7 +95,7 @@ impl Registry {
         let Ok(entry) = self.checked_all(pass) else { return Footprint::default() };
         let needs = (entry.needs)(pass, width.clamp(1, entry.lanes));
         let footprint = Footprint::of(needs, pass.len(), census, copies);
-        with_inputs(footprint, entry, pass, census)
+        with_inputs(footprint, entry, pass, census, copies)
     }
 
     /// As [`footprint`](Self::footprint), for a pass that resumes from a checkpoint which was made at this width, and holds
@@ -117,7 +113,7 @@ impl Registry {
         let needs = (entry.narrowed_needs)(pass, width, narrowing)?;
         let footprint = Footprint::of(needs, pass.len(), census, copies);
         let footprint = footprint.after_reading((entry.needs)(pass, width), census);
-        Some(with_inputs(footprint, entry, pass, census))
+        Some(with_inputs(footprint, entry, pass, census, copies))
     }
 
     /// Whether any of the jobs of a pass can resume from its checkpoint without the others.

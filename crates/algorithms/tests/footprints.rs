@@ -71,6 +71,7 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "scc"}),
         json!({"algorithm": "degree"}),
         json!({"algorithm": "triangles"}),
+        json!({"algorithm": "cycles", "max_length": 3}),
         json!({"algorithm": "cycles", "max_length": 3, "sources": sources}),
         json!({"algorithm": "cycles", "max_length": 3, "sources": sources, "members": true}),
         json!({"algorithm": "bfs", "sources": [0], "direction": "both", "stop_where": "bucket < 2"}),

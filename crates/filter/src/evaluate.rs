@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 
 use arrow_arith::boolean::{is_null, not};
-use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
+use arrow_array::{Array, ArrayAccessor, ArrowPrimitiveType, BooleanArray, PrimitiveArray, UInt64Array};
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use phantom_format::columns::{Column, Value, decimal};
 
@@ -251,6 +251,17 @@ fn compare_columns(
     operator: Operator,
     right: &Column,
 ) -> Result<BooleanArray, Error> {
+    match (left, right) {
+        (Column::Int(a), Column::Int(b)) => return Ok(compare_alike(a, operator, b)),
+        (Column::Date(a), Column::Date(b)) => return Ok(compare_alike(a, operator, b)),
+        (Column::Timestamp(a), Column::Timestamp(b)) => return Ok(compare_alike(a, operator, b)),
+        (Column::Float(a), Column::Float(b))
+            if !a.values().iter().chain(b.values()).any(|it| it.is_nan()) =>
+        {
+            return Ok(compare_alike(a, operator, b));
+        }
+        _ => {}
+    }
     let outcome = |row| {
         let (Some(a), Some(b)) = (Scalar::of_row(left, row), Scalar::of_row(right, row)) else {
             return Ok(None);
@@ -263,6 +274,16 @@ fn compare_columns(
         Ok(Some(operator.accepts(a.order(b))))
     };
     (0..left.len()).map(outcome).collect()
+}
+
+/// Compares numbers of one type, of which none is a NaN.
+fn compare_alike<T: ArrowPrimitiveType>(
+    a: &PrimitiveArray<T>,
+    operator: Operator,
+    b: &PrimitiveArray<T>,
+) -> BooleanArray {
+    let Operator { less, equal, greater } = operator;
+    BooleanArray::from_binary(a, b, |a, b| less & (a < b) | equal & (a == b) | greater & (a > b))
 }
 
 /// Checks that two strings which differ do not spell dates or UUIDs that would compare otherwise than their letters do.

@@ -11,9 +11,10 @@ use std::collections::BTreeSet;
 
 use arrow_array::{BooleanArray, PrimitiveArray};
 use arrow_buffer::{BooleanBuffer, NullBuffer};
-use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::columns::{Bitmap, Column, Field, Kind, Value};
 use phantom_format::jobs::{End, Measure, Measured, Number, Purpose};
 
+use crate::Verdicts;
 use crate::bind::{Test, bind, or_untyped_as_null};
 use crate::computed::{Computed, Type, if_any};
 use crate::error::Error;
@@ -426,13 +427,46 @@ impl Combiner {
         edges: usize,
         column: impl Fn(&str) -> &'a Column,
     ) -> Result<Vec<Number>, Error> {
-        let Some(Rest { terms, formula, untyped }) = &self.0 else {
-            return Ok(records.iter().flat_map(|words| words.iter().copied().map(Number)).collect());
+        match &self.0 {
+            Some(rest) => rest.compute(records, edges, column).map(numbers),
+            None => Ok(records.concat().into_iter().map(Number).collect()),
+        }
+    }
+
+    /// As [`numbers`](Self::numbers), for a [condition](Purpose::Condition).
+    pub fn verdicts<'a>(
+        &self,
+        records: [&[u64]; 2],
+        edges: usize,
+        column: impl Fn(&str) -> &'a Column,
+    ) -> Result<Verdicts, Error> {
+        let Some(rest) = &self.0 else {
+            let words = records.concat();
+            let [passing, overflowed] =
+                [Number::of(1.0), Number::OVERFLOWED].map(|it| Bitmap::matching(&words, |word| word == it.0));
+            return Ok(Verdicts { passing, overflowed: Some(overflowed) });
         };
+        let Computed { column: Column::Bool(truths), overflowed, .. } =
+            rest.compute(records, edges, column)?
+        else {
+            unreachable!("a condition is a boolean")
+        };
+        let passing = overflowed.as_ref().map_or(truths.values().clone(), |rows| truths.values() & &!rows);
+        Ok(Verdicts { passing: passing.into(), overflowed: overflowed.map(Bitmap::from) })
+    }
+}
+
+impl Rest {
+    fn compute<'a>(
+        &self,
+        records: [&[u64]; 2],
+        edges: usize,
+        column: impl Fn(&str) -> &'a Column,
+    ) -> Result<Computed, Error> {
         let unpack = |term: &Term| term.unpack(records[term.end as usize], edges);
-        let given = Vec::from_iter(terms.iter().map(|term| (term.name.as_str(), unpack(term))));
+        let given = Vec::from_iter(self.terms.iter().map(|term| (term.name.as_str(), unpack(term))));
         let chunk = Chunk { given: &given, ..Chunk::new(edges, &column) };
-        chunk.check_untyped(untyped)?;
-        formula.compute(&chunk).map(numbers)
+        chunk.check_untyped(&self.untyped)?;
+        self.formula.compute(&chunk)
     }
 }

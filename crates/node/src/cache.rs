@@ -1,6 +1,9 @@
 //! Columns and filters' verdicts that later passes are likely to want again, up to a number of bytes.
 //!
 //! Entries belong to a snapshot, and go with it. All of them can be computed again from the disk.
+//!
+//! What is made of the edges is too large for the bytes that are set aside. It is kept in a second, *spare* tier, in memory that the
+//! coordinator may give to work at any time. The node then [empties](Cache::clear) the cache.
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -34,11 +37,18 @@ pub enum Key {
     Derived([u8; 32], [u8; 32]),
 }
 
-/// Evicts what was used longest ago.
+/// The spare tier may take so many times the bytes that are set aside.
+const SPARE: u64 = 8;
+
+/// Each tier evicts what was used longest ago.
 pub struct Cache {
     limit: u64,
-    state: Mutex<State>,
+    set_aside: Mutex<State>,
+    spare: Mutex<State>,
 }
+
+/// An empty value still takes so many bytes for its key.
+const KEY_BYTES: u64 = 256;
 
 #[derive(Default)]
 struct State {
@@ -60,60 +70,88 @@ struct Entry {
 
 impl Cache {
     pub fn new(limit: u64) -> Self {
-        Self { limit, state: Mutex::default() }
+        Self { limit, set_aside: Mutex::default(), spare: Mutex::default() }
     }
 
     pub fn get<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key) -> Option<Arc<T>> {
         let key = (snapshot, key);
-        let mut state = self.state.lock();
-        let Some(Entry { value, bytes, .. }) = state.remove(&key) else {
-            return state.in_use.get(&key)?.upgrade()?.downcast().ok();
-        };
-        state.insert(key, value.clone(), bytes);
-        value.downcast().ok()
+        [&self.set_aside, &self.spare].into_iter().find_map(|tier| tier.lock().get(&key))?.downcast().ok()
     }
 
     pub fn put<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
-        // An empty value still takes room for its key.
-        let bytes = bytes as u64 + 256;
-        if bytes > self.limit {
-            return;
-        }
-        let key = (snapshot, key);
-        let mut state = self.state.lock();
-        state.remove(&key);
-        while state.bytes + bytes > self.limit {
-            let oldest = state.by_use.values().next().expect("bytes are held").clone();
-            state.remove(&oldest);
-        }
-        state.insert(key, value, bytes);
+        self.set_aside.lock().put((snapshot, key), value, bytes, self.limit, |_| true);
     }
 
-    /// As [`put`](Self::put), but the value is also found for as long as anyone holds it, however large it is.
+    /// As [`put`](Self::put), in the spare tier. The value is also found for as long as anyone holds it, however large it is.
     pub fn share<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
-        self.put(snapshot, key.clone(), value.clone(), bytes);
         let weak: Weak<T> = Arc::downgrade(&value);
-        let in_use = &mut self.state.lock().in_use;
-        in_use.retain(|_, other| other.strong_count() > 0);
-        in_use.insert((snapshot, key), weak);
+        let mut spare = self.spare.lock();
+        spare.put((snapshot, key.clone()), value, bytes, SPARE * self.limit, |_| true);
+        spare.in_use.retain(|_, other| other.strong_count() > 0);
+        spare.in_use.insert((snapshot, key), weak);
+    }
+
+    /// For one of many values that are read in turn, each of which would evict the next to be wanted. So it goes in the spare tier only
+    /// if nothing of its own snapshot has to make room.
+    pub fn offer<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
+        // Work that finds the memory nearly full does without what would make it quicker.
+        if phantom_runtime::memory::has_to_spare(bytes + (SPARE * self.limit) as usize) {
+            self.spare.lock().put((snapshot, key), value, bytes, SPARE * self.limit, |of| of != snapshot);
+        }
     }
 
     /// Drops everything, because the node is short of memory.
     pub fn clear(&self) {
-        *self.state.lock() = State::default();
+        for tier in [&self.set_aside, &self.spare] {
+            *tier.lock() = State::default();
+        }
     }
 
     /// Drops all that belongs to a snapshot.
     pub fn forget(&self, snapshot: RunId) {
-        let mut state = self.state.lock();
-        let keys: Vec<_> = state.entries.keys().filter(|(of, _)| *of == snapshot).cloned().collect();
-        for key in &keys {
-            state.remove(key);
+        for tier in [&self.set_aside, &self.spare] {
+            let mut state = tier.lock();
+            let keys: Vec<_> = state.entries.keys().filter(|(of, _)| *of == snapshot).cloned().collect();
+            for key in &keys {
+                state.remove(key);
+            }
         }
     }
 }
 
 impl State {
+    fn get(&mut self, key: &(RunId, Key)) -> Option<Arc<dyn Any + Send + Sync>> {
+        let Some(Entry { value, bytes, .. }) = self.remove(key) else {
+            return self.in_use.get(key)?.upgrade();
+        };
+        self.insert(key.clone(), value.clone(), bytes);
+        Some(value)
+    }
+
+    /// Adds a value if it fits a limit, once the oldest entries have gone for as long as their snapshots `may_yield`.
+    fn put(
+        &mut self,
+        key: (RunId, Key),
+        value: Arc<dyn Any + Send + Sync>,
+        bytes: usize,
+        limit: u64,
+        may_yield: impl Fn(RunId) -> bool,
+    ) {
+        let bytes = bytes as u64 + KEY_BYTES;
+        if bytes > limit {
+            return;
+        }
+        self.remove(&key);
+        while self.bytes + bytes > limit {
+            let oldest = self.by_use.values().next().expect("bytes are held").clone();
+            if !may_yield(oldest.0) {
+                return;
+            }
+            self.remove(&oldest);
+        }
+        self.insert(key, value, bytes);
+    }
+
     fn insert(&mut self, key: (RunId, Key), value: Arc<dyn Any + Send + Sync>, bytes: u64) {
         self.uses += 1;
         self.bytes += bytes;
@@ -147,10 +185,20 @@ mod tests {
     }
 
     #[test]
+    fn a_scan_that_does_not_fit_keeps_its_start_until_another_snapshot_is_scanned() {
+        let cache = Cache::new(1000);
+        for snapshot in [RunId(1), RunId(2)] {
+            (0..4).for_each(|at| cache.offer(snapshot, Key::Order(at), Arc::new(at), 3000));
+            let kept = [0, 1, 2, 3].map(|at| cache.get::<u32>(snapshot, Key::Order(at)).is_some());
+            assert_eq!(kept, [true, true, false, false]);
+        }
+    }
+
+    #[test]
     fn what_is_too_large_to_keep_is_shared_while_it_is_held() {
         let cache = Cache::new(3000);
         let held = Arc::new(1);
-        cache.share(RunId(1), Key::Order(0), held.clone(), 5000);
+        cache.share(RunId(1), Key::Order(0), held.clone(), 50_000);
         assert!(cache.get::<i32>(RunId(1), Key::Order(0)).is_some());
         drop(held);
         assert!(cache.get::<i32>(RunId(1), Key::Order(0)).is_none());

@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::Address;
 
+pub use crate::batches::Tag;
+
 /// Which times may be on one path.
 #[derive(Clone, Copy)]
 pub struct Order {
@@ -63,30 +65,6 @@ pub struct Label {
     pub origin: i64,
     /// The time of its row at the vertex.
     pub time: i64,
-}
-
-/// A pivot, and the length of the cycles that are sought, or of the shortest that is known.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct Tag(u64);
-
-impl Tag {
-    const LENGTH_BITS: u32 = u64::BITS - Address::BITS;
-
-    #[inline]
-    pub fn new(pivot: Address, length: u8) -> Self {
-        Self(pivot.0 << Self::LENGTH_BITS | u64::from(length))
-    }
-
-    #[inline]
-    pub fn pivot(self) -> Address {
-        Address(self.0 >> Self::LENGTH_BITS)
-    }
-
-    #[inline]
-    pub fn length(self) -> u8 {
-        (self.0 % (1 << Self::LENGTH_BITS)) as u8
-    }
 }
 
 /// Moves the labels that are worth keeping to the front, and says how many they are. A path is not, if another has left the pivot no

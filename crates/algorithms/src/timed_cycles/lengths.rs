@@ -1,9 +1,9 @@
 //! The lengths of the cycles that a batch's searches close.
 
-use phantom_engine::{Courier, Relay, Result, Vertex, VertexSet, Vertices};
+use phantom_engine::{Courier, Relay, Result, Vertex, VertexSet};
 
-use super::labels::{Label, common_stairs};
-use super::search::{BACK, FORTH, Levels, Searcher, Sequel};
+use super::labels::common_stairs;
+use super::search::{Found, Meeting, Sequel, Setting};
 
 /// Lowers the lengths of the sources.
 pub struct Lengths<'a> {
@@ -12,44 +12,33 @@ pub struct Lengths<'a> {
 }
 
 impl Sequel for Lengths<'_> {
-    async fn run(
-        &self,
-        searcher: &Searcher<'_>,
-        relay: &mut Relay<'_>,
-        _: &Vertices,
-        levels: &Levels,
-    ) -> Result<()> {
-        let Searcher { order, length, .. } = searcher;
-        for (level, rows) in levels[FORTH].iter().zip(1..) {
-            // A pivot is told the lengths of its own cycles, and `u8::MAX` for any other.
-            let join = |v: Vertex, forth: &[Label], courier: &mut Courier<u8>| {
-                for (back, total) in levels[BACK].iter().zip(rows + 1..=searcher.max_length) {
-                    let is_wanted = total < length.get(v) + u8::from(self.closing.is_some());
-                    let is_last_row = total == rows + 1;
-                    for [forth, back] in
-                        common_stairs(forth, if is_wanted || is_last_row { back.of(v) } else { &[] })
-                    {
-                        let tag = forth[0].tag;
-                        if is_wanted && back.iter().any(|back| order.closes_at_vertex(back, forth)) {
-                            length.set(v, total);
-                            self.closing.inspect(|_| courier.send(tag.pivot(), u8::MAX));
-                        }
-                        if is_last_row
-                            && total <= tag.length()
-                            && back.iter().any(|it| order.closes_at_pivot(forth, it))
-                        {
-                            courier.send(tag.pivot(), total);
-                        }
-                    }
+    async fn run(&self, relay: &mut Relay<'_>, found: &Found<'_>) -> Result<()> {
+        let Setting { order, length, .. } = &**found.searcher;
+        // A pivot is told the lengths of its own cycles, and `u8::MAX` for any other.
+        let join = |v: Vertex,
+                    Meeting { forth, back, rows_back, total }: Meeting,
+                    courier: &mut Courier<u8>| {
+            let is_wanted = total < length.get(v) + u8::from(self.closing.is_some());
+            let is_last_row = rows_back == 1;
+            for [forth, back] in common_stairs(forth, if is_wanted || is_last_row { back.of(v) } else { &[] })
+            {
+                let tag = forth[0].tag;
+                if is_wanted && back.iter().any(|back| order.closes_at_vertex(back, forth)) {
+                    length.set(v, total);
+                    self.closing.inspect(|_| courier.send(tag.pivot(), u8::MAX));
                 }
-            };
-            let told = relay.pass_on(level, join).await?;
-            let hear = |v: Vertex, lengths: &[u8]| {
-                length.update(v, |known| lengths.iter().copied().fold(known, u8::min));
-                self.closing.inspect(|closing| closing.insert(v));
-            };
-            relay.for_each(&told, hear);
-        }
-        Ok(())
+                if is_last_row
+                    && total <= tag.length()
+                    && back.iter().any(|it| order.closes_at_pivot(forth, it))
+                {
+                    courier.send(tag.pivot(), total);
+                }
+            }
+        };
+        let hear = |v: Vertex, told: u8| {
+            length.update(v, |known| known.min(told));
+            self.closing.inspect(|closing| closing.insert(v));
+        };
+        found.meet(relay, join, hear).await
     }
 }

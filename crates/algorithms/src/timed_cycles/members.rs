@@ -3,10 +3,10 @@
 //! A vertex can tell from its own labels that it is on a cycle which starts at the pivot. Any other source *retraces* its cycles: a
 //! search that has come to it goes on past it, and enters only vertices whose labels from the other search complete the cycle.
 
-use phantom_engine::{Courier, Field, Piles, Relay, Result, Vertex, VertexSet, Vertices};
+use phantom_engine::{Courier, Field, Piles, Relay, Result, Vertex, VertexSet};
 
 use super::labels::{Label, Tag, common_stairs, stairs_of};
-use super::search::{BACK, FORTH, Levels, Searcher, Sequel};
+use super::search::{BACK, FORTH, Found, Levels, Meeting, Searcher, Sequel};
 
 pub struct Members {
     pub found: VertexSet,
@@ -17,34 +17,24 @@ pub struct Members {
 }
 
 impl Sequel for Members {
-    async fn run(
-        &self,
-        searcher: &Searcher<'_>,
-        relay: &mut Relay<'_>,
-        _: &Vertices,
-        levels: &Levels,
-    ) -> Result<()> {
+    async fn run(&self, relay: &mut Relay<'_>, found: &Found<'_>) -> Result<()> {
+        let Found { searcher, levels, .. } = found;
         let order = searcher.order;
-        for (level, rows) in levels[FORTH].iter().zip(1..) {
-            let join = |v: Vertex, forth: &[Label], courier: &mut Courier<u8>| {
-                for (back, total) in levels[BACK].iter().zip(rows + 1..=searcher.max_length) {
-                    for [forth, back] in common_stairs(forth, back.of(v)) {
-                        let tag = forth[0].tag;
-                        let is_shortest = |back: &Label| {
-                            total == searcher.length.get(v) && order.closes_at_vertex(back, forth)
-                                || total == tag.length() && order.closes_at_pivot(forth, back)
-                        };
-                        if back.iter().any(is_shortest) {
-                            self.add(v, total);
-                            self.retracing.insert(v);
-                            courier.send(tag.pivot(), total);
-                        }
-                    }
+        let join = |v: Vertex, Meeting { forth, back, total, .. }: Meeting, courier: &mut Courier<u8>| {
+            for [forth, back] in common_stairs(forth, back.of(v)) {
+                let tag = forth[0].tag;
+                let is_shortest = |back: &Label| {
+                    total == searcher.length.get(v) && order.closes_at_vertex(back, forth)
+                        || total == tag.length() && order.closes_at_pivot(forth, back)
+                };
+                if back.iter().any(is_shortest) {
+                    self.add(v, total);
+                    self.retracing.insert(v);
+                    courier.send(tag.pivot(), total);
                 }
-            };
-            let told = relay.pass_on(level, join).await?;
-            relay.for_each(&told, |v, lengths| lengths.iter().for_each(|&length| self.add(v, length)));
-        }
+            }
+        };
+        found.meet(relay, join, |v, length| self.add(v, length)).await?;
         for search in [FORTH, BACK] {
             self.retrace(searcher, relay, levels, search).await?;
         }

@@ -7,6 +7,8 @@
 //!
 //! If only some vertices are sources, the pivots are those and the hubs that they would read too often. Once all lengths are
 //! known, the same searches find the [`members`] of the shortest cycles, or [one such cycle](one_path).
+//!
+//! A cycle lies within the window. So if memory is short, all this is done for one [slice](Graph::slices) of time after another.
 
 mod labels;
 mod lengths;
@@ -14,21 +16,18 @@ mod members;
 mod one_path;
 mod search;
 
-use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Error, Graph, Key, Max, Merge, Min, Output, Result, Sum, Vertex, Vertices};
+use phantom_engine::{Error, Graph, Key, Merge, Min, Output, Result, Sum, Vertex, Vertices};
 use phantom_format::columns::Kind;
 
 use self::labels::Order;
 use self::lengths::Lengths;
 use self::members::Members;
 use self::one_path::OnePath;
-use self::search::{Batch, Searcher, Sequel};
+use self::search::{Batch, Searcher, Sequel, Setting};
+use crate::batches::Batches;
 
 /// About how many pivots the first batch has. Nothing is known yet of what they cost, and they are the greatest hubs.
 const FIRST_BATCH: u64 = 8;
-
-/// The share of the relay's room that a batch aims to fill.
-const LOAD: f64 = 0.25;
 
 /// What a job asks.
 pub struct Question {
@@ -53,28 +52,37 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     let pivots = graph.filter(&vertices, |v| sources.contains(v) || degree(v).saturating_mul(count) > ends);
     let Min(first_other) = graph.reduce(&vertices, |v| Min(v.address()).only_if(!pivots.contains(v))).await?;
     let unit = if graph.time_kind() == Kind::Timestamp { 1_000_000 } else { 1 };
-    let searcher = Searcher {
-        order: Order {
-            ties: question.ties || !question.has_time,
-            window: question.window.unwrap_or(u64::MAX).saturating_mul(unit),
-        },
+    let window = question.window.map(|window| window.saturating_mul(unit));
+    let slices = graph.slices(window).await?;
+    let setting = Setting {
+        order: Order { ties: question.ties || !question.has_time, window: window.unwrap_or(u64::MAX) },
         max_length: question.max_length,
-        timelines: graph.timelines(),
         length: graph.field(),
         vertices: &vertices,
         pivots: &pivots,
         first_other,
     };
-    graph.vertex_map(&sources, |v| searcher.length.set(v, question.max_length + 1));
+    graph.vertex_map(&sources, |v| setting.length.set(v, question.max_length + 1));
 
     let closing = graph.set();
-    let share = if question.members { 0.5 } else { 1.0 };
+    let searches = slices.len() * (1 + usize::from(question.members));
+    let whole = |search: usize| move |done: f64| (search as f64 + done) / searches as f64;
     let lengths = Lengths { closing: question.members.then_some(&closing) };
-    search_from(graph, &searcher, &pivots, &lengths, |done| share * done).await?;
-    let found = graph.filter(&sources, |v| searcher.length.get(v) <= question.max_length);
+    let mut searcher = Searcher::new(graph, &setting, &slices[0]);
+    for (number, slice) in slices.iter().enumerate() {
+        searcher = searcher.moved_to(graph, slice);
+        search_from(graph, &searcher, &pivots, &lengths, whole(number)).await?;
+    }
+    let found = graph.filter(&sources, |v| setting.length.get(v) <= question.max_length);
     if question.paths {
         let path = OnePath { on_path: graph.set(), steps: graph.field() };
-        search_from(graph, &searcher, &found, &path, |_| 1.0).await?;
+        for slice in &slices {
+            searcher = searcher.moved_to(graph, slice);
+            search_from(graph, &searcher, &found, &path, |_| 1.0).await?;
+            if graph.count(&path.on_path).await? >= graph.count(&found).await? {
+                break;
+            }
+        }
         let rest = |v: Vertex| (path.steps.get(v).length as u32, Key(path.steps.get(v).payer));
         return Ok(match question.has_time {
             true => graph.output_with_time(&path.on_path, |v| Some(path.steps.get(v).time), rest),
@@ -82,25 +90,18 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
         });
     }
     if !question.members {
-        return Ok(graph.output(&found, |v| u32::from(searcher.length.get(v))));
+        return Ok(graph.output(&found, |v| u32::from(setting.length.get(v))));
     }
     let members = Members { found: graph.set(), least: graph.field(), retracing: graph.set() };
-    search_from(graph, &searcher, &closing, &members, |done| share + share * done).await?;
+    for (number, slice) in (slices.len()..).zip(slices.iter().rev()) {
+        searcher = searcher.moved_to(graph, slice);
+        search_from(graph, &searcher, &closing, &members, whole(number)).await?;
+    }
     Ok(graph.output(&members.found, |v| u32::from(members.least.get(v))))
 }
 
 fn degree(v: Vertex) -> u64 {
     v.degree_in_snapshot().undirected.into()
-}
-
-/// How far the batches have come.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Progress {
-    /// A batch has the pivots among so many consecutive [places](Vertex::place).
-    stride: u64,
-    /// The work of the pivots that wait.
-    left: u64,
 }
 
 /// Searches from all of some pivots, in batches that fit. `whole` turns the share of them that is done into that of the job.
@@ -111,31 +112,19 @@ async fn search_from(
     sequel: &impl Sequel,
     whole: impl Fn(f64) -> f64,
 ) -> Result<()> {
-    let waiting = graph.copy(pivots);
+    let active =
+        graph.filter(pivots, |v| searcher.timelines.iter().all(|timeline| !timeline.of(v).is_empty()));
     // A hub has more paths to start, and they may pass more of the other hubs.
-    let tally = |v: Vertex| [Sum(1), Sum(1 + degree(v) * degree(v).isqrt())];
-    let [Sum(count), Sum(work)] = graph.reduce(&waiting, tally).await?;
-    let Max(last) = graph.reduce(&waiting, |v| Max(v.place())).await?;
-    let stride = FIRST_BATCH * (last + 1) / count.max(1);
-    let mut progress = graph.start_loop(Progress { stride, left: work })?;
+    let mut batches =
+        Batches::start(graph, &active, FIRST_BATCH, |v| 1 + degree(v) * degree(v).isqrt()).await?;
     loop {
-        let Min(first) = graph.reduce(&waiting, |v| Min(v.place())).await?;
-        let stride = progress.stride.min(last.saturating_sub(first) + 1);
-        let pivots = graph.filter(&waiting, |v| v.place() - first < stride);
-        let [Sum(size), Sum(done)] = graph.reduce(&pivots, tally).await?;
-        let outcome =
-            graph.relay(&Batch { searcher, pivots: &pivots, may_give_up: size > 1, sequel }).await?;
+        let batch = batches.take(graph).await?;
+        let may_give_up = batch.size > 1;
+        let outcome = graph.relay(&Batch { searcher, pivots: &batch.members, may_give_up, sequel }).await?;
         let load = f64::from_bits(outcome.0);
-        if size <= 1 || load <= 1.0 {
-            graph.vertex_map(&pivots, |v| waiting.remove(v));
-            progress.left -= done;
-        }
-        if progress.left == 0 {
+        if !batches.end(graph, batch, load, !may_give_up || load <= 1.0)? {
             return Ok(());
         }
-        graph.report_progress(whole(1.0 - progress.left as f64 / work as f64));
-        progress.stride = ((stride as f64 * (LOAD / load).min(4.0)) as u64).max(1);
-        drop(pivots);
-        graph.next_round(&progress)?;
+        graph.report_progress(whole(batches.done()));
     }
 }

@@ -2,10 +2,10 @@
 //! in time, and of those the one to the smallest id.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Courier, Field, Merge, Relay, Result, Vertex, VertexSet, Vertices};
+use phantom_engine::{Courier, Field, Merge, Relay, Result, Vertex, VertexSet};
 
 use super::labels::{Label, Tag};
-use super::search::{BACK, FORTH, Levels, Searcher, Sequel};
+use super::search::{BACK, FORTH, Found, Sequel};
 
 pub struct OnePath {
     pub on_path: VertexSet,
@@ -33,13 +33,8 @@ impl Merge for Step {
 }
 
 impl Sequel for OnePath {
-    async fn run(
-        &self,
-        searcher: &Searcher<'_>,
-        relay: &mut Relay<'_>,
-        pivots: &Vertices,
-        levels: &Levels,
-    ) -> Result<()> {
+    async fn run(&self, relay: &mut Relay<'_>, found: &Found<'_>) -> Result<()> {
+        let Found { searcher, pivots, levels } = found;
         let order = searcher.order;
         let start = |v: Vertex, courier: &mut Courier<Label>| {
             courier.send(v.address(), Label { tag: Tag::new(v.address(), 0), origin: 0, time: 0 });
@@ -55,7 +50,11 @@ impl Sequel for OnePath {
         for left in (0..last.length as usize).rev().take_while(move |_| last != Step::NOTHING) {
             let offer = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
                 let rows = searcher.timelines[FORTH].of(v).iter().take_while(|_| v.key() == last.payee);
-                for row in rows.filter(|row| origin.is_none() || order.follows(last.time, row.time)) {
+                let may_take = |time| match origin {
+                    None => searcher.slice.starts.contains(&time),
+                    Some(_) => order.follows(last.time, time),
+                };
+                for row in rows.filter(|row| may_take(row.time)) {
                     courier.send(
                         row.to,
                         Label { origin: origin.unwrap_or(row.time), time: row.time, ..labels[0] },
@@ -75,7 +74,7 @@ impl Sequel for OnePath {
             last = relay.reduce(&offers, best).await?;
             origin = origin.or(Some(last.time));
             relay.for_each(&offers, |v, _| {
-                if v.key() == last.payee {
+                if last != Step::NOTHING && v.key() == last.payee {
                     self.on_path.insert(v);
                     self.steps.set(v, last);
                 }

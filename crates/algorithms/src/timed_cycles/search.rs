@@ -1,7 +1,10 @@
 //! The searches from one batch of pivots.
 
+use std::ops::Deref;
+
 use phantom_engine::{
-    Address, Courier, Field, Max, Piles, Relay, Relayed, Result, TimedRow, Timeline, Vertex, Vertices,
+    Address, Courier, Field, Graph, Max, Piles, Relay, Relayed, Result, Slice, TimedRow, Timeline, Vertex,
+    Vertices,
 };
 
 use super::labels::{Label, Order, Tag, all_stairs, keep_best, stairs_of};
@@ -14,10 +17,9 @@ pub const BACK: usize = 1;
 pub type Levels = [Vec<Piles<Label>>; 2];
 
 /// What all batches share.
-pub struct Searcher<'a> {
+pub struct Setting<'a> {
     pub order: Order,
     pub max_length: u8,
-    pub timelines: [Timeline; 2],
     /// A source's shortest cycle so far, or one more than `max_length`. It is 0 at any other vertex.
     pub length: Field<u8>,
     pub vertices: &'a Vertices,
@@ -26,7 +28,34 @@ pub struct Searcher<'a> {
     pub first_other: Address,
 }
 
-impl Searcher<'_> {
+/// What the batches of one slice share.
+pub struct Searcher<'a> {
+    setting: &'a Setting<'a>,
+    pub slice: &'a Slice,
+    pub timelines: [Timeline; 2],
+}
+
+impl<'a> Deref for Searcher<'a> {
+    type Target = Setting<'a>;
+
+    fn deref(&self) -> &Setting<'a> {
+        self.setting
+    }
+}
+
+impl<'a> Searcher<'a> {
+    pub fn new(graph: &mut Graph, setting: &'a Setting<'a>, slice: &'a Slice) -> Self {
+        Self { setting, slice, timelines: graph.timelines(slice) }
+    }
+
+    pub fn moved_to(self, graph: &mut Graph, slice: &'a Slice) -> Self {
+        if slice == self.slice {
+            return self;
+        }
+        drop(self.timelines);
+        Self::new(graph, self.setting, slice)
+    }
+
     /// Sends a label along each of some rows, for as long as they are in time.
     #[inline]
     fn send(
@@ -171,15 +200,8 @@ impl Searcher<'_> {
     ) -> Result<Piles<Label>> {
         let start = |v: Vertex, courier: &mut Courier<Label>| {
             let tag = Tag::new(v.address(), self.length.get(v));
-            if self.timelines.iter().all(|timeline| !timeline.of(v).is_empty()) {
-                for rows in timeline.of(v).chunk_by(|a, b| a.time == b.time) {
-                    self.send(
-                        rows,
-                        Label { tag, origin: rows[0].time, time: rows[0].time },
-                        |_| true,
-                        courier,
-                    );
-                }
+            for rows in timeline.of(v).chunk_by(|a, b| a.time == b.time) {
+                self.send(rows, Label { tag, origin: rows[0].time, time: rows[0].time }, |_| true, courier);
             }
         };
         let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
@@ -211,13 +233,44 @@ impl Searcher<'_> {
 
 /// What is done with the labels of a batch.
 pub trait Sequel: Sync {
-    fn run(
+    fn run(&self, relay: &mut Relay, found: &Found) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// What the searches of a batch have found.
+pub struct Found<'a> {
+    pub searcher: &'a Searcher<'a>,
+    pub pivots: &'a Vertices,
+    pub levels: Levels,
+}
+
+/// A vertex's labels from one level of each search.
+pub struct Meeting<'a> {
+    pub forth: &'a [Label],
+    pub back: &'a Piles<Label>,
+    /// The rows of the paths back, and those of a cycle that is made of a path from each.
+    pub rows_back: u8,
+    pub total: u8,
+}
+
+impl Found<'_> {
+    /// Lets each vertex `join` any two of its levels that make no cycle too long, and then lets the pivots `hear` the lengths that it has sent them.
+    pub async fn meet(
         &self,
-        searcher: &Searcher,
-        relay: &mut Relay,
-        pivots: &Vertices,
-        levels: &Levels,
-    ) -> impl Future<Output = Result<()>> + Send;
+        relay: &mut Relay<'_>,
+        join: impl Fn(Vertex, Meeting, &mut Courier<u8>) + Sync,
+        hear: impl Fn(Vertex, u8) + Sync,
+    ) -> Result<()> {
+        for (level, rows) in self.levels[FORTH].iter().zip(1..) {
+            let join_all = |v: Vertex, forth: &[Label], courier: &mut Courier<u8>| {
+                for (back, total) in self.levels[BACK].iter().zip(rows + 1..=self.searcher.max_length) {
+                    join(v, Meeting { forth, back, rows_back: total - rows, total }, courier);
+                }
+            };
+            let told = relay.pass_on(level, join_all).await?;
+            relay.for_each(&told, |v, lengths| lengths.iter().for_each(|&length| hear(v, length)));
+        }
+        Ok(())
+    }
 }
 
 /// One superstep. Its outcome is the bits of the relay's load.
@@ -238,7 +291,7 @@ impl<S: Sequel> Relayed for Batch<'_, S> {
             relay.keep_within_room();
         }
         let levels = searcher.search(relay, pivots).await?;
-        self.sequel.run(searcher, relay, pivots, &levels).await?;
+        self.sequel.run(relay, &Found { searcher, pivots, levels }).await?;
         Ok(Max(relay.load().await?.to_bits()))
     }
 }

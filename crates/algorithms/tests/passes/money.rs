@@ -1,9 +1,10 @@
 //! The algorithms that follow amounts and times.
 
 use phantom_algorithms::Cadence;
+use phantom_engine::Copies;
 use serde_json::{Value, json};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, Shape};
 use crate::{SHAPES, USUAL, layers, pass, path, skewed};
 
 /// Each job as it is, with a filter of its vertices, and with filters of both its vertices and its rows.
@@ -66,7 +67,7 @@ fn communities() -> Vec<Value> {
         .collect()
 }
 
-async fn all_are_right(edges: &[(i64, i64)], shapes: &[crate::Shape], jobs: Vec<Value>) {
+async fn all_are_right(edges: &[(i64, i64)], shapes: &[Shape], jobs: Vec<Value>) {
     for &shape in shapes {
         let rig = Rig::with_payments(edges, shape);
         for job in &jobs {
@@ -96,6 +97,52 @@ async fn a_batch_that_outgrows_its_room_is_done_again_and_loses_no_cycle() {
     let dense = (0..12_000).map(|edge: i64| (1000 + edge % 1500, 1000 + (edge * edge / 7 + edge) % 1499));
     let job = json!({"algorithm": "cycles", "time": "ts", "max_length": 8, "members": true});
     all_are_right(&Vec::from_iter(sinks.chain(dense)), &SHAPES[..2], vec![job]).await;
+}
+
+#[tokio::test]
+async fn cycles_from_every_vertex_take_few_supersteps_and_resume_in_any() {
+    let ring = |v: i64| (v, v / 7 * 7 + (v + 1) % 7);
+    let edges = Vec::from_iter(skewed(40_000, 60_000).into_iter().chain((0..42_000).map(ring)));
+    let rigs = [USUAL, SHAPES[1]].map(|shape| Rig::new(&edges, shape));
+    for (max_length, filter) in [(3, None), (6, Some("bucket < 9")), (7, None), (10, Some("bucket < 9"))] {
+        let pass = pass([json!({"algorithm": "cycles", "max_length": max_length, "where": filter})]);
+        let supersteps = rigs[0].check(&pass, Cadence::Adaptive, None).await.0.supersteps;
+        assert!(supersteps < 200 * max_length, "{supersteps} supersteps for cycles of up to {max_length}");
+        let (_, saved) = rigs[0].check(&pass, Cadence::Every(supersteps.div_ceil(40)), None).await;
+        for checkpoint in saved.values().rev().take(4) {
+            rigs[1].check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
+        }
+    }
+}
+
+/// Every cycle goes through all ten layers, and no vertex is a hub.
+#[tokio::test]
+async fn cycles_whose_balls_outgrow_their_room_are_left_to_landmarks() {
+    let edge =
+        |n: i64| (n % 12_000, (n % 12_000 / 1200 + 1) % 10 * 1200 + (n * n / 7 + n / 12_000 * 97) % 1200);
+    let job = json!({"algorithm": "cycles", "max_length": 10});
+    Rig::new(&Vec::from_iter((0..48_000).map(edge)), SHAPES[0])
+        .check(&pass([job]), Cadence::Adaptive, None)
+        .await;
+}
+
+#[tokio::test]
+async fn cycles_within_a_window_go_slice_by_slice_if_memory_is_short_and_resume_in_any() {
+    let edges = skewed(3000, 9000);
+    let [scarce, roomy] = [Copies::Streamed, Copies::Stored]
+        .map(|copies| Rig::with_payments(&edges, Shape { copies, ..USUAL }));
+    let job = |window: Option<u64>| {
+        pass([
+            json!({"algorithm": "cycles", "max_length": 5, "time": "ts", "window": window, "members": true}),
+        ])
+    };
+    assert!(scarce.budget(&job(Some(60))).bytes < scarce.budget(&job(None)).bytes);
+    let (whole, _) = roomy.check(&job(Some(60)), Cadence::Adaptive, None).await;
+    let (sliced, saved) = scarce.check(&job(Some(60)), Cadence::Every(5), None).await;
+    assert!(sliced.supersteps > 3 * whole.supersteps, "{} against {}", sliced.supersteps, whole.supersteps);
+    for checkpoint in saved.values() {
+        roomy.check(&job(Some(60)), Cadence::Adaptive, Some(checkpoint)).await;
+    }
 }
 
 #[tokio::test]

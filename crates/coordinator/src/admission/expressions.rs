@@ -24,7 +24,7 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
     if let Some(query) = algorithms.edge_query(job) {
         RowQuery::bind(&query, &snapshot.row_fields())?;
     }
-    for measure in algorithms.measures(job).iter().flat_map(Measure::parts) {
+    for measure in Measure::parts(&algorithms.measures(job)) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
         let quantity = Quantity::parse(&measure).map_err(describe)?;
         if !reads_a_result(quantity.columns(), uses, &fields)? {

@@ -1,9 +1,10 @@
 //! What a program can do with the values that its job has asked for on each edge: weights, or times.
 //!
 //! The values are on the nodes at both ends of an edge before the first superstep, and are read again when a pass resumes. So
-//! they are in no message and no checkpoint. `map` applies them to messages, and `timeline` lists each vertex's rows by time.
+//! they are in no message and no checkpoint. `map` applies them to messages, and `timeline` lists each vertex's rows by time, in one of the `slices`.
 
 mod map;
+mod slices;
 mod timeline;
 mod within;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use phantom_format::columns::Kind;
 use phantom_layout::{Beside, EdgeValues};
 
+pub use self::slices::{SLICED_ONE_IN, Slice};
 pub use self::timeline::{TimedRow, Timeline};
 use crate::edge::EdgeInput;
 use crate::footprint::Cost;

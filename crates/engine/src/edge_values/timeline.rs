@@ -4,11 +4,11 @@ use bytemuck::{Pod, Zeroable};
 use phantom_layout::Address;
 use phantom_runtime::Pages;
 
+use super::slices::{SLICED_ONE_IN, Slice};
 use crate::edge::EdgeInput;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
 use crate::meter::Charge;
-use crate::relay;
 use crate::vertex::Vertex;
 
 /// One row, as one of its ends sees it.
@@ -39,41 +39,50 @@ impl Timeline {
 }
 
 impl Graph {
-    /// The timelines of the rows that leave and of those that arrive. If the job has asked only which edges pass, each of
+    /// The timelines of a slice's rows that leave and of those that arrive. If the job has asked only which edges pass, each of
     /// those is one row at time 0. It takes no barrier.
-    pub fn timelines(&mut self) -> [Timeline; 2] {
-        // They are held while a relay runs.
-        self.meter
-            .note(Needs { row_end_bytes: size_of::<TimedRow>() + relay::ROW_END_BYTES, ..Needs::default() });
+    pub fn timelines(&mut self, slice: &Slice) -> [Timeline; 2] {
+        let row_end_bytes = size_of::<TimedRow>() / if slice.window.is_some() { SLICED_ONE_IN } else { 1 };
+        self.meter.note(Needs { row_end_bytes, ..Needs::default() });
         let starts = Cost { unsaved_bits: usize::BITS.into(), ..Cost::bytes(size_of::<usize>()) };
         let mut timelines =
             [(); 2].map(|()| Timeline { shards: Vec::new(), _charge: self.meter.charge(starts) });
         let Some(input) = self.edge_input() else { return timelines };
         let context = &self.engine.context;
         let sizes = context.layout.numbering.sizes().enumerate();
-        for sides in context.workers.map(sizes, |(local_shard, size)| list_rows(&input, local_shard, size)) {
+        for sides in
+            context.workers.map(sizes, |(local_shard, size)| list_rows(&input, slice, local_shard, size))
+        {
             timelines.iter_mut().zip(sides).for_each(|(timeline, side)| timeline.shards.push(side));
         }
         timelines
     }
 }
 
-fn list_rows(input: &EdgeInput, local_shard: usize, size: usize) -> [(Vec<usize>, Pages<TimedRow>); 2] {
+fn list_rows(
+    input: &EdgeInput,
+    slice: &Slice,
+    local_shard: usize,
+    size: usize,
+) -> [(Vec<usize>, Pages<TimedRow>); 2] {
     let EdgeInput { values, order, .. } = input;
+    let (first, last) = slice.times().into_inner();
+    let is_within = |time: &&i64| (first <= **time) & (**time <= last);
     // An index's count is two places on, and its cursor one, so that the cursors end up as the starts.
     let mut starts = [(); 2].map(|()| vec![0; size + 2]);
-    order.for_ends(local_shard, |index, side, _, edge| {
-        starts[side][index + 2] += values.with_times(edge, <[i64]>::len);
+    let has_rows = |_, _, edge| values.has(edge);
+    order.for_wanted_ends(local_shard, has_rows, |index, side, _, edge| {
+        starts[side][index + 2] += values.with_times(edge, |times| times.iter().filter(is_within).count());
     });
     let mut sides = starts.map(|mut starts| {
         (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
         let rows = Pages::<TimedRow>::zeroed(starts[size + 1]);
         (starts, rows)
     });
-    order.for_ends(local_shard, |index, side, to, edge| {
+    order.for_wanted_ends(local_shard, has_rows, |index, side, to, edge| {
         let (starts, rows) = &mut sides[side];
         values.with_times(edge, |times| {
-            for &time in times {
+            for &time in times.iter().filter(is_within) {
                 rows[starts[index + 1]] = TimedRow { time: if side == 0 { time } else { !time }, to };
                 starts[index + 1] += 1;
             }

@@ -57,14 +57,22 @@ impl<T: Pod> Courier<'_, T> {
     /// Sends a message to the vertex at an address.
     #[inline]
     pub fn send(&mut self, to: Address, message: T) {
+        self.send_all(to, &[message]);
+    }
+
+    /// Sends several.
+    #[inline(always)]
+    pub fn send_all(&mut self, to: Address, messages: &[T]) {
         let (rank, master) = self.depot.numbering.locate(to);
-        let addressed = Addressed { master: master as u32, message };
+        let addressed = messages.iter().map(|&message| Addressed { master: master as u32, message });
         if rank == self.depot.numbering.rank() {
-            return self.keep(addressed);
+            return addressed.for_each(|it| self.keep(it));
         }
-        self.open.by_peer[rank].push(addressed);
-        if self.open.by_peer[rank].len() == TO_PEER {
-            self.dispatch(rank);
+        for addressed in addressed {
+            self.open.by_peer[rank].push(addressed);
+            if self.open.by_peer[rank].len() == TO_PEER {
+                self.dispatch(rank);
+            }
         }
     }
 

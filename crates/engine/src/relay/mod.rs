@@ -10,6 +10,7 @@ mod piles;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::Pod;
+use phantom_format::pass::Copies;
 use phantom_layout::Address;
 
 pub use self::courier::Courier;
@@ -27,9 +28,9 @@ use crate::merge::{Max, Merge, Sum};
 use crate::state::Vertices;
 use crate::vertex::{Context, Vertex};
 
-/// The room for messages: so many bytes for each end of a stored row, and so many more on any node.
-pub(crate) const ROW_END_BYTES: usize = 20;
-const NODE_BYTES: usize = 4 << 20;
+/// The room for messages, and what is added to that if memory is spare.
+const ROOM: Cost = Cost { edge_end_bytes: 4, node_bytes: 4 << 20, ..Cost::NOTHING };
+const MORE_ROOM: Cost = Cost { edge_end_bytes: 16, ..Cost::NOTHING };
 
 /// What is done in a [relay](Graph::relay) superstep. Every node must make the same `async` calls.
 pub trait Relayed: Sync {
@@ -56,12 +57,15 @@ pub struct Relay<'a> {
 impl Graph {
     /// Runs a superstep of many hops.
     pub async fn relay<P: Relayed>(&mut self, program: &P) -> Result<P::Outcome> {
-        let _charge = self.meter.charge(Cost { node_bytes: NODE_BYTES as u64, ..Cost::NOTHING });
-        self.meter.note(Needs { row_end_bytes: ROW_END_BYTES, ..Needs::default() });
+        let _charge = self.meter.charge(ROOM);
+        // It leaves half of what is spare to timelines.
+        self.meter.note(Needs { optional: MORE_ROOM * 2, ..Needs::default() });
         if let Some(outcome) = self.engine.begin().await? {
             return Ok(outcome);
         }
         let context = self.engine.context.clone();
+        let [room, more] = [ROOM, MORE_ROOM].map(|cost| cost.on(&self.budget.census, Copies::Stored));
+        let room = room + more.min(self.spare_bytes() / 2);
         let mut relay = Relay {
             edges: self.edge_input(),
             channel: &mut self.engine.channel,
@@ -69,7 +73,7 @@ impl Graph {
             held: AtomicUsize::new(0),
             peak: 0,
             // The rest is for lists that are partly filled, or being sorted.
-            room: (NODE_BYTES + ROW_END_BYTES * self.budget.census.edge_ends as usize) / 2,
+            room: room as usize / 2,
             is_bounded: false,
         };
         let outcome = program.run(&mut relay).await?;
@@ -143,17 +147,14 @@ impl Relay<'_> {
         let EdgeInput { values, order, .. } = self.edges.clone().ok_or_else(crate::edge::not_asked_for)?;
         let has_side = [0, 1].map(|side| direction.flows().iter().any(|flow| flow.side == side));
         let of_shard = |local_shard: usize, courier: &mut Courier<T>| {
-            order.for_ends(local_shard, |index, side, far, number| {
-                let master = context.layout.numbering.master(local_shard, index);
-                if has_side[side] && set.bits.contains(master) && values.has(number) {
-                    // SAFETY: the engine is borrowed, and each shard's vertices go to one thread.
-                    send(
-                        unsafe { Vertex::lend(context, master) },
-                        Edge { values: &values, number },
-                        far,
-                        courier,
-                    );
-                }
+            let master = |index| context.layout.numbering.master(local_shard, index);
+            let is_wanted = |index, side: usize, number| {
+                has_side[side] & values.has(number) & set.bits.contains(master(index))
+            };
+            order.for_wanted_ends(local_shard, is_wanted, |index, _, far, number| {
+                // SAFETY: the engine is borrowed, and each shard's vertices go to one thread.
+                let v = unsafe { Vertex::lend(context, master(index)) };
+                send(v, Edge { values: &values, number }, far, courier);
             });
         };
         self.hop(order.topologies().len(), of_shard).await

@@ -28,6 +28,13 @@ pub struct OverRows {
     pub functions: Vec<Function>,
 }
 
+impl OverRows {
+    /// For how many vertices of its peers a node keeps records and totals at a time, if it holds the rows of so many edges.
+    pub fn far_ends_at_once(edges: u64) -> u64 {
+        (edges / 8).max(1 << 12)
+    }
+}
+
 /// What is wanted of a [`Measure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -47,26 +54,38 @@ impl Measure {
     /// The most parts of an expression that may read one end of an edge, apart from each other.
     pub const MOST_TERMS: usize = 32;
 
+    /// The most measures that are aggregated in one reading of the stored rows. Each has its own totals and records meanwhile.
+    pub const MOST_IN_A_SWEEP: usize = 4;
+
     /// An expression over one row's own columns, `src` and `dst`, as its source sees it.
     pub fn of_a_row(text: &str, purpose: Purpose) -> Self {
         let rows = OverRows { roles: vec![true], by_neighbour: false, filter: None, functions: Vec::new() };
         Self { text: text.to_owned(), is_of_edges: true, purpose, rows: Some(rows) }
     }
 
-    /// The most words that the records of its [parts](Self::parts) take for one vertex, while rows are read.
-    pub fn most_words_of_parts(&self) -> usize {
+    /// The most words that the records of some measures' [parts](Self::parts) take for one vertex, while rows are read.
+    pub fn most_words_of_parts(measures: &[Self]) -> usize {
         let terms = |part: &Self| ["self", "other", "src", "dst"].map(|end| part.text.matches(end).count());
         let words = |part: &Self| terms(part).iter().sum::<usize>().min(2 * Self::MOST_TERMS);
-        self.parts().iter().map(words).map(|words| words + words.min(2)).sum()
+        Self::parts(measures).iter().map(words).map(|words| words + words.min(2)).sum()
     }
 
-    /// The expressions that it comes down to. Over rows, those are itself in each role, and then any filter.
-    pub fn parts(&self) -> Vec<Self> {
-        let Some(rows) = &self.rows else { return vec![self.clone()] };
-        let in_role = |role| OverRows { roles: vec![role], filter: None, ..rows.clone() };
-        let value = |&role| Self { rows: (!rows.by_neighbour).then(|| in_role(role)), ..self.clone() };
-        let filter = |text: &String| Self::of_a_row(text, Purpose::Condition);
-        rows.roles.iter().map(value).chain(rows.filter.as_ref().map(filter)).collect()
+    /// The expressions that one job's measures come down to. Over rows, those are each measure in each of its roles, and then any filter.
+    pub fn parts(measures: &[Self]) -> Vec<Self> {
+        let mut parts = Vec::new();
+        let mut filter = None;
+        for measure in measures {
+            let Some(rows) = &measure.rows else {
+                parts.push(measure.clone());
+                continue;
+            };
+            let in_role = |role| OverRows { roles: vec![role], filter: None, ..rows.clone() };
+            let value = |&role| Self { rows: (!rows.by_neighbour).then(|| in_role(role)), ..measure.clone() };
+            parts.extend(rows.roles.iter().map(value));
+            filter = rows.filter.as_deref();
+        }
+        parts.extend(filter.map(|text| Self::of_a_row(text, Purpose::Condition)));
+        parts
     }
 
     /// The most words that its records take for one vertex. It is found without parsing the expression.
@@ -119,11 +138,24 @@ impl Measured {
         &self.words[end as usize][index * width..][..width]
     }
 
+    /// One end's records at some indices, one after the other.
+    pub fn pick(&self, end: End, indices: &[u32]) -> Vec<u64> {
+        fn of_width<const WIDTH: usize>(words: &[u64], indices: &[u32]) -> Vec<u64> {
+            let (records, _) = words.as_chunks::<WIDTH>();
+            Vec::from_iter(indices.iter().map(|&index| records[index as usize])).into_flattened()
+        }
+        match self.widths[end as usize] {
+            0 => Vec::new(),
+            1 => of_width::<1>(&self.words[end as usize], indices),
+            2 => of_width::<2>(&self.words[end as usize], indices),
+            _ => Vec::from_iter(indices.iter().map(|&index| self.record(end, index as usize))).concat(),
+        }
+    }
+
     /// The records at some indices.
     pub fn select(&self, indices: &[u32]) -> Self {
-        let of_end =
-            |end| indices.iter().flat_map(|&index| self.record(end, index as usize)).copied().collect();
-        Self { types: self.types.clone(), widths: self.widths, words: End::BOTH.map(of_end) }
+        let words = End::BOTH.map(|end| self.pick(end, indices));
+        Self { types: self.types.clone(), widths: self.widths, words }
     }
 
     /// Appends the form in which it is sent, and a checkpoint keeps it, which only the same build reads.

@@ -7,6 +7,7 @@ mod edge_query;
 mod measure;
 mod share;
 mod sources;
+mod tallies;
 mod totals;
 mod uses;
 
@@ -20,6 +21,7 @@ pub use edge_query::{EdgeQuery, Wanted};
 pub use measure::{End, Measure, Measured, OverRows, Purpose};
 pub use share::Share;
 pub use sources::SourceList;
+pub use tallies::Tallies;
 pub use totals::{Function, Number, Totals};
 pub use uses::{MAX_USES, Target, UsedResult, as_written};
 

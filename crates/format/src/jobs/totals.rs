@@ -35,13 +35,13 @@ pub struct Totals {
     pub rows: u64,
     /// How many of them are NULL.
     pub nulls: u64,
-    sum: f64,
+    pub(super) sum: f64,
     /// What rounding has taken from the sum (Knuth's two-sum), so that its error does not grow with a group of billions.
-    lost: f64,
+    pub(super) lost: f64,
     /// The [rank](rank_of) of the greatest, or [`OVERFLOWED`].
-    greatest: u64,
+    pub(super) greatest: u64,
     /// The complement of the rank of the least.
-    least: u64,
+    pub(super) least: u64,
 }
 
 /// It is above the rank of every float.
@@ -153,7 +153,8 @@ impl Function {
 }
 
 /// A number that sorts as a float does. A [`Number`]'s NaN is positive, and so is above all others, as in SQL.
-fn rank_of(float: f64) -> u64 {
+#[inline]
+pub(super) fn rank_of(float: f64) -> u64 {
     if float.is_sign_negative() { !float.to_bits() } else { float.to_bits() | 1 << 63 }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_format::columns::Bitmap;
-use phantom_format::graph::{Segment, ShardId, Topology, Way};
+use phantom_format::graph::{LinkBatch, Segment, ShardId, Topology, Way};
 use phantom_runtime::Workers;
 
 use crate::numbering::{Address, Numbering};
@@ -163,12 +163,7 @@ impl EdgeOrder {
     ) {
         let topology = &self.topologies[local_shard];
         let is_row_here = topology.shard() <= other;
-        let bounds = self.bounds[local_shard][other.index()].windows(2);
-        for (segment, bounds) in topology.segments(other).iter().zip(bounds) {
-            if bounds[1] as usize <= numbers.start || numbers.end <= bounds[0] as usize {
-                continue;
-            }
-            let mut number = bounds[0];
+        for (segment, mut number) in self.segments_with(local_shard, other, &numbers) {
             segment.visit(|links| {
                 for (here, there, way) in links.iter() {
                     // Of two twins, the edge that leaves the link's row comes first.
@@ -185,6 +180,60 @@ impl EdgeOrder {
         }
     }
 
+    /// Those of a block's edges that have some numbers, as arrays: their indices here and there, and for each 0 if it leaves here, or else 1.
+    pub fn list(
+        &self,
+        local_shard: usize,
+        other: ShardId,
+        numbers: Range<usize>,
+    ) -> ([Vec<u32>; 2], Vec<u8>) {
+        const ROOM: usize = 4 * LinkBatch::MAX;
+        let topology = &self.topologies[local_shard];
+        // Of two twins, the edge that leaves the link's row comes first.
+        let first_twin = u8::from(topology.shard() > other);
+        let mut indices = [(); 2].map(|()| Vec::with_capacity(numbers.len()));
+        let mut sides = Vec::with_capacity(numbers.len());
+        let mut batch = ([[0; ROOM]; 2], [0; ROOM]);
+        for (segment, first) in self.segments_with(local_shard, other, &numbers) {
+            let mut first = first as usize;
+            segment.visit(|links| {
+                // Each link is written as two edges, and the next one overwrites the second unless that is real.
+                let mut len = 0;
+                for ((&here, &there), &way) in links.rows.iter().zip(links.columns).zip(links.ways) {
+                    let has_twins = way == Way::Both as u32;
+                    let side = if has_twins { first_twin } else { u8::from(way == Way::In as u32) };
+                    let at = len % (ROOM / 2);
+                    batch.0[0][at..at + 2].fill(here);
+                    batch.0[1][at..at + 2].fill(there);
+                    batch.1[at..at + 2].copy_from_slice(&[side, 1 - side]);
+                    len += 1 + usize::from(has_twins);
+                }
+                let [start, end] = [numbers.start, numbers.end].map(|it| it.saturating_sub(first).min(len));
+                indices
+                    .iter_mut()
+                    .zip(&batch.0)
+                    .for_each(|(all, new)| all.extend_from_slice(&new[start..end]));
+                sides.extend_from_slice(&batch.1[start..end]);
+                first += len;
+            });
+        }
+        (indices, sides)
+    }
+
+    /// The segments of a block that have any of some numbers, each with the number of its first edge.
+    fn segments_with(
+        &self,
+        local_shard: usize,
+        other: ShardId,
+        numbers: &Range<usize>,
+    ) -> impl Iterator<Item = (&Segment, u32)> {
+        let bounds = self.bounds[local_shard][other.index()].windows(2);
+        let segments = self.topologies[local_shard].segments(other).iter().zip(bounds);
+        segments
+            .filter(|(_, bounds)| numbers.start < bounds[1] as usize && (bounds[0] as usize) < numbers.end)
+            .map(|(segment, bounds)| (segment, bounds[0]))
+    }
+
     /// Calls `visit(index, side, far end, edge)` for each end of an edge at the vertices of a local shard.
     #[inline]
     pub fn for_ends(&self, local_shard: usize, mut visit: impl FnMut(usize, usize, Address, u32)) {
@@ -198,6 +247,40 @@ impl EdgeOrder {
                     visit(there as usize, usize::from(leaves_here), address(here), number);
                 }
             });
+        }
+    }
+
+    /// As [`for_ends`](Self::for_ends), for those of which `is_wanted(index, side, edge)`. No branch depends on that.
+    #[inline]
+    pub fn for_wanted_ends(
+        &self,
+        local_shard: usize,
+        is_wanted: impl Fn(usize, usize, u32) -> bool,
+        mut visit: impl FnMut(usize, usize, Address, u32),
+    ) {
+        let own = self.topologies[local_shard].shard();
+        for (other, bounds) in (0..).map(ShardId).zip(&self.bounds[local_shard]) {
+            for bounds in bounds.windows(2) {
+                let (indices, sides) = self.list(local_shard, other, bounds[0] as usize..bounds[1] as usize);
+                let mut wanted = vec![0; sides.len()];
+                for near in 0..1 + usize::from(other == own) {
+                    let mut count = 0;
+                    for ((&index, &side), at) in indices[near].iter().zip(&sides).zip(0..) {
+                        wanted[count] = at;
+                        count +=
+                            usize::from(is_wanted(index as usize, usize::from(side) ^ near, bounds[0] + at));
+                    }
+                    for at in wanted[..count].iter().map(|&at| at as usize) {
+                        let far = Address(u64::from(indices[1 - near][at]) << 32 | u64::from(other.0));
+                        visit(
+                            indices[near][at] as usize,
+                            usize::from(sides[at]) ^ near,
+                            far,
+                            bounds[0] + at as u32,
+                        );
+                    }
+                }
+            }
         }
     }
 }

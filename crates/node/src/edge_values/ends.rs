@@ -87,7 +87,7 @@ impl<'a> Ends<'a> {
         for (span, (edges, far)) in stored.chunk.spans.iter().zip(spans) {
             parts.push(own.take_rows(&edges.iter().map(|edge| edge.here).collect()));
             parts.push(far.into_inner().expect("each span has had its reply"));
-            for position in stored.edge_positions(span) {
+            for position in stored.edge_positions(span).into_iter().map(|it| it as usize) {
                 let far_end = usize::from(edges[position].leaves_here);
                 places[1 - far_end].push((first + position) as u32);
                 places[far_end].push((first + edges.len() + position) as u32);

@@ -7,7 +7,7 @@
 //! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, `wave` folds and sends, and
 //! `failures` says why a job has no values.
 
-mod chunks;
+pub mod chunks;
 mod ends;
 mod failures;
 mod wave;
@@ -33,6 +33,10 @@ use crate::shuffle::fault_of;
 const CHUNKS_A_WAVE: usize = 16;
 
 impl RowReader<'_> {
+    pub fn chunks_a_wave(&self) -> usize {
+        CHUNKS_A_WAVE.max(4 * self.node.workers.threads())
+    }
+
     /// Numbers the edges of this node's shards. Call it from a driver.
     pub async fn edge_order(&self) -> Result<Arc<EdgeOrder>, Fault> {
         let key = Key::EdgeOrder(self.layout_digest());
@@ -100,11 +104,11 @@ impl RowReader<'_> {
         let waves = Waves::new(self, order, requests, asked.collect());
         let chunks = chunks::list(self, order).await?;
         let ends = Ends::if_named(self, order, &waves.columns()).await?;
-        let at_once = CHUNKS_A_WAVE.max(4 * workers.threads());
+        let at_once = self.chunks_a_wave();
         let own_waves = Greatest(chunks.len().div_ceil(at_once) as u64);
         for wave in 0..rounds.reduce(own_waves).await.map_err(fault_of)?.0 {
-            let chunks = chunks.chunks(at_once).nth(wave as usize).unwrap_or_default();
-            let mut stored = chunks::read(self, chunks, &waves.columns()).await?;
+            let chunks = Vec::from_iter(chunks.chunks(at_once).nth(wave as usize).unwrap_or_default());
+            let mut stored = chunks::read(self, &chunks, &waves.columns()).await?;
             if let Some(ends) = &ends {
                 ends.add_to(rounds, &mut stored).await?;
             }

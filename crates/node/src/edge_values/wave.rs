@@ -70,7 +70,9 @@ impl<'a> Waves<'a> {
     pub async fn run(&self, rounds: &mut Rounds<()>, wave: &[Stored<'_>]) -> Result<(), Fault> {
         let damage = OnceLock::new();
         let send = |stored: &Stored, outbox: &Outbox| {
-            let Ok(columns) = stored.decode().map_err(|error| damage.set(error)) else { return Ok(()) };
+            let Ok(columns) = stored.decode(self.reader).map_err(|error| damage.set(error)) else {
+                return Ok(());
+            };
             for (number, asked) in self.asked.iter().enumerate() {
                 match asked.bound.evaluate(stored.chunk.rows(), |name| &columns[name]) {
                     Ok(answers) => self.deliver(stored, number, &answers, outbox)?,
@@ -148,8 +150,12 @@ impl<'a> Waves<'a> {
         let in_graph = &self.requests[request].in_graph[chunk.local_shard];
         for span in chunk.spans.iter().filter(|span| span.rows.clone().any(|row| rows.get(row))) {
             let edges = chunk.edges(span, self.order);
-            let flawed = stored.edge_positions(span).zip(span.rows.clone()).filter(|&(_, row)| rows.get(row));
-            let flawed = flawed.map(|(position, _)| edges[position]);
+            let flawed = stored
+                .edge_positions(span)
+                .into_iter()
+                .zip(span.rows.clone())
+                .filter(|&(_, row)| rows.get(row));
+            let flawed = flawed.map(|(position, _)| edges[position as usize]);
             let flawed = Vec::from_iter(flawed.filter(|edge| in_graph.get(edge.here as usize)));
             let frame =
                 Frame::new((chunk.holder.0, span.other.0, News::Flawed { request, flaw: flaw as usize }))

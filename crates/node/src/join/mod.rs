@@ -20,7 +20,7 @@ use phantom_bsp::{Error, Frame, FrameReader, Outbox, Rounds};
 use phantom_filter::{Filter, Quantity};
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::ResultColumn;
-use phantom_format::jobs::{Job, as_written};
+use phantom_format::jobs::{Job, Measure, as_written};
 use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
 use phantom_protocol::{Fault, ForeignResult, Pass, Route, used_output};
 use phantom_storage::Object;
@@ -85,11 +85,8 @@ fn wanted_columns(order: &Pass, output: Object, algorithms: Registry) -> Vec<usi
 /// An expression that cannot be parsed names nothing, and fails its job when it is evaluated.
 fn names_in(job: &Job, algorithms: Registry) -> BTreeSet<String> {
     let filters = job.filters().filter_map(|text| Filter::parse(as_written(text, &job.used)).ok());
-    let measures = algorithms
-        .measures(job)
-        .into_iter()
-        .flat_map(|it| it.parts())
-        .filter_map(|part| Quantity::parse(&part).ok());
+    let parts = Measure::parts(&algorithms.measures(job));
+    let measures = parts.iter().filter_map(|part| Quantity::parse(part).ok());
     filters.flat_map(|it| it.columns_in(&[])).chain(measures.flat_map(|it| it.columns_in(&[]))).collect()
 }
 

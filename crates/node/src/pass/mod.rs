@@ -49,8 +49,8 @@ pub async fn run(
     // All members take part in these rounds, so new routes cannot begin them again.
     let has_rounds = (order.resume.is_none() && looks_up_in_rounds(&order))
         || order.jobs.iter().any(|job| run.node.config.algorithms.edge_query(job).is_some());
-    let open = || Rounds::new(run.exchange(&graph.peers, Channel::Properties), run.node.workers.clone(), ());
-    let mut rounds = has_rounds.then(open);
+    let of_rounds = has_rounds.then(|| run.exchange(&graph.peers, Channel::Properties));
+    let mut rounds = of_rounds.clone().map(|exchange| Rounds::new(exchange, run.node.workers.clone(), ()));
     let lookups = match order.resume {
         Some(checkpoint) => {
             routes
@@ -77,6 +77,7 @@ pub async fn run(
         edges::add_values(&reader, &mut rounds, &mut inputs).await?;
         layout = derived::layout_for(&reader, &mut inputs)?;
     }
+    let sent_in_rounds = of_rounds.map_or(0, |exchange| exchange.stats().bytes_sent);
     gauges::report_selections(run, &graph, &inputs);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
@@ -100,12 +101,13 @@ pub async fn run(
         keeper: keeper.clone(),
     };
     let gauge = (graph.peers.rank == 0).then(|| gauges::report_busy(run));
-    let cost = tokio::select! {
+    let mut cost = tokio::select! {
         biased;
         Some(fault) = faults.recv() => return Err(fault),
         outcome = run.node.config.algorithms.run(pass, inputs) => outcome.map_err(fault_of)?,
     };
     drop(gauge);
+    cost.bytes_sent += sent_in_rounds;
     keeper.finish(cost);
     Err(faults.recv().await.expect("the keeper holds a sender"))
 }
@@ -134,14 +136,18 @@ async fn look_up(
 
     let reader =
         RowReader { node: &run.node, graph, routes: routes.latest(), elsewhere, sharing: order.sharing };
-    let measures =
-        |(lane, job)| run.node.config.algorithms.measures(job).into_iter().map(move |it| (lane, job, it));
-    let measures = Vec::from_iter(order.jobs.iter().enumerate().flat_map(measures));
-    for (number, (lane, job, measure)) in measures.into_iter().enumerate() {
+    let mut first = 0;
+    for (lane, job) in order.jobs.iter().enumerate() {
+        let measures = run.node.config.algorithms.measures(job);
         if job.reads_stored_rows && !order.withdrawn.contains(lane) {
             let vertices = lookups.graph_of(job, &order.jobs, graph);
-            lookups.set_measurements(number, reader.aggregate(rounds, job, &measure, vertices).await?);
+            for (number, by_shard) in
+                (first..).zip(reader.aggregate(rounds, job, &measures, &vertices).await?)
+            {
+                lookups.set_measurements(number, by_shard);
+            }
         }
+        first += measures.len();
     }
     Ok(lookups)
 }

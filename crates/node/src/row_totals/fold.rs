@@ -1,104 +1,26 @@
-//! The blocks that one shard holds, and the folding of their rows into totals for the vertices at both ends.
+//! Folds the rows of a span into totals for the vertices at both ends.
+//!
+//! A few thousand rows at a time are sifted, and then parted by which way they run. So an expression is evaluated only where it
+//! counts, and each loop reads and writes the vertices of one shard.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use phantom_filter::Combiner;
+use phantom_filter::{Combiner, Error};
 use phantom_format::columns::{Bitmap, Column};
-use phantom_format::graph::{ShardId, Topology};
-use phantom_format::jobs::{End, Measure, Measured, Number, OverRows, Purpose, Totals};
+use phantom_format::graph::{ShardId, Span};
+use phantom_format::jobs::{End, Measure, Number, OverRows, Purpose};
+use phantom_layout::EdgeOrder;
 
-/// What rows need to know of some vertices.
-pub struct Vertices {
-    /// Those that are in the job's graph.
-    pub in_graph: Bitmap,
-    /// For each of the measure's [parts](Measure::parts).
-    pub records: Vec<Arc<Measured>>,
-}
+use super::ends::Ends;
+use crate::edge_values::chunks::Stored;
 
-impl Vertices {
-    /// Appends those at some indices to a message.
-    pub fn put(&self, indices: &[u32], out: &mut Vec<u8>) {
-        let in_graph = Bitmap::matching(indices, |index| self.in_graph.get(index as usize));
-        out.extend_from_slice(bytemuck::cast_slice(in_graph.words()));
-        self.records.iter().for_each(|records| records.select(indices).put(out));
-    }
+/// So many rows are evaluated together, which a core's own cache holds.
+const ROWS_AT_ONCE: usize = 8192;
 
-    /// The inverse of [`put`](Self::put), for so many vertices.
-    pub fn take(mut bytes: &[u8], count: usize) -> Option<Self> {
-        let words = bytemuck::pod_collect_to_vec(bytes.split_off(..count.div_ceil(64) * size_of::<u64>())?);
-        let records = std::iter::from_fn(|| {
-            (!bytes.is_empty()).then(|| Measured::take(&mut bytes, count).map(Arc::new))
-        });
-        Some(Self { in_graph: Bitmap::from_words(words, count), records: records.collect::<Option<_>>()? })
-    }
-}
-
-/// One directed edge of a block.
-#[derive(Clone, Copy)]
-pub struct Edge {
-    /// The index of its end in the holder.
-    pub here: u32,
-    /// The position of its other end among the block's [`ends`](Block::ends).
-    pub there: u32,
-    pub leaves_here: bool,
-}
-
-/// The edges between the holder and one shard, in the order of their rows.
-pub struct Block {
-    pub other: ShardId,
-    pub edges: Vec<Edge>,
-    /// The indices of the distinct ends in the other shard, ascending.
-    pub ends: Vec<u32>,
-    /// For each of those.
-    pub totals: Mutex<Vec<Totals>>,
-    /// For each edge, whether any of its rows has passed. It is kept only if neighbours are counted.
-    has_passed: Vec<AtomicBool>,
-}
-
-impl Block {
-    /// The block with a shard of so many vertices.
-    pub fn list(topology: &Topology, other: ShardId, vertices: usize, by_neighbour: bool) -> Self {
-        let mut edges = Vec::new();
-        let mut is_end = vec![0u64; vertices.div_ceil(64)];
-        topology.edges(other, |here, there, leaves_here| {
-            is_end[there as usize / 64] |= 1 << (there % 64);
-            edges.push(Edge { here, there, leaves_here });
-        });
-        let mut count = 0;
-        let ends_before = Vec::from_iter(is_end.iter().map(|word| {
-            count += word.count_ones();
-            count - word.count_ones()
-        }));
-        for Edge { there, .. } in &mut edges {
-            let word = *there as usize / 64;
-            *there = ends_before[word] + (is_end[word] & ((1 << (*there % 64)) - 1)).count_ones();
-        }
-        edges.shrink_to_fit();
-        Self {
-            other,
-            ends: Bitmap::from_words(is_end, vertices).iter().map(|index| index as u32).collect(),
-            totals: Mutex::new(vec![Totals::NOTHING; count as usize]),
-            has_passed: edges.iter().filter(|_| by_neighbour).map(|_| AtomicBool::new(false)).collect(),
-            edges,
-        }
-    }
-
-    /// Whether the edge at a position has passed, and whether one that runs the other way has too.
-    fn passes(&self, position: usize) -> (bool, bool) {
-        let Edge { here, there, .. } = self.edges[position];
-        let is_passing_twin = |twin: usize| {
-            self.edges
-                .get(twin)
-                .is_some_and(|it| (it.here, it.there) == (here, there) && self.has_passed[twin].load(Relaxed))
-        };
-        (
-            self.has_passed[position].load(Relaxed),
-            is_passing_twin(position.wrapping_sub(1)) || is_passing_twin(position + 1),
-        )
-    }
-}
+/// The holder's side of a block, and the other shard's.
+const HERE: usize = 0;
+const THERE: usize = 1;
 
 /// Why a job fails on some row.
 pub enum Failure {
@@ -107,110 +29,243 @@ pub enum Failure {
     BadWeight([(ShardId, u32); 2]),
 }
 
-/// Folds rows of one block. Any number of threads may do so at once.
-pub struct Fold<'a> {
-    pub measure: &'a Measure,
-    pub rows: &'a OverRows,
-    /// For each of the measure's parts.
-    pub combiners: &'a [Combiner],
-    pub holder: ShardId,
-    pub block: &'a Block,
-    pub here: &'a Vertices,
-    /// The block's ends in the other shard.
-    pub there: &'a Vertices,
-    /// The holder's.
-    pub totals: &'a Mutex<Vec<Totals>>,
+/// One of the [parts](Measure::parts) of some measures.
+pub struct Part {
+    pub combiner: Combiner,
+    /// The edge columns that it reads.
+    pub columns: BTreeSet<String>,
+    pub text: String,
 }
 
-/// Gives an edge column, with a value for each of the rows that are being folded.
-type Columns<'a, 'c> = &'a dyn Fn(&str) -> &'c Column;
+impl Part {
+    fn failure(&self, error: Error) -> Failure {
+        Failure::Reason(error.in_measure(&self.text))
+    }
+}
 
-impl Fold<'_> {
-    /// Takes in one or more rows, given the position of each one's edge.
-    pub fn rows(&self, positions: &[usize], columns: Columns) -> Result<(), Failure> {
-        let edges = Vec::from_iter(positions.iter().map(|&position| self.block.edges[position]));
-        let is_in_graph = |edge: &Edge| {
-            self.here.in_graph.get(edge.here as usize) & self.there.in_graph.get(edge.there as usize)
-        };
-        let mut passes = Vec::from_iter(edges.iter().map(is_in_graph));
-        if let Some(filter) = &self.rows.filter {
-            let verdicts = self.numbers(self.rows.roles.len(), true, &edges, columns, filter)?;
-            for (passes, verdict) in passes.iter_mut().zip(verdicts) {
-                if *passes && verdict == Number::OVERFLOWED {
-                    return Err(Failure::Reason(phantom_filter::Error::overflow().in_measure(filter)));
+/// What a measure counts once.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Unit {
+    Row,
+    Edge,
+    /// A pair of vertices, whichever ways they are joined.
+    Link,
+}
+
+impl Unit {
+    fn of(rows: &OverRows) -> Self {
+        match (rows.by_neighbour, rows.roles.len()) {
+            (false, _) => Self::Row,
+            (true, 1) => Self::Edge,
+            (true, _) => Self::Link,
+        }
+    }
+}
+
+/// An edge or a link of a block: its positions on both sides, and the side of an edge's source.
+type Pair = ([u32; 2], u8);
+
+type Columns<'a> = BTreeMap<&'a str, Column>;
+
+/// Consecutive rows of a span.
+struct Rows<'a> {
+    /// By side, where the ends of the span's edges are.
+    positions: [&'a [u32]; 2],
+    /// The side of each edge's source.
+    sources: &'a [u8],
+    /// The edge of each row.
+    edges: &'a [u32],
+}
+
+/// Some rows, of which those that leave the holder come first.
+struct Parted {
+    rows: Vec<u32>,
+    /// By side.
+    positions: [Vec<u32>; 2],
+    leaving: usize,
+}
+
+impl Rows<'_> {
+    #[inline]
+    fn pair(&self, row: usize, unit: Unit) -> Pair {
+        let edge = self.edges[row] as usize;
+        let source = if unit == Unit::Link { 0 } else { self.sources[edge] };
+        ([self.positions[HERE][edge], self.positions[THERE][edge]], source)
+    }
+
+    fn part(&self, rows: &[u32]) -> Parted {
+        let [mut parted, mut here, mut there] = [(); 3].map(|()| vec![0; rows.len()]);
+        let mut arriving = 0;
+        for (seen, &row) in rows.iter().enumerate() {
+            let (positions, source) = self.pair(row as usize, Unit::Row);
+            arriving += usize::from(source);
+            let at = std::hint::select_unpredictable(source == 0, seen, rows.len()) - arriving;
+            parted[at] = row;
+            [here[at], there[at]] = positions;
+        }
+        Parted { rows: parted, positions: [here, there], leaving: rows.len() - arriving }
+    }
+}
+
+/// Any number of threads may use it at once.
+pub struct Folder<'a> {
+    pub measures: &'a [Measure],
+    parts: Vec<Part>,
+    /// For each part but the filter, the number of its measure, that one's unit, and whether its own end is the source.
+    roles: Vec<(usize, Unit, bool)>,
+    /// The pairs that have been counted, of those that may have rows in several spans.
+    counted: Mutex<BTreeSet<([ShardId; 2], Unit, Pair)>>,
+}
+
+impl<'a> Folder<'a> {
+    pub fn new(measures: &'a [Measure], parts: Vec<Part>) -> Self {
+        let rows = measures.iter().flat_map(|measure| &measure.rows).enumerate();
+        let roles =
+            rows.flat_map(|(at, rows)| rows.roles.iter().map(move |&role| (at, Unit::of(rows), role)));
+        Self { measures, parts, roles: roles.collect(), counted: Mutex::default() }
+    }
+
+    /// The edge columns that it reads.
+    pub fn columns(&self) -> BTreeSet<&str> {
+        self.parts.iter().flat_map(|part| &part.columns).map(String::as_str).collect()
+    }
+
+    /// Adds a span's rows to the totals of the vertices on both `sides`.
+    pub fn fold(
+        &self,
+        order: &EdgeOrder,
+        stored: &Stored,
+        span: &Span,
+        columns: &Columns,
+        sides: [&Ends; 2],
+    ) -> Result<(), Failure> {
+        let (mut positions, sources) = stored.chunk.ends(span, order);
+        sides[THERE].far.iter().for_each(|far| far.renumber(&mut positions[THERE]));
+        let positions = positions.each_ref().map(Vec::as_slice);
+        let outermost = [0, sources.len() - 1].map(|edge| positions.map(|it| it[edge]));
+        let mut latest = BTreeMap::from_iter(self.roles.iter().map(|&(_, unit, _)| (unit, None)));
+        let edges = stored.edge_positions(span);
+
+        for (first, edges) in span.rows.clone().step_by(ROWS_AT_ONCE).zip(edges.chunks(ROWS_AT_ONCE)) {
+            let rows = Rows { positions, sources: &sources, edges };
+            let columns = columns.iter().map(|(&name, it)| (name, it.slice(first, edges.len()))).collect();
+            let passing = self.passing(&rows, &columns, sides)?;
+            for (&unit, latest) in &mut latest {
+                let is_new = |row: usize| {
+                    let pair = rows.pair(row, unit);
+                    let is_first_here = latest.replace(pair) != Some(pair);
+                    match (pair.0 == outermost[0] || pair.0 == outermost[1]) && is_first_here {
+                        true => self.counted.lock().insert((sides.map(|it| it.shard), unit, pair)),
+                        false => is_first_here,
+                    }
+                };
+                let distinct = (unit != Unit::Row).then(|| sift(&passing, is_new));
+                let parted = rows.part(distinct.as_ref().unwrap_or(&passing));
+                for (source, run) in [(HERE, 0..parted.leaving), (THERE, parted.leaving..parted.rows.len())] {
+                    let ends =
+                        [source, 1 - source].map(|side| (sides[side], &parted.positions[side][run.clone()]));
+                    self.add(unit, ends, &parted.rows[run], &columns)?;
                 }
-                *passes &= verdict == Number::of(1.0);
-            }
-        }
-        if self.rows.by_neighbour {
-            let passing = positions.iter().zip(passes).filter(|&(_, passes)| passes);
-            passing.for_each(|(&position, _)| self.block.has_passed[position].store(true, Relaxed));
-            return Ok(());
-        }
-        (0..self.rows.roles.len()).try_for_each(|role| self.add(role, &edges, &passes, columns))
-    }
-
-    /// Counts the neighbours at one or more edges, once all the block's rows have been taken in.
-    pub fn neighbours(&self, positions: &[usize]) -> Result<(), Failure> {
-        let edges = Vec::from_iter(positions.iter().map(|&position| self.block.edges[position]));
-        (0..self.rows.roles.len()).try_for_each(|role| {
-            // In its second role, a vertex has already counted a neighbour that is joined to it both ways.
-            let counts = |(passes, has_twin): (bool, bool)| passes && (role == 0 || !has_twin);
-            let passes =
-                Vec::from_iter(positions.iter().map(|&position| counts(self.block.passes(position))));
-            self.add(role, &edges, &passes, &|_| unreachable!("a neighbour has no edge column"))
-        })
-    }
-
-    /// Adds the rows that pass to the totals of the end that has a role.
-    fn add(&self, role: usize, edges: &[Edge], passes: &[bool], columns: Columns) -> Result<(), Failure> {
-        let is_source = self.rows.roles[role];
-        let numbers = self.numbers(role, is_source, edges, columns, &self.measure.text)?;
-        let passing =
-            || edges.iter().zip(&numbers).zip(passes).filter(|&(_, &passes)| passes).map(|(row, _)| row);
-        let is_bad = |number: Number| {
-            number != Number::OVERFLOWED && !number.get().is_some_and(|it| (0.0..f64::INFINITY).contains(&it))
-        };
-        if self.measure.purpose == Purpose::Weight
-            && let Some((edge, _)) = passing().find(|&(_, &number)| is_bad(number))
-        {
-            let (here, there) =
-                ((self.holder, edge.here), (self.block.other, self.block.ends[edge.there as usize]));
-            return Err(Failure::BadWeight(if edge.leaves_here { [here, there] } else { [there, here] }));
-        }
-        let with_extremes = self.rows.functions.iter().any(|function| function.needs_extremes());
-        for (totals, is_here) in [(&self.block.totals, false), (self.totals, true)] {
-            let own = passing().filter(|(edge, _)| (edge.leaves_here == is_source) == is_here);
-            let own = Vec::from_iter(
-                own.map(|(edge, &number)| (if is_here { edge.here } else { edge.there }, number)),
-            );
-            let mut totals = totals.lock();
-            for (vertex, number) in own {
-                totals[vertex as usize] = totals[vertex as usize].plus(Totals::of(&[number], with_extremes));
             }
         }
         Ok(())
     }
 
-    /// One of the measure's parts at each of some edges, whose own end is the source or else the target.
-    fn numbers(
-        &self,
-        part: usize,
-        is_source: bool,
-        edges: &[Edge],
-        columns: Columns,
-        text: &str,
-    ) -> Result<Vec<Number>, Failure> {
-        let (here, there) = (&self.here.records[part], &self.there.records[part]);
-        let records = End::BOTH.map(|end| {
-            let record = |edge: &Edge| match (edge.leaves_here == is_source) == (end == End::Own) {
-                true => here.record(end, edge.here as usize),
-                false => there.record(end, edge.there as usize),
-            };
-            let edges = if here.widths[end as usize] == 0 { &[] } else { edges };
-            Vec::from_iter(edges.iter().flat_map(record).copied())
-        });
-        let numbers = self.combiners[part].numbers([&records[0], &records[1]], edges.len(), columns);
-        numbers.map_err(|error| Failure::Reason(error.in_measure(text)))
+    /// The numbers of those rows that pass the filter and have both ends in the job's graph.
+    fn passing(&self, rows: &Rows, columns: &Columns, sides: [&Ends; 2]) -> Result<Vec<u32>, Failure> {
+        let in_graph = sides.map(|ends| ends.in_graph.words());
+        let is_in_graph = |row: usize| {
+            let (positions, _) = rows.pair(row, Unit::Link);
+            let has = |side: usize| in_graph[side][positions[side] as usize / 64] >> (positions[side] % 64);
+            has(HERE) & has(THERE) & 1 == 1
+        };
+        let count = rows.edges.len();
+        let passing = match self.parts.get(self.roles.len()) {
+            None => Vec::from_iter(0..count as u32),
+            Some(filter) => {
+                let records = sides.map(|ends| &ends.records[self.roles.len()]);
+                let [own, other] = End::BOTH.map(|end| {
+                    let record = |row: usize| {
+                        let (positions, source) = rows.pair(row, Unit::Row);
+                        let side = usize::from(source) ^ end as usize;
+                        records[side].record(end, positions[side] as usize)
+                    };
+                    let read = if records[HERE].widths[end as usize] == 0 { 0 } else { count };
+                    Vec::from_iter((0..read).flat_map(record).copied())
+                });
+                let verdicts = filter.combiner.verdicts([&own, &other], count, |name| &columns[name]);
+                let verdicts = verdicts.map_err(|error| filter.failure(error))?;
+                if verdicts.overflowed.iter().flat_map(Bitmap::iter).any(is_in_graph) {
+                    return Err(filter.failure(Error::overflow()));
+                }
+                members(&verdicts.passing)
+            }
+        };
+        Ok(if sides.iter().all(|ends| ends.are_all_in_graph) { passing } else { sift(&passing, is_in_graph) })
     }
+
+    /// Adds the `picked` rows to the measures of a unit. `ends` has their sources and then their targets, each with their positions.
+    fn add(
+        &self,
+        unit: Unit,
+        ends: [(&Ends, &[u32]); 2],
+        picked: &[u32],
+        columns: &Columns,
+    ) -> Result<(), Failure> {
+        let count = picked.len();
+        if count == 0 {
+            return Ok(());
+        }
+        let picked = picked.to_vec().into();
+        let mut taken = Columns::new();
+        for (number, &(measure, _, is_source)) in
+            self.roles.iter().enumerate().filter(|(_, role)| role.1 == unit)
+        {
+            let part = &self.parts[number];
+            for (&name, column) in columns.iter().filter(|(name, _)| part.columns.contains(**name)) {
+                taken.entry(name).or_insert_with(|| column.take_rows(&picked));
+            }
+            let at = |end: End| &ends[end as usize ^ usize::from(!is_source)];
+            let [own, other] = End::BOTH.map(|end| at(end).0.records[number].pick(end, at(end).1));
+            let numbers = part.combiner.numbers([&own, &other], count, |name| &taken[name]);
+            let numbers = numbers.map_err(|error| part.failure(error))?;
+            if bytemuck::cast_slice::<_, u64>(&numbers).contains(&Number::OVERFLOWED.0) {
+                return Err(part.failure(Error::overflow()));
+            }
+            let is_bad = |number: &Number| !(0.0..f64::INFINITY).contains(&f64::from_bits(number.0));
+            if self.measures[measure].purpose == Purpose::Weight
+                && let Some(row) = numbers.iter().position(is_bad)
+            {
+                return Err(Failure::BadWeight(ends.each_ref().map(|(ends, at)| ends.locate(at[row]))));
+            }
+            let (own, positions) = at(End::Own);
+            own.tallies[measure].lock().add(positions, &numbers);
+        }
+        Ok(())
+    }
+}
+
+/// Those of some rows that pass a test, whose outcome is too random for a branch.
+#[inline]
+fn sift(rows: &[u32], mut passes: impl FnMut(usize) -> bool) -> Vec<u32> {
+    let mut kept = vec![0; rows.len()];
+    let mut count = 0;
+    for &row in rows {
+        kept[count] = row;
+        count += usize::from(passes(row as usize));
+    }
+    kept.truncate(count);
+    kept
+}
+
+fn members(set: &Bitmap) -> Vec<u32> {
+    let mut members = Vec::with_capacity(set.count());
+    for (first, mut word) in (0..).step_by(64).zip(set.words().iter().copied()) {
+        members.extend((0..word.count_ones()).map(|_| {
+            let member = first + word.trailing_zeros();
+            word &= word - 1;
+            member
+        }));
+    }
+    members
 }

@@ -1,0 +1,91 @@
+//! The vertices of one shard as the rows know them: all of a shard on this node, and of any other just the *far ends* of its rows.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use phantom_format::columns::Bitmap;
+use phantom_format::graph::{ShardId, holder};
+use phantom_format::jobs::{Measure, Measured, Tallies};
+use phantom_layout::EdgeOrder;
+
+/// Everything in it goes by a vertex's position.
+pub struct Ends {
+    pub shard: ShardId,
+    /// Without these, a vertex's position is its index.
+    pub far: Option<FarEnds>,
+    /// Those that are in the job's graph.
+    pub in_graph: Bitmap,
+    pub are_all_in_graph: bool,
+    /// For each of the sweep's parts.
+    pub records: Vec<Arc<Measured>>,
+    /// For each of its measures.
+    pub tallies: Vec<Mutex<Tallies>>,
+}
+
+impl Ends {
+    pub fn new(shard: ShardId, in_graph: Bitmap, records: Vec<Arc<Measured>>, measures: &[Measure]) -> Self {
+        let rows = measures.iter().flat_map(|measure| &measure.rows);
+        let tallies = rows.map(|rows| Mutex::new(Tallies::new(in_graph.len(), &rows.functions))).collect();
+        let are_all_in_graph = in_graph.count() == in_graph.len();
+        Self { shard, far: None, in_graph, are_all_in_graph, records, tallies }
+    }
+
+    /// The shard and the index of the vertex at a position.
+    pub fn locate(&self, position: u32) -> (ShardId, u32) {
+        let index = self.far.as_ref().and_then(|far| far.indices().nth(position as usize));
+        (self.shard, index.map_or(position, |index| index as u32))
+    }
+
+    /// Appends those at some indices to a message.
+    pub fn put(&self, indices: &[u32], out: &mut Vec<u8>) {
+        let in_graph = Bitmap::matching(indices, |index| self.in_graph.get(index as usize));
+        out.extend_from_slice(bytemuck::cast_slice(in_graph.words()));
+        self.records.iter().for_each(|records| records.select(indices).put(out));
+    }
+
+    /// The inverse of [`put`](Self::put).
+    pub fn take(mut bytes: &[u8], far: FarEnds, measures: &[Measure]) -> Option<Self> {
+        let count = far.indices.count();
+        let words = bytemuck::pod_collect_to_vec(bytes.split_off(..count.div_ceil(64) * size_of::<u64>())?);
+        let records = std::iter::from_fn(|| {
+            (!bytes.is_empty()).then(|| Measured::take(&mut bytes, count).map(Arc::new))
+        });
+        let ends =
+            Self::new(far.shard, Bitmap::from_words(words, count), records.collect::<Option<_>>()?, measures);
+        Some(Self { far: Some(far), ..ends })
+    }
+}
+
+/// The vertices of a peer's shard that have rows on this node.
+pub struct FarEnds {
+    pub shard: ShardId,
+    indices: Bitmap,
+    /// For each word of that, how many come before it.
+    before: Vec<u32>,
+}
+
+impl FarEnds {
+    /// Those in a shard of so many vertices.
+    pub fn find(order: &EdgeOrder, shard: ShardId, vertices: usize) -> Self {
+        let mut words = vec![0u64; vertices.div_ceil(64)];
+        for topology in order.topologies().iter().filter(|it| holder(it.shard(), shard) == it.shard()) {
+            topology.links(shard, |_, there, _| words[there as usize / 64] |= 1 << (there % 64));
+        }
+        let before =
+            words.iter().scan(0, |count, word| Some(std::mem::replace(count, *count + word.count_ones())));
+        Self { shard, before: before.collect(), indices: Bitmap::from_words(words, vertices) }
+    }
+
+    pub fn indices(&self) -> impl Iterator<Item = usize> {
+        self.indices.iter()
+    }
+
+    /// Replaces the indices of some of them by their positions.
+    pub fn renumber(&self, indices: &mut [u32]) {
+        let words = self.indices.words();
+        for index in indices {
+            let word = *index as usize / 64;
+            *index = self.before[word] + (words[word] & ((1 << (*index % 64)) - 1)).count_ones();
+        }
+    }
+}
