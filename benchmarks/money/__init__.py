@@ -1,0 +1,9 @@
+"""Following the money, on the payments that `phantom generate --fraud` writes.
+
+    python3 -m benchmarks.money jobs     # single jobs on one node, in turn with DuckDB, and then other peers
+    python3 -m benchmarks.money night    # the analysts' night, with `partial` and with `full` mirroring
+    python3 -m benchmarks.money year     # three nights of a year of payments, with an export
+
+Phantom's time is that of `submit --wait`, which stores the result. A peer's graph and result are in memory.
+Each run is given as seconds/core-seconds. DuckDB checks answers, and a wrong one ends the benchmark.
+"""
