@@ -15,6 +15,9 @@ use crate::batches::{Batches, Tag};
 /// Balls so large that fewer fit at once overlap much, and landmarks then do better.
 const FEWEST_AT_ONCE: u64 = 512;
 
+/// A batch with less load than this is cheap, however few sources it has.
+const NOTICEABLE_LOAD: f64 = 0.1;
+
 /// A number for each of a vertex's two sides: its out-edges and its in-edges.
 pub type BySide = [u32; 2];
 
@@ -109,7 +112,8 @@ impl Balls<'_> {
                         open.remove(v);
                     }
                 });
-            } else if batch.size <= FEWEST_AT_ONCE {
+            }
+            if load > NOTICEABLE_LOAD && (batch.size as f64) < FEWEST_AT_ONCE as f64 * load {
                 return Ok(false);
             }
             if !batches.end(graph, batch, load, load <= 1.0)? {

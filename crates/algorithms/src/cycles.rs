@@ -182,7 +182,7 @@ async fn are_hubs(
     Ok(saved * open_count as f64 > PATHS_OF_HUBS * edges * vertices)
 }
 
-/// A sample of the best connected `candidates`.
+/// The best connected `candidates`, and a sample of those that come next.
 async fn choose(
     graph: &mut Graph,
     degrees: &Field<BySide>,
@@ -190,14 +190,17 @@ async fn choose(
     round: u64,
 ) -> Result<VertexSet> {
     let Max(mut fewest) = graph.reduce(candidates, |v| Max(paths(degrees.get(v)))).await?;
+    let mut all_from = u64::MAX;
     loop {
         fewest = (fewest / 4).max(1);
         let best = graph.filter(candidates, |v| paths(degrees.get(v)) >= fewest);
         let count = graph.count(&best).await?;
         if count >= CHOSEN / 2 || fewest == 1 {
             let one_in = count / CHOSEN + 1;
-            return Ok(graph.filter(&best, |v| hash(v, round + 1).is_multiple_of(one_in)));
+            let is_drawn = |v: Vertex| hash(v, round + 1).is_multiple_of(one_in);
+            return Ok(graph.filter(&best, |v| paths(degrees.get(v)) >= all_from || is_drawn(v)));
         }
+        all_from = fewest;
     }
 }
 

@@ -115,6 +115,14 @@ async fn cycles_from_every_vertex_take_few_supersteps_and_resume_in_any() {
     }
 }
 
+#[tokio::test]
+async fn a_few_hubs_are_landmarks_although_all_other_vertices_are_alike() {
+    let spokes = Vec::from_iter((4..20_000).flat_map(|leaf| [(leaf % 4, leaf), (leaf, (leaf / 4) % 4)]));
+    let pass = pass([json!({"algorithm": "cycles", "max_length": 3})]);
+    let (report, _) = Rig::new(&spokes, SHAPES[0]).check(&pass, Cadence::Adaptive, None).await;
+    assert!(report.supersteps < 500, "{}", report.supersteps);
+}
+
 /// Every cycle goes through all ten layers, and no vertex is a hub.
 #[tokio::test]
 async fn cycles_whose_balls_outgrow_their_room_are_left_to_landmarks() {
