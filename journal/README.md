@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [One program a pass](one-program-a-pass.md), which took the place of tasks in lockstep
 - [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md), and [fewer bytes for those](pagerank-bytes.md)
 - [Rounding ranks at random, and guessing them](random-rounding.md)
+- [Letting a third node add up an edge](third-node.md), which was counted and not built into the engine
 - [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md), [a cheaper level](gathering-paths.md), and [what it keeps](room-for-paths.md)
 - [Betweenness on machines: memory, bytes and waiting](paths-on-machines.md)
 - [Passes in scarce memory](scarce-memory.md): turns, and when a thin pass may start
@@ -30,7 +31,9 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
+- [Triangles, distances and strong components, against GBBS](triangles-and-distances.md)
 - [Weights and times beside the lists](edge-values.md), and [cycles in time order](timed-cycles.md)
+- [Cycles from every vertex](cycles-from-every-vertex.md), and [aggregates in one sweep](one-sweep.md)
 - [Edge filters: derived layouts against masks](edge-filters.md)
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [threads for links](link-threads.md), [routing](routing.md) and [combining on the way](combining.md)

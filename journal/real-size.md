@@ -76,3 +76,23 @@ So the cores would be about a third busy, and the aim of 50% is likely to be mis
 **Does the night end rightly at 3e9 vertices and 6e10 edges, through two faults, and what waits there?** Only the size itself can say. No run has had over 2^31 vertices, a hub of 7e8 edges, or
 128 machines that each hold a full share. Fewer machines cannot hold it: [the real density](the-tenth.md#the-third-question) already filled 21 GB of a 25 GB disk, so the padding is 64 bytes.
 The night is given `--groups 1`, since the scheduler has just chosen groups badly at this density, and that would cost a third of the run.
+
+### The first attempt was given up in its load
+
+fed8c89b ran for 320 s on 128 machines, which cost 136 core-hours with their start. No job had begun.
+
+| second | |
+|---|---|
+| 0 to 123 | Reading, which takes about 46 s in the tenth. One machine had 40% of its time stolen, and splits are dealt in advance. It was presumably the one that all waited for |
+| 91 to 220 | Every listing of jobs was refused as `busy`, and 99 of the 112 checkers gave up |
+| 139 | That machine's link was found slow, at 34 MB/s. The load went on without it, from the edges that it had read |
+| 140 to 270 | Registering took 37 s, ranking 12, probing 16, sampling 22 and the first clustering 41. The tenth takes 15, 5, 4, 15 and 10 |
+| 277 | Another link was found slow. The load began again with reading, since edges are not kept on disks this full |
+| 292 | That link was well again |
+
+A node's peak was 13.3 to 15.5 GB, as worked out beforehand.
+
+- **Among 128 machines one is always slow for a moment.** There were two verdicts in 280 s, and a load needs over 300 s without one. So it might never have ended, and we stopped paying.
+  A verdict threw away any amount of work at once. Sixteen machines had never shown that, since their verdicts are eight times rarer and their loads half as long.
+- **A listing was counted twice.** It waited its turn for 4 MiB of its caller's budget, gave that to the next in line, and then asked for its real size without waiting. With nine callers in line that always fails,
+  and each then tried again after 0.1 s. One host had never had nine listings of one caller at once.
