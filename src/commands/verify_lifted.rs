@@ -94,7 +94,8 @@ impl Args {
         let checker = Checker { client, slice: self.slice, keys: Mutex::default(), fetched_bytes: 0.into() };
         let mut verdicts = Vec::new();
         while !unchecked.is_empty() {
-            tokio::time::sleep(POLL_EVERY).await;
+            // All the slices' listings leave by the leader's link.
+            tokio::time::sleep(POLL_EVERY * self.slice.among.isqrt() as u32).await;
             // Of several jobs with one name, the newest counts.
             let listed = client.jobs().await?.into_iter().filter(|job| job.graph == self.graph);
             let newest: HashMap<_, _> = listed.map(|job| (job.name.clone(), job)).collect();

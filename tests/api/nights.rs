@@ -85,3 +85,21 @@ fn a_failed_load_is_remembered_through_a_restart_and_explained_only_to_its_user(
     );
     Ok(())
 }
+
+/// A listing that waited its turn used to be refused for the sake of those behind it, so no caller ever had an answer.
+#[test]
+fn a_hundred_callers_with_one_token_all_get_a_nights_list() -> Result<()> {
+    let site = Site::start("")?;
+    run(&site, "g", &[("ann", 1); 200])?;
+    let list = || site.send(Some(&site.operator), "GET", "/v1/jobs", "").map(|answer| answer.status);
+    let poll = || (0..5).map(|_| list()).collect::<Result<Vec<_>>>();
+    let statuses = std::thread::scope(|scope| {
+        let callers = Vec::from_iter((0..100).map(|_| scope.spawn(poll)));
+        callers
+            .into_iter()
+            .map(|caller| caller.join().expect("it does not panic"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    assert_eq!(statuses.concat().iter().filter(|&&status| status != 200).count(), 0);
+    Ok(())
+}

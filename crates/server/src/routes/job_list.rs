@@ -91,15 +91,11 @@ pub async fn jobs(
     };
     // Reading the first page before answering lets a standby refuse with a proper error.
     let first = listing.next_page().await?.unwrap_or_default();
-    let body = match listing.next {
-        None => Body::from(first),
-        Some(_) => {
-            let rest = stream::try_unfold(listing, async |mut listing| -> Result<_> {
-                Ok(listing.next_page().await?.map(|page| (page, listing)))
-            });
-            Body::from_stream(stream::iter([Ok(first)]).chain(rest))
-        }
-    };
+    // Even one page is a stream. A whole answer would ask for its memory again, behind the listings that wait for this one's.
+    let rest = stream::try_unfold(listing, async |mut listing| -> Result<_> {
+        Ok(listing.next_page().await?.map(|page| (page, listing)))
+    });
+    let body = Body::from_stream(stream::iter([Ok(first)]).chain(rest));
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }
 

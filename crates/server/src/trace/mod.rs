@@ -75,12 +75,18 @@ impl<'a> Tracer<'a> {
     }
 
     async fn path(&self, to: Value) -> Result<Trace> {
-        let rows =
-            self.service.rows(self.job.id, RowsRequest { path_to: Some(to), ..self.rows_request() }).await?;
-        let numbers = 0..rows.columns[0].values.len();
-        let mut earlier = Vec::from_iter(numbers.filter_map(|row| Hop::reaching(&rows, "parent", row)));
+        let mut earlier = Vec::new();
+        let mut rest = Some(to);
+        // Nodes that are slow to answer give only the end of even a short path.
+        while let Some(to) = rest.take_if(|_| earlier.len() <= MAX_TRACE_STEPS) {
+            let request = RowsRequest { path_to: Some(to), ..self.rows_request() };
+            let rows = self.service.rows(self.job.id, request).await?;
+            let numbers = 0..rows.columns[0].values.len();
+            earlier.splice(..0, numbers.filter_map(|row| Hop::reaching(&rows, "parent", row)));
+            rest = rows.rest_of_path;
+        }
         let hops = earlier.split_off(earlier.len().saturating_sub(MAX_TRACE_STEPS));
-        let is_cut = !earlier.is_empty() || rows.rest_of_path.is_some();
+        let is_cut = !earlier.is_empty();
         match self.steps(hops.clone()).await {
             Ok(steps) => Ok(Trace::Done { steps, is_cut, no_rows: None }),
             Err(error) if error.kind.is_passing() => Err(error),
