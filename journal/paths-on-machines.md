@@ -57,6 +57,21 @@ We had guessed that seven in ten would be repeats, since lanes meet at hubs. Thr
 One unfiltered job at 6e7 edges on 3 × 1, behind links of 10 MB/s and 2 ms, took 2.8, 2.8 and 3.1 s at ed4ce26a, and now takes 2.2, 2.2 and 2.0. It sends 38 MB in place of 48, which explains
 0.33 s. The rest, 0.4 s, is the overlap. The builds did not take turns, and these answers were not checked. **Sharing hubs has not been timed,** for want of idle cores.
 
+## Tails on large nodes
+
+The same jobs took 549 supersteps at 1e8 edges and 829 on the tenth. By the trace, a node of the tenth has about 22,000 chains in a lane's frontier, and a tail started only from 6,500. So we take it that each round went
+through tens of thin levels first. In a later run of the tenth a superstep waited 128 ms on average.
+
+A level is some fifteen times cheaper than sixteen tails for the same vertices, so a larger constant would have cost a single host processor time. Nodes now add up how long their threads waited at the last barrier. If that is more than
+tails would take for the frontier, it may be eight times as heavy.
+
+On 130,000 chains behind a core, on 2 × 8 with a round trip of 60 ms, four sources took 150 supersteps before, and then 117 and 97. The answer was checked.
+
+## More nodes
+
+On 64 × 1 the pass took 98 to 104 core-seconds and sent 1.4 GB, against 55 and 0.7 on 16 × 1 in the same hour. The thread that serves sockets is a third of that, `malloc` and `free` a twelfth, and no function has over 6%.
+Nothing was changed for it. Slots and their lanes are now 35% of the bytes. A code by the number of lanes would save about 6% of all bytes, and a record of what was sent forward 7%. Neither was built.
+
 ## The sieve
 
 Three fifths of its second stage is the gather instruction. Reading the masks in a plain loop of their own (a9c8553c) took 11.0% of the profile against 8.6%: the wait is for memory, which prefetching hides better.

@@ -32,8 +32,9 @@ switched by environment variables that were not committed.
 | all report to all | 1 | 22 | 30 | 40 | 222 |
 
 **Choice.** Each machine has a tree of its own. Up to 16 machines, the roots all report to each other. A report leaves in the same write as
-the batches for that machine, so a thin superstep costs no more than an empty one. Beyond 16, the roots are children of rank 0, and beyond 64
-several machines share a tree. Nothing was measured between 16 and 64 machines, or above 64. On one host the tree is as it was.
+the batches for that machine, so a thin superstep costs no more than an empty one. Beyond 16, the roots are children of rank 0, and beyond 128
+several machines share a tree. Nothing was measured between 16 and 64 machines, or above 64. That bound was 64 at first. By the rows above, a star of 128 should take about 8 ms alone, as two levels would,
+and a third less than they beside a dense pass, which is where a night's barriers are. On one host the tree is as it was.
 
 Every root merges the same reports in rank order, so all still get the same bits. The price is bytes: among 16 machines a barrier's value crosses
 the network 240 times instead of 30. And 16 machines still take 2.5 ms and not 1, for the slowest of 240 messages decides, and each costs processor time in the tunnels.
