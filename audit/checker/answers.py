@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -25,6 +26,28 @@ def answers_are_right_and_whole(history: History):
         else:
             yield f"a download left a stray file, {download.job}"
     yield from _compare(history, tables)
+
+
+def communities_can_be_found_again(history: History) -> Iterator[str]:
+    """The reference accepts many answers of `leiden`, but one question must always get the same."""
+    first: dict[tuple[str, str], tuple[str, bytes]] = {}
+    for download in history.downloads:
+        if history.asked.get(download.job, {}).get("algorithm") == "leiden":
+            question = (history.batch_of(download.job)["graph"], _question(history, download.job))
+            pages = _pages(history.folder / "results" / download.digest)
+            job, first_pages = first.setdefault(question, (download.job, pages))
+            if pages != first_pages:
+                yield f"{download.job} asked what {job} did, and got other communities"
+
+
+def _pages(parquet: Path) -> bytes:
+    """All of a file but its footer, which names the job."""
+    content = parquet.read_bytes()
+    return content[: -8 - int.from_bytes(content[-8:-4], "little")]
+
+
+def _question(history: History, job: str) -> str:
+    return json.dumps(history.asked[job] | {"name": None, "user": None}, sort_keys=True)
 
 
 def an_export_is_right_and_whole(history: History):
@@ -54,7 +77,7 @@ class Table:
 def _compare(history: History, tables: list[Table]):
     distinct: dict = defaultdict(dict)
     for table in tables:
-        question = json.dumps(history.asked[table.job] | {"name": None, "user": None}, sort_keys=True)
+        question = _question(history, table.job)
         distinct[history.dataset_asked(table.job)].setdefault((question, table.files), table)
     cores = len(os.sched_getaffinity(0))
     for dataset, by_digest in distinct.items():
