@@ -62,14 +62,23 @@ One unfiltered job at 6e7 edges on 3 × 1, behind links of 10 MB/s and 2 ms, too
 The same jobs took 549 supersteps at 1e8 edges and 829 on the tenth. By the trace, a node of the tenth has about 22,000 chains in a lane's frontier, and a tail started only from 6,500. So we take it that each round went
 through tens of thin levels first. In a later run of the tenth a superstep waited 128 ms on average.
 
-A level is some fifteen times cheaper than sixteen tails for the same vertices, so a larger constant would have cost a single host processor time. Nodes now add up how long their threads waited at the last barrier. If that is more than
-tails would take for the frontier, it may be eight times as heavy.
+A level is some fifteen times cheaper than sixteen tails for the same vertices, so a larger constant would have cost a single host processor time. In 0e80a7d7 the nodes added up how long their threads had waited at the last barrier. If that was more than
+tails would take for the frontier, it could be eight times as heavy.
 
-On 130,000 chains behind a core, on 2 × 8 with a round trip of 60 ms, four sources took 150 supersteps before, and then 117 and 97. The answer was checked.
+| four sources, 130,000 chains behind a core, 2 × 8 on four cores, a round trip of 60 ms | supersteps | seconds | core-s |
+|---|---|---|---|
+| levels until the frontier is thin | 150 | 6.0, 5.9, 5.8 | 3.8, 3.4, 3.5 |
+| wider tails | 117 | 8.8, 7.8, 8.1 | 9.1, 8.1, 8.0 |
+
+Both answers were right. **It lost, and was removed.** We had first counted only the supersteps, and taken it for a gain. The rule forgot that a tail has barriers of its own, and can use only one thread a lane.
+Here the chains are the whole graph, and on `lifted` a thirtieth, so it may still pay at the real size. No pair of runs has shown that.
 
 ## More nodes
 
 On 64 × 1 the pass took 98 to 104 core-seconds and sent 1.4 GB, against 55 and 0.7 on 16 × 1 in the same hour. The thread that serves sockets is a third of that, `malloc` and `free` a twelfth, and no function has over 6%.
+On 128 × 1, at half the edges, that thread is nearly half of 185 core-seconds.
+The whole batch at 1e8 edges and `--groups 1` took 86 core-seconds on one node, 152 on 16 and 359 on 64. That is 1.8 and 4.2 times, **where the aims were 1.35 and 2.3.** These are single, unchecked runs
+on four shared cores, with the node and the coordinator built at a low optimisation.
 Nothing was changed for it. Slots and their lanes are now 35% of the bytes. A code by the number of lanes would save about 6% of all bytes, and a record of what was sent forward 7%. Neither was built.
 
 ## The sieve

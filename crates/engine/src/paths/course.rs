@@ -17,12 +17,6 @@ pub(super) const IN: usize = 1;
 /// One thread takes longer than a barrier over a frontier of this many vertices, or over several times as many entries.
 pub(super) const WIDEST_TAIL: usize = 1 << 15;
 
-/// Where barriers are slow, a tail may start from a frontier that weighs up to so many times that.
-const WIDER_IF_SLOW: usize = 8;
-
-/// About the weight that a thread takes through all stages of a tail in a microsecond.
-const TAIL_WEIGHT_A_MICRO: u64 = 12;
-
 /// A round goes level by level no further than this, which bounds what it keeps for each level.
 const DEEPEST: usize = 1 << 16;
 
@@ -52,8 +46,6 @@ pub(super) struct Survey {
     pub senders: u64,
     /// How many message slots lay on a shortest path in the last step.
     pub arrivals: u64,
-    /// How long all threads waited at the last barrier, in microseconds.
-    pub idle_micros: u64,
     /// The lanes that have more to do.
     pub busy: Lanes,
     /// The lanes whose tail has turned out too wide.
@@ -79,7 +71,6 @@ impl Merge for Survey {
         whole: 0,
         senders: 0,
         arrivals: 0,
-        idle_micros: 0,
         busy: 0,
         too_wide: 0,
         has_too_many_paths: 0,
@@ -95,7 +86,6 @@ impl Merge for Survey {
             whole: self.whole + other.whole,
             senders: self.senders + other.senders,
             arrivals: self.arrivals + other.arrivals,
-            idle_micros: self.idle_micros + other.idle_micros,
             busy: self.busy | other.busy,
             too_wide: self.too_wide | other.too_wide,
             has_too_many_paths: self.has_too_many_paths | other.has_too_many_paths,
@@ -257,11 +247,7 @@ impl Course {
         let lanes = lanes & self.alive;
         if survey.has_too_many_paths != 0 || self.steps.len() == DEEPEST {
             self.phase = Phase::Tails { lanes: self.alive, must: true };
-        } else if nodes > 1
-            && !is_steep
-            && self.are_thin(lanes, nodes, survey)
-            && self.favours_tails(lanes, tails_at_once)
-        {
+        } else if nodes > 1 && !is_steep && self.favours_tails(lanes, nodes, tails_at_once) {
             self.tried_at = self.streak;
             self.phase = Phase::Tails { lanes, must: false };
         }
@@ -269,18 +255,11 @@ impl Course {
 
     /// Whether tails would take fewer barriers than levels. A try fails if it comes to a dense region, so it is repeated
     /// only at twice the depth. It is made sooner for lanes that have been through one.
-    fn favours_tails(&self, lanes: Lanes, tails_at_once: usize) -> bool {
+    fn favours_tails(&self, lanes: Lanes, nodes: usize, tails_at_once: usize) -> bool {
         let first_try = if lanes & !self.swollen == 0 { TAIL_SUPERSTEPS / 4 } else { TAIL_SUPERSTEPS };
         let is_due = self.streak >= (first_try * turns(lanes, tails_at_once)).max(2 * self.tried_at);
-        is_due && self.crosses_seldom(lanes, tails_at_once)
-    }
-
-    /// Whether tails would take less time over these lanes' frontiers than a barrier does.
-    fn are_thin(&self, lanes: Lanes, nodes: usize, survey: &Survey) -> bool {
-        let weights = || ones(lanes).map(|lane| self.lane_weights[lane]);
-        let is_barrier_slow = weights().sum::<u64>() <= survey.idle_micros * TAIL_WEIGHT_A_MICRO;
-        let widest = WIDEST_TAIL * nodes * if is_barrier_slow { WIDER_IF_SLOW } else { 1 };
-        weights().all(|weight| weight <= widest as u64)
+        let is_thin = |lane: usize| self.lane_weights[lane] <= (WIDEST_TAIL * nodes) as u64;
+        is_due && self.crosses_seldom(lanes, tails_at_once) && ones(lanes).all(is_thin)
     }
 
     /// Whether paths cross between nodes seldom enough for the tails of some lanes. A tail makes its worst path's
@@ -324,29 +303,4 @@ impl Course {
 
 fn turns(lanes: Lanes, at_once: usize) -> usize {
     (lanes.count_ones() as usize).div_ceil(at_once).max(1)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn many_chains_go_by_levels_while_barriers_are_quick_and_as_tails_once_they_are_slow() {
-        const NODES: u64 = 128;
-        let turns_to_tails = |weight_a_node: u64, barrier_micros: u64| {
-            let survey = Survey {
-                lane_weights: [NODES * weight_a_node; _],
-                weight: NODES * weight_a_node,
-                whole: NODES << 29,
-                idle_micros: NODES * 8 * barrier_micros,
-                busy: Lanes::MAX,
-                ..Survey::NOTHING
-            };
-            let mut course = Course::starting(vec![0; MOST_SOURCES], vec![NONE_SETTLED; MOST_SOURCES]);
-            (0..=TAIL_SUPERSTEPS).for_each(|_| course.advance(&survey, NODES as usize, MOST_SOURCES));
-            matches!(course.phase, Phase::Tails { .. })
-        };
-        assert!(turns_to_tails(30_000, 100) && !turns_to_tails(150_000, 100));
-        assert!(turns_to_tails(150_000, 50_000) && !turns_to_tails(500_000, 1_000_000));
-    }
 }

@@ -183,7 +183,6 @@ impl Rounds {
             whole: (ROW_WEIGHT * context.masters() + out.neighbours.len() + out.terminal_count()) as u64,
             senders: frontier.len() as u64,
             arrivals: self.arrivals as u64,
-            idle_micros: engine.channel.last_wait.as_micros() as u64 * context.workers.threads() as u64,
             busy: self.levels.lanes(),
             has_too_many_paths: self.has_too_many_paths(&context.workers).into(),
             ..Survey::default()

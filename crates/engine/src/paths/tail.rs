@@ -79,8 +79,6 @@ pub(super) struct Search {
     /// Whether every vertex sends receipts, within its node too. What [`Stage::Paths`] counts holds only on one layout, so a
     /// tail that was restored counts afresh.
     pub recounts: bool,
-    /// It is too wide once so many visits and letters have yet to send.
-    pub widest: usize,
 }
 
 /// A visit that is sending.
@@ -99,16 +97,8 @@ impl Search {
             visits[position].distance = FRONTIER;
             visits[position].paths = arrays.numbers.get(member.number(), lane);
         }
-        let mut search = Self {
-            lane,
-            visits,
-            queue: VecDeque::new(),
-            arrived: Vec::new(),
-            recounts: false,
-            widest: WIDEST_TAIL,
-        };
+        let mut search = Self { lane, visits, queue: VecDeque::new(), arrived: Vec::new(), recounts: false };
         search.begin(Stage::Distances);
-        search.widest += search.queue.len();
         search
     }
 
@@ -194,7 +184,7 @@ impl Search {
             }
             self.deliver(stage, &senders, &mut edges, arrays);
             sent += senders.len();
-            is_wide |= stage == Stage::Distances && self.queue.len() + outgoing.len() >= self.widest;
+            is_wide |= stage == Stage::Distances && self.queue.len() + outgoing.len() >= WIDEST_TAIL;
         }
         arrays.work.fetch_add(sent, Relaxed);
         earlier.append(&mut self.queue);
