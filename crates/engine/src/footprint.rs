@@ -40,6 +40,8 @@ pub struct Cost {
     pub edge_bits: u64,
     /// For each end of each edge.
     pub edge_end_bytes: u64,
+    /// The same, if the node has any message slot. Checkpoints leave them out.
+    pub cut_end_bytes: u64,
     /// For each master with more neighbours than a byte can count.
     pub hub_bytes: u64,
     /// For each node, whatever it holds.
@@ -73,6 +75,7 @@ impl Cost {
         inbox_bits: 0,
         edge_bits: 0,
         edge_end_bytes: 0,
+        cut_end_bytes: 0,
         hub_bytes: 0,
         node_bytes: 0,
         unsaved_bits: 0,
@@ -102,6 +105,7 @@ impl Cost {
         };
         let bits = census.vertices * self.vertex_bits
             + census.vertices * self.cut_vertex_bits * u64::from(census.slots > 0)
+            + census.edge_ends * 8 * self.cut_end_bytes * u64::from(census.slots > 0)
             + mirrors * self.mirror_bits
             + census.mirrors * self.proxy_bits
             + census.slots * self.slot_bits

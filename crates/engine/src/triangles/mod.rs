@@ -35,11 +35,13 @@ pub struct Wedges {
     _charge: Charge,
 }
 
-/// An end of an edge takes an entry, and a message slot of either side a ghost: its name, its rank or its counts, and its place among the lists.
+/// An end of an edge takes an entry, or two if it leads to a ghost. A message slot of either side
+/// takes a ghost: its name, its rank or its counts, and its place among the lists.
 const COST: Cost = Cost {
     vertex_bits: 8 * 32,
     unsaved_bits: 8 * 32,
     edge_end_bytes: 4,
+    cut_end_bytes: 4,
     slot_bits: 8 * 2 * 48,
     ..Cost::NOTHING
 };
