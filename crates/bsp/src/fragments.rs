@@ -105,6 +105,13 @@ impl Fragments {
     }
 }
 
+/// Sends every other node a full batch, because a small one may wait at a relay until the superstep ends.
+pub(crate) fn send_alert(exchange: &Exchange) {
+    for rank in (0..exchange.size()).filter(|&rank| rank != exchange.rank()) {
+        exchange.send(rank, vec![WHOLE; BATCH_BYTES]);
+    }
+}
+
 /// Tells every other node that this one has failed.
 pub(crate) fn send_stop(exchange: &Exchange) {
     for rank in (0..exchange.size()).filter(|&rank| rank != exchange.rank()) {

@@ -86,6 +86,11 @@ impl Outbox<'_> {
         }
         Ok(())
     }
+
+    /// Sends every other node a message that means nothing, and that does not wait for others to travel with.
+    pub fn alert_others(&self) {
+        self.others.iter().for_each(|(exchange, _)| fragments::send_alert(exchange));
+    }
 }
 
 /// Runs one node's side of a series of rounds. All nodes must make the same calls in the same order, and a node that
@@ -130,8 +135,18 @@ impl<H: Host> Rounds<H> {
 
     /// Runs a round until every node has produced everything and this one has consumed its share.
     pub async fn run<R: Round>(&mut self, round: &R) -> Result<R::Total> {
+        Ok(self.run_unless(round, || false).await?.expect("it is never left"))
+    }
+
+    /// The same, but it returns nothing if the round finds no task and then `should_leave` holds. The superstep stays open, and
+    /// the next round goes on with it. Its messages must each fit in one batch.
+    pub async fn run_unless<R: Round>(
+        &mut self,
+        round: &R,
+        should_leave: impl Fn() -> bool,
+    ) -> Result<Option<R::Total>> {
         if self.is_alone {
-            return self.run_alone(round);
+            return self.run_alone(round).map(Some);
         }
         let traffic = RoundTraffic::new(round);
         let host = &self.host;
@@ -151,6 +166,9 @@ impl<H: Host> Rounds<H> {
                 self.reduce(()).await?;
                 return Err(Error::malformed());
             }
+            if traffic.found_no_task.load(Relaxed) && should_leave() {
+                return Ok(None);
+            }
             traffic.end_burst();
             host.flush().await?;
             // The work can be cancelled only at an await, and a busy node might reach no other.
@@ -158,7 +176,7 @@ impl<H: Host> Rounds<H> {
         };
         let total = reduce::decode(&total).inspect_err(|_| self.has_ended = true)?;
         self.host.flush().await?;
-        Ok(total)
+        Ok(Some(total))
     }
 
     /// Runs a round in which `send` does each of `tasks`, and `receive` handles a message from a rank.

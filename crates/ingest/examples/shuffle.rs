@@ -51,6 +51,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             source: source.clone(),
             splits: (exchange.rank()..source.split_count()).step_by(nodes).collect(),
             ranks,
+            shared_splits: Vec::new(),
             may_read: true,
             address: format!("node{}:1", exchange.rank()).into(),
             backups: vec![Some((exchange.rank() + 1) % nodes); shards.div_ceil(nodes)],

@@ -23,6 +23,8 @@ pub struct Load {
     pub source: Arc<Source>,
     /// The splits that this node reads, ascending. Every split is read by one node.
     pub splits: Vec<usize>,
+    /// Those of them that one other node has too, ascending. They are of edges, and the quicker of the two reads each.
+    pub shared_splits: Vec<usize>,
     /// Whether it may touch the input at all. If not, it has no splits.
     pub may_read: bool,
     /// Names this node if it cannot get at the input. Its rank may be another in the next attempt.
@@ -69,6 +71,7 @@ impl Loader {
         let Load {
             source,
             splits,
+            shared_splits,
             may_read,
             address,
             ranks,
@@ -97,6 +100,7 @@ impl Loader {
         Self {
             source,
             splits,
+            shared_splits,
             may_read,
             address,
             notes: saved.notes,

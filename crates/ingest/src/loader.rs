@@ -21,6 +21,7 @@ pub type Rounds = phantom_bsp::Rounds<Arc<Output>>;
 pub struct Loader {
     pub source: Arc<Source>,
     pub splits: Vec<usize>,
+    pub shared_splits: Vec<usize>,
     pub may_read: bool,
     pub address: Address,
     pub notes: Notes,
@@ -44,6 +45,7 @@ impl Loader {
         Self {
             source: self.source.clone(),
             splits: Vec::new(),
+            shared_splits: Vec::new(),
             may_read: false,
             address: self.address.clone(),
             notes: self.notes.clone(),

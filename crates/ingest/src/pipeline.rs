@@ -84,7 +84,7 @@ async fn store_topology(
     let (table, numbered) = VertexTable::new(loader);
     let _ = properties.send(table);
     loader.reading(Table::Edges, edges.read(loader, rounds)).await?;
-    debug!("the edges are read");
+    debug!(rows = edges.rows(), "the edges are read");
     // A node that has read none is now sent those of the others.
     loader.input.note_rows();
     if let Some(carry) = &loader.origins.carry {

@@ -127,6 +127,17 @@ impl<T, S: Iterator<Item = Result<T>>> SplitReader<S> {
         self.unopened.get_mut().extend(splits);
     }
 
+    /// Takes back the splits that have not been opened.
+    pub fn withdraw(&mut self) -> Vec<usize> {
+        let unopened = std::mem::take(self.unopened.get_mut());
+        self.splits -= unopened.len();
+        unopened
+    }
+
+    pub fn has_unopened(&self) -> bool {
+        !self.unopened.lock().is_empty()
+    }
+
     /// Another chunk, unless none is left or other threads are reading all splits that are.
     pub fn next(&self, open: impl Fn(usize) -> S) -> Result<Option<(ChunkId, T)>> {
         loop {

@@ -117,6 +117,11 @@ impl Source {
         self.splits(Table::Both).len()
     }
 
+    /// The numbers of the splits of edges.
+    pub fn edge_splits(&self) -> std::ops::Range<usize> {
+        self.splits(Table::Edges)
+    }
+
     /// About how many rows one table has.
     pub(crate) fn rows_of(&self, table: Table) -> u64 {
         match table {

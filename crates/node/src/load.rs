@@ -137,6 +137,7 @@ impl Attempt<'_> {
         let load = phantom_ingest::Load {
             source: order.source.clone(),
             splits: order.splits.clone(),
+            shared_splits: order.shared_splits.clone(),
             may_read: order.may_read,
             address: run.node.config.address.clone(),
             ranks: peers.ranks.to_vec(),

@@ -114,6 +114,8 @@ pub struct Load {
     pub has_ample_memory: bool,
     /// Which of its splits this node reads, ascending.
     pub splits: Vec<usize>,
+    /// Those that another node has too, and that the quicker of the two reads.
+    pub shared_splits: Vec<usize>,
     /// False if its machine could not get at the input in an earlier attempt. It then only builds and stores shards.
     pub may_read: bool,
     /// Which remote copies the layout keeps.

@@ -129,7 +129,7 @@ impl Cluster {
             let like = offer.to_node(&peers);
             let splits = splits.get(&nodes_by_rank[peers.rank]);
             let may_read = splits.is_some();
-            let splits = splits.cloned().unwrap_or_default();
+            let crate::work::Hand { splits, shared: shared_splits } = splits.cloned().unwrap_or_default();
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
             let stored_splits = splits.iter().filter_map(|split| held.get(split).cloned()).collect();
@@ -141,6 +141,7 @@ impl Cluster {
                     source,
                     has_ample_memory,
                     splits,
+                    shared_splits,
                     may_read,
                     mirroring,
                     peers,

@@ -16,6 +16,7 @@ use phantom_protocol::memory::Shares;
 use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
 use super::cut_off::{CutOff, QUICK_SEARCH};
+use super::division::{Division, Hand};
 use super::followers::Follower;
 use super::offered::Offered;
 use super::splits::Splits;
@@ -105,33 +106,6 @@ pub struct StoredSnapshot {
     pub possible_holders: ByShard,
 }
 
-/// How a load's work is divided. Each attempt keeps what it can of the last one's, so that the nodes' saved work fits.
-pub struct Division {
-    pub shards: usize,
-    /// By split.
-    readers: Vec<Option<NodeId>>,
-}
-
-impl Division {
-    /// Deals the splits that none of `nodes` has to those in turn, and returns each node's. Nobody gets the `carried` ones.
-    fn deal(&mut self, nodes: &[NodeId], carried: &[Range<usize>]) -> Vec<Vec<usize>> {
-        let ranks: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
-        let mut turns = (0..nodes.len()).cycle();
-        let mut splits = vec![Vec::new(); nodes.len()];
-        for (split, reader) in self.readers.iter_mut().enumerate() {
-            let next = carried.get(carried.partition_point(|splits| splits.end <= split));
-            if next.is_some_and(|splits| splits.contains(&split)) {
-                continue;
-            }
-            let rank = reader.and_then(|node| ranks.get(&node).copied()).or_else(|| turns.next());
-            let rank = rank.expect("a load has a node");
-            *reader = Some(nodes[rank]);
-            splits[rank].push(split);
-        }
-        splits
-    }
-}
-
 /// A load that failed or was cancelled.
 pub struct FailedLoad {
     pub name: String,
@@ -181,14 +155,10 @@ impl Load {
     }
 
     /// Divides it for an attempt with so many `shards` in which these `nodes` read. Returns the splits of each.
-    pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Vec<usize>> {
-        let readers =
-            self.division.take().map_or_else(|| vec![None; self.source.split_count()], |last| last.readers);
-        nodes
-            .iter()
-            .copied()
-            .zip(self.division.insert(Division { shards, readers }).deal(nodes, &self.offered.carried))
-            .collect()
+    pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Hand> {
+        let division = self.division.get_or_insert_with(|| Division::new(shards, &self.source));
+        division.shards = shards;
+        division.deal(&self.source, nodes, &self.offered.carried)
     }
 
     /// Returns whether an attempt of this `age` is to be followed by one in which the machines of the `failed` ones of its

@@ -6,6 +6,7 @@
 
 mod cut_off;
 mod dependants;
+mod division;
 mod exports;
 mod followers;
 mod loads;
@@ -15,6 +16,7 @@ mod passes;
 mod splits;
 
 pub use self::dependants::Dependants;
+pub use self::division::Hand;
 pub use self::exports::{Export, Exports};
 pub use self::followers::Follower;
 pub use self::loads::{Load, Loads, Preview, StoredSnapshot};

@@ -9,6 +9,7 @@
 mod carrying;
 mod dictionary;
 mod read;
+mod sharing;
 mod sorted;
 
 use std::collections::BTreeSet;

@@ -1,11 +1,11 @@
 //! Reads a node's splits of the edge table, a section at a time.
 //!
-//! Reading sends nothing. It is a round all the same, so that bad input on one node stops the others.
+//! Reading is a round, so that bad input on one node stops the others. Its only message asks for a new [deal](super::sharing).
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result, Round, Sums};
+use phantom_bsp::{Frame, FrameReader, Outbox, Result, Round};
 use phantom_format::columns::Column;
 use phantom_tables::{Chunk, Ids};
 
@@ -21,6 +21,9 @@ use crate::values::Batch;
 
 const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
+/// The second deal goes by the pace that nodes have shown, and the third mends what that left.
+const MOST_DEALS: usize = 3;
+
 /// So many keys and their counts fit in one of the exchange's batches.
 pub(super) const GHOSTS_A_FRAME: usize = 2560;
 /// And so many bytes of strings do.
@@ -32,27 +35,45 @@ pub(super) fn ghosts_a_frame(bytes: usize, ids: usize) -> usize {
 }
 
 impl Edges {
-    /// Reads those of this node's splits that it has not read yet.
+    /// Reads those of this node's splits that no node has read yet.
     pub async fn read(&mut self, loader: &Loader, rounds: &mut Rounds) -> Result<()> {
-        let unread = Vec::from_iter(loader.splits(Table::Edges).filter(|&split| self.splits.insert(split)));
-        let rows_a_split =
-            loader.source.rows_of(Table::Edges) as usize / loader.source.splits(Table::Edges).len().max(1);
-        let rows_in_the_end = self.rows() as usize + unread.len() * rows_a_split;
-        self.reader.add(unread);
-        loop {
-            let rows_left = rows_in_the_end.saturating_sub(self.rows() as usize);
-            let ghosts: usize = self.sections.iter().flat_map(|section| &section.ghosts).sum();
-            // Fewer rows have more ghosts each.
-            let keys_a_row = (1.5 * ghosts as f64 / self.rows().max(1) as f64).clamp(1.0, 2.0);
-            self.open
-                .get_or_insert_with(|| Dictionary::new(loader, (rows_left as f64 * keys_a_row) as usize));
-            let dictionary = self.open.as_ref().expect("it has just been opened");
-            let Sums(unfinished) = rounds.run(&ReadSection { loader, edges: self, dictionary }).await?;
-            self.close_section(loader)?;
-            if unfinished == [0] {
-                return Ok(());
+        let opened_before = self.withdraw();
+        for deal in 1..=MOST_DEALS {
+            let pace = self.withdraw().saturating_sub(opened_before);
+            let may_deal_again = self.deal(loader, rounds, pace).await? && deal < MOST_DEALS;
+            let call = Call {
+                may_ask: may_deal_again && self.reader.has_unopened(),
+                is_made: AtomicBool::new(false),
+            };
+            while !self.read_section(loader, rounds, &call).await? {
+                self.close_section(loader)?;
+            }
+            if !may_deal_again {
+                break;
             }
         }
+        self.close_section(loader)
+    }
+
+    /// Returns false if the dictionary is full before the round has ended. No other node waits for that.
+    async fn read_section(&mut self, loader: &Loader, rounds: &mut Rounds, call: &Call) -> Result<bool> {
+        if self.open.is_none() {
+            self.open = Some(Dictionary::new(loader, self.expected_keys(loader)));
+        }
+        let dictionary = self.open.as_ref().expect("it has just been opened");
+        let round = ReadSection { loader, edges: self, dictionary, call };
+        Ok(rounds.run_unless(&round, || dictionary.is_full()).await?.is_some())
+    }
+
+    /// About how many ghosts the rows that are left have.
+    fn expected_keys(&self, loader: &Loader) -> usize {
+        let rows_a_split =
+            loader.source.rows_of(Table::Edges) / loader.source.splits(Table::Edges).len().max(1) as u64;
+        let rows_left = (self.splits.len() as u64 * rows_a_split).saturating_sub(self.rows());
+        let ghosts: usize = self.sections.iter().flat_map(|section| &section.ghosts).sum();
+        // Fewer rows have more ghosts each.
+        let keys_a_row = (1.5 * ghosts as f64 / self.rows().max(1) as f64).clamp(1.0, 2.0);
+        (rows_left as f64 * keys_a_row) as usize
     }
 
     fn close_section(&mut self, loader: &Loader) -> Result<()> {
@@ -86,10 +107,18 @@ impl Edges {
     }
 }
 
+/// The call for a new deal, which ends a round on all nodes.
+struct Call {
+    /// Whether this node makes it, once it has opened all its splits.
+    may_ask: bool,
+    is_made: AtomicBool,
+}
+
 struct ReadSection<'a> {
     loader: &'a Loader,
     edges: &'a Edges,
     dictionary: &'a Dictionary,
+    call: &'a Call,
 }
 
 impl ReadSection<'_> {
@@ -220,23 +249,22 @@ fn remove_self_loops<'a>(
 }
 
 impl Round for ReadSection<'_> {
-    /// How many nodes have stopped because their dictionary is full.
-    type Total = Sums;
+    type Total = ();
 
-    fn produce(&self, _: &Outbox) -> Result<bool> {
-        if self.dictionary.is_full() {
+    fn produce(&self, outbox: &Outbox) -> Result<bool> {
+        let Self { loader, edges, call, .. } = self;
+        if call.may_ask && !edges.reader.has_unopened() && !call.is_made.swap(true, Relaxed) {
+            outbox.alert_others();
+        }
+        if self.dictionary.is_full() || call.is_made.load(Relaxed) {
             return Ok(false);
         }
-        let done = self.edges.reader.progress();
-        self.loader.output.report_progress(PROGRESS, done);
-        self.edges.step(|| self.read_batch())
+        loader.output.report_progress(PROGRESS, edges.reader.progress());
+        edges.step(|| self.read_batch())
     }
 
     fn consume(&self, _: usize, _: &mut FrameReader) -> Result<()> {
-        Err(Error::malformed())
-    }
-
-    fn contribution(&self) -> Sums {
-        Sums(vec![self.dictionary.is_full().into()])
+        self.call.is_made.store(true, Relaxed);
+        Ok(())
     }
 }

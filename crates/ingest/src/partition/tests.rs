@@ -52,6 +52,7 @@ async fn with_towns(sink: Topologies, test: impl AsyncFnOnce(&Loader, &mut Round
     let load = Load {
         splits: (0..source.split_count()).collect(),
         source: Arc::new(source),
+        shared_splits: Vec::new(),
         may_read: true,
         address: "node:1".into(),
         ranks: vec![0; SHARDS],

@@ -48,6 +48,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
         let load = Load {
             source: source.clone(),
             splits: (exchange.rank()..source.split_count()).step_by(NODES).collect(),
+            shared_splits: Vec::new(),
             may_read: true,
             address: format!("node{}:1", exchange.rank()).into(),
             backups: vec![None; SHARDS as usize / NODES],

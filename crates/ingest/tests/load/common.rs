@@ -190,8 +190,11 @@ impl Cluster {
                 let has_little_work = exchange.rank() < self.hurried;
                 let (mut splits, saved) = parts[exchange.rank()].clone();
                 splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
+                let is_shared =
+                    |split: &usize| parts.iter().filter(|(splits, _)| splits.contains(split)).count() > 1;
                 let part = Load {
                     source: Arc::new(source.clone()).share(&splits),
+                    shared_splits: splits.iter().copied().filter(is_shared).collect(),
                     splits,
                     earlier: earlier.clone(),
                     origins: origins.clone(),

@@ -8,6 +8,7 @@ mod like;
 mod placement;
 mod resuming;
 mod rows;
+mod sharing;
 
 use std::collections::BTreeSet;
 
