@@ -29,23 +29,28 @@ SAMPLE_SECONDS = 0.01
 PHASE = re.compile(r"(\S+)Z DEBUG phantom_(?:ingest|node::load)\S*: (.*)")
 
 
+def resident_mib(process: Path) -> float:
+    return int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") / 2**20
+
+
 def sample(processes):
-    """The time, the nodes' core-seconds, and the bytes that have crossed the loopback interface."""
-    return time.time(), sum(map(core_seconds, processes)), loopback_bytes()
+    """The time, the nodes' core-seconds, the bytes that have crossed loopback, and the nodes' memory."""
+    return time.time(), sum(map(core_seconds, processes)), loopback_bytes(), sum(map(resident_mib, processes))
 
 
-def print_row(name, before, after):
-    seconds, used, sent = (end - start for start, end in zip(before, after, strict=True))
-    print(f"{seconds:6.2f} s {used:6.1f} core-s {sent / 1e6:6.0f} MB  {name}", flush=True)
+def print_row(name, samples):
+    seconds, used, sent, _ = (end - start for start, end in zip(samples[0], samples[-1], strict=True))
+    most = max(resident for *_, resident in samples)
+    print(f"{seconds:6.2f} s {used:6.1f} core-s {sent / 1e6:6.0f} MB {most:6.0f} MiB  {name}", flush=True)
 
 
 def print_phases(log, samples):
-    before = samples[0]
+    first = 0
     for moment, name in PHASE.findall(log.read_text()):
         at = datetime.fromisoformat(moment + "+00:00").timestamp()
-        after = (at, *samples[min(bisect.bisect(samples, (at,)), len(samples) - 1)][1:])
-        print_row(name[:110], before, after)
-        before = after
+        last = max(first, min(bisect.bisect(samples, (at,)), len(samples) - 1))
+        print_row(name[:110], samples[first : last + 1])
+        first = last
 
 
 def describe_balance(logs: Path) -> str:
@@ -103,7 +108,7 @@ def measure(options, binary, data, folder):
             report = run("report")
             summary += f", {report['mirrors'] + report['phantoms']} message slots"
             summary += describe_balance(Path(folder, "logs"))
-        print_row(f"{Path(binary).name} {Path(data).name}: {summary}", samples[0], samples[-1])
+        print_row(f"{Path(binary).name} {Path(data).name}: {summary}", samples)
     finally:
         run("down", "--dir", folder)
 

@@ -16,7 +16,7 @@ Bytes and slots repeat, and core-seconds vary by a tenth. **Figures for the real
 | **The disk would have filled.** Saved edges were kept if the disk had twice their *spilled* part free. The rest was spilled later, beside the shards: 22 to 25 GB | All of them count, so they are dropped at this size. A machine that is lost during that load costs a second reading |
 | A cell of the line had 91,000 vertices, because all cells' weights went through a barrier. Refinement moves a vertex to anywhere in its neighbours' cell | Cells keep 4,096, and only the last cut uses coarser ones. Not measured |
 | A shard is 350 MB, and a read from another node was hedged after 1 s. So groups would have fetched each from both holders | A blob comes in slices of 4 MiB, and only a stall is hedged |
-| The busiest hub has 7e8 links, where the mean node has 8.8e8. Its shard takes up to 2.7 GB, and travels alone | **Not mended.** We guess that it costs 40 s. Weighing hubs by their links would give all other nodes 1% more slots for the whole night |
+| The busiest hub has 7e8 links, where the mean node has 8.8e8. Its shard takes up to 2.7 GB, and travels alone | Its node gets fewer other vertices: see below. The shard is as large as it was |
 
 No number overflows. Tests now stretch a small graph's ids and locations over 32 bits.
 
@@ -67,3 +67,39 @@ a community lies scattered within its part.
 | clusters eight times as heavy, to imitate a larger graph | 13,905k |
 
 The last reached 0.75, so it does not explain the tenth's 0.6.
+
+## Giant hubs
+
+A vertex's weight stopped growing at 32 times the mean degree, since other nodes do a hub's work in a pass. But the load and every layout wait for the hub's own node,
+which on 128 nodes had 1.45 to 1.71 times the mean of the edges' ends. By our arithmetic that is 40 s at the real size, and leaves the load no room to build its layout
+while it stores its shards. Weighing every hub in full would load all other nodes for the whole night. So only what a hub has beyond 0.15 of a node's edges counts, and all of those together
+displace at most 1.5% of the graph. Degrees count repeated rows, so a hub whose edges repeat less than the others' is weighed too lightly.
+
+## Quick nodes read more
+
+In the tenth, fifteen machines waited 7 to 18 s for the slowest reader.
+
+| option | |
+|---|---|
+| The coordinator hands out splits on request | It would have to know what each node has opened, through the loss of nodes and of itself. Every node would need the whole plan, and would compare its copies of all files |
+| Register ghosts without waiting for the slowest | It would still have all of its own to send afterwards |
+| **Half of the splits have a second reader** | Nodes say at a barrier what they have opened, and work out one deal. That also settles what a later attempt goes on from |
+
+Only the last was built. The first node to open all of its splits calls for a new deal, twice at most. Its call is a whole batch of 32 KiB, because a small one may wait at a relay.
+A full dictionary no longer ends the round, or the quick nodes would wait there.
+
+One of four nodes was stopped for 30 ms in every 60. Of 8e7 rows it read 10.2 million, and the others 21.2 to 25.6. They ended within 0.3 s of each other, after 11.6 s.
+It has not been timed against the old build, or on real machines.
+
+## Why the peak rose
+
+[A leaner load](leaner-load.md#on-a-quiet-machine) left the summed peak a tenth above 4da87425's with integers, and two thirds with UUIDs. `benchmarks/load.py` now gives each phase's peak.
+On 2e7 rows of payments and four nodes of two threads, in MiB:
+
+| | 4da87425 | now | of which by the end of the reading |
+|---|---|---|---|
+| integers | 516 | 502 | 332 |
+| UUIDs | 565 | 672 | 561 |
+
+So the rise with integers does not show at this size, and we did not find it. With UUIDs it comes during the reading, before any sorter exists. We put it down to [the dictionaries of strings](string-ids.md):
+each node holds nearly every id, at about 75 bytes, and then keeps them packed for another attempt. That is also what halved the load's time. It is bounded by `--memory`, and is not mended.

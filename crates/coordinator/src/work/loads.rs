@@ -4,7 +4,7 @@
 //! nodes have saved, and one whose leader died is started again by its client's next request.
 
 use std::collections::BTreeMap;
-use std::ops::{Index, Range};
+use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -26,6 +26,7 @@ mod cluster;
 mod coarsest;
 mod contract;
 mod gather;
+mod giants;
 mod halo;
 mod level;
 mod line;
