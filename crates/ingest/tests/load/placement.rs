@@ -255,9 +255,11 @@ async fn the_node_of_a_hub_with_nearly_a_nodes_share_of_edges_gets_fewer_other_v
     let (_folder, source) = edge_files(&edges);
     let snapshot = Cluster { nodes: 48, shards: 192, threads: 1, ..SMALL }.load(&source).await.unwrap();
     snapshot.assert_is(&[], &edges);
-    let links = Vec::from_iter(
-        snapshot.summary.shards.chunks(4).map(|node| node.iter().map(|it| it.links).sum::<u64>()),
+    let nodes = Vec::from_iter(snapshot.placement().chunks(4).map(<[_]>::concat));
+    let most = |keys: &[i64]| VERTICES as usize / 48 * if keys.contains(&-1) { 55 } else { 107 } / 100;
+    assert!(
+        nodes.iter().all(|keys| keys.len() < most(keys)),
+        "{:?}",
+        Vec::from_iter(nodes.iter().map(Vec::len))
     );
-    let mean = links.iter().sum::<u64>() / 48;
-    assert!(links.iter().all(|&links| links < mean * 14 / 10), "{links:?}");
 }
