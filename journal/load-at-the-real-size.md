@@ -75,6 +75,13 @@ which on 128 nodes had 1.45 to 1.71 times the mean of the edges' ends. By our ar
 while it stores its shards. Weighing every hub in full would load all other nodes for the whole night. So only what a hub has beyond 0.15 of a node's edges counts, and all of those together
 displace at most 1.5% of the graph. Degrees count repeated rows, so a hub whose edges repeat less than the others' is weighed too lightly.
 
+| 1e8 edges on 128 nodes, two seeds | the fullest node's ends, against the mean | its slots | all slots |
+|---|---|---|---|
+| before | 1.66, 1.57 | 1.24, 1.23 | 14,695k, 14,756k |
+| now | 1.23, 1.21 | 1.22, 1.23 | 14,663k, 14,584k |
+
+One pair of runs on 96 nodes, which also counted a job's layout, was mixed: ends went from 1.34 to 1.25, and slots from 1.24 to 1.37.
+
 ## Quick nodes read more
 
 In the tenth, fifteen machines waited 7 to 18 s for the slowest reader.

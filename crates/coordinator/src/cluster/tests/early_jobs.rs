@@ -171,7 +171,16 @@ fn the_survivors_keep_their_splits_and_shards_and_share_those_of_a_lost_machine(
         taken_over.extend(order.splits.iter().filter(|split| !earlier.splits.contains(split)).copied());
     }
     taken_over.sort_unstable();
-    assert_eq!(taken_over, before[&5].splits);
+    let lost = &before[&5];
+    assert!(taken_over.is_sorted_by(|a, b| a < b) && taken_over.iter().all(|it| lost.splits.contains(it)));
+
+    // Each split is one survivor's alone, or else two have it and both know that.
+    let mut listed = vec![[0, 0]; lost.source.split_count()];
+    for order in after.values() {
+        order.splits.iter().for_each(|&split| listed[split][0] += 1);
+        order.shared_splits.iter().for_each(|&split| listed[split][1] += 1);
+    }
+    assert!(listed.iter().all(|counts| [[1, 0], [2, 2]].contains(counts)));
 }
 
 #[test]
