@@ -16,7 +16,7 @@ Bytes and slots repeat, and core-seconds vary by a tenth. **Figures for the real
 | **The disk would have filled.** Saved edges were kept if the disk had twice their *spilled* part free. The rest was spilled later, beside the shards: 22 to 25 GB | All of them count, so they are dropped at this size. A machine that is lost during that load costs a second reading |
 | A cell of the line had 91,000 vertices, because all cells' weights went through a barrier. Refinement moves a vertex to anywhere in its neighbours' cell | Cells keep 4,096, and only the last cut uses coarser ones. Not measured |
 | A shard is 350 MB, and a read from another node was hedged after 1 s. So groups would have fetched each from both holders | A blob comes in slices of 4 MiB, and only a stall is hedged |
-| The busiest hub has 7e8 links, where the mean node has 8.8e8. Its shard takes up to 2.7 GB, and travels alone | Its node gets fewer other vertices: see below. The shard is as large as it was |
+| The busiest hub has 7e8 links, where the mean node has 8.8e8. Its shard takes up to 2.7 GB, and travels alone | **Not mended:** see below |
 
 No number overflows. Tests now stretch a small graph's ids and locations over 32 bits.
 
@@ -72,15 +72,16 @@ The last reached 0.75, so it does not explain the tenth's 0.6.
 
 A vertex's weight stopped growing at 32 times the mean degree, since other nodes do a hub's work in a pass. But the load and every layout wait for the hub's own node,
 which on 128 nodes had 1.45 to 1.71 times the mean of the edges' ends. By our arithmetic that is 40 s at the real size, and leaves the load no room to build its layout
-while it stores its shards. Weighing every hub in full would load all other nodes for the whole night. So only what a hub has beyond 0.15 of a node's edges counts, and all of those together
+while it stores its shards. Weighing every hub in full would load all other nodes for the whole night. So in 483f62f8 only what a hub has beyond 0.15 of a node's edges counts, and all of those together
 displace at most 1.5% of the graph. Degrees count repeated rows, so a hub whose edges repeat less than the others' is weighed too lightly.
 
 | 1e8 edges on 128 nodes, two seeds | the fullest node's ends, against the mean | its slots | all slots |
 |---|---|---|---|
 | before | 1.66, 1.57 | 1.24, 1.23 | 14,695k, 14,756k |
-| now | 1.23, 1.21 | 1.22, 1.23 | 14,663k, 14,584k |
+| 483f62f8 | 1.23, 1.21 | 1.22, 1.23 | 14,663k, 14,584k |
 
 One pair of runs on 96 nodes, which also counted a job's layout, was mixed: ends went from 1.34 to 1.25, and slots from 1.24 to 1.37.
+**So it was removed** before the run of the real size, and is worth trying there.
 
 ## Quick nodes read more
 

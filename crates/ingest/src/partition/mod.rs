@@ -26,7 +26,6 @@ mod cluster;
 mod coarsest;
 mod contract;
 mod gather;
-mod giants;
 mod halo;
 mod level;
 mod line;

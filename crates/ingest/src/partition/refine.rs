@@ -9,7 +9,6 @@ use tracing::debug;
 use wide::{f32x8, u32x8};
 
 use super::balance::{Crossing, Quotas};
-use super::giants::IMMOVABLE;
 use super::level::Level;
 use super::line::Line;
 use super::runs::Run;
@@ -166,8 +165,6 @@ impl Round<'_> {
     fn request(&self, run: &Run, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
         let first = self.level.first_id(self.loader, run.local);
         let own_places = &self.places[run.local][run.ranks()];
-        let weights = &self.level.weights[run.local][run.ranks()];
-        let heaviest = (IMMOVABLE * self.line.total_weight() as f64 / self.line.parts() as f64) as u32;
         let mut moves = Vec::new();
         let mut sums = ArcSums::default();
         let mut tally = Tally::default();
@@ -206,9 +203,7 @@ impl Round<'_> {
             let gain = for_part - in_part;
             for (lane, place) in group.lanes_of(would_move) {
                 let rank = (run.ranks().start + place) as u32;
-                if weights[place] <= heaviest
-                    && chance(first + rank, Draw::WaitsToMove.seed(self.depth, self.number)) >= WAITING
-                {
+                if chance(first + rank, Draw::WaitsToMove.seed(self.depth, self.number)) >= WAITING {
                     sums.gain += gain.as_array()[lane] as u64;
                     moves.push(Move { rank, place: best_place.as_array()[lane] });
                 }

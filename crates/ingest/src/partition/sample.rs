@@ -9,7 +9,6 @@ use std::ops::Range;
 use phantom_bsp::{Greatest, Outbox, Result};
 
 use super::arcs::{Arc, Arcs, Repeats};
-use super::giants;
 use super::halo::IdSpace;
 use super::level::Level;
 use super::votes::{ArcWeight, LONGEST_ROW, scramble};
@@ -152,12 +151,11 @@ pub async fn finest_level(
     drop(ends);
     arcs.finish(rounds).await?;
 
-    let mut weights = loader.map_local(|local| {
+    let weights = loader.map_local(|local| {
         let linked = graph.vertices.linked[loader.shards.local()[local]];
         let degrees = &graph.vertices.local[local].degrees[..linked];
         degrees.iter().map(|&degree| vertex_weight(survey, degree)).collect()
     });
-    giants::weigh(loader, rounds, survey.edges, &graph.vertices, &mut weights).await?;
     let most_arcs = 2 * arcs_a_vertex as usize;
     Level::build(loader, rounds, weights, arcs, Repeats::CountOnce, most_arcs).await
 }

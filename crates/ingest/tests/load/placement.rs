@@ -244,22 +244,3 @@ async fn no_node_is_drained_by_those_that_have_the_popular_vertices() {
     let shares = Vec::from_iter(shares);
     assert!(shares.iter().all(|share| (0.92..1.06).contains(share)), "{shares:.2?}");
 }
-
-#[tokio::test]
-async fn the_node_of_a_hub_with_nearly_a_nodes_share_of_edges_gets_fewer_other_vertices() {
-    let in_town = |vertex: u64| (1..=15).map(move |step| (vertex, vertex / 50 * 50 + (vertex + step) % 50));
-    let mut edges = Vec::from_iter(
-        (0..VERTICES).flat_map(in_town).map(|(from, to)| (random(!from) as i64, random(!to) as i64)),
-    );
-    edges.extend((0..18_000).map(|vertex| (random(!(2 * vertex)) as i64, -1)));
-    let (_folder, source) = edge_files(&edges);
-    let snapshot = Cluster { nodes: 48, shards: 192, threads: 1, ..SMALL }.load(&source).await.unwrap();
-    snapshot.assert_is(&[], &edges);
-    let nodes = Vec::from_iter(snapshot.placement().chunks(4).map(<[_]>::concat));
-    let most = |keys: &[i64]| VERTICES as usize / 48 * if keys.contains(&-1) { 55 } else { 107 } / 100;
-    assert!(
-        nodes.iter().all(|keys| keys.len() < most(keys)),
-        "{:?}",
-        Vec::from_iter(nodes.iter().map(Vec::len))
-    );
-}
