@@ -85,18 +85,18 @@ One pair of runs on 96 nodes, which also counted a job's layout, was mixed: ends
 
 ## Quick nodes read more
 
-In the tenth, fifteen machines waited 7 to 18 s for the slowest reader.
+In the tenth, fifteen machines waited 7 to 18 s for the slowest reader. In the first try of the real size, one machine of 128 made the reading take 123 s.
 
 | option | |
 |---|---|
 | The coordinator hands out splits on request | It would have to know what each node has opened, through the loss of nodes and of itself. Every node would need the whole plan, and would compare its copies of all files |
 | Register ghosts without waiting for the slowest | It would still have all of its own to send afterwards |
-| **Half of the splits have a second reader** | Nodes say at a barrier what they have opened, and work out one deal. That also settles what a later attempt goes on from |
+| **Three quarters of the splits have a second reader** | Nodes say at a barrier what they have opened, and work out one deal. That also settles what a later attempt goes on from |
 
 Only the last was built. The first node to open all of its splits calls for a new deal, twice at most. Its call is a whole batch of 32 KiB, because a small one may wait at a relay.
 A full dictionary no longer ends the round, or the quick nodes would wait there.
 
-One of four nodes was stopped for 30 ms in every 60. Of 8e7 rows it read 10.2 million, and the others 21.2 to 25.6. They ended within 0.3 s of each other, after 11.6 s.
+With half of the splits shared, one of four nodes was stopped for 30 ms in every 60. Of 8e7 rows it read 10.2 million, and the others 21.2 to 25.6. They ended within 0.3 s of each other, after 11.6 s.
 It has not been timed against the old build, or on real machines.
 
 ## Why the peak rose

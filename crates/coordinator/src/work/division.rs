@@ -1,6 +1,6 @@
 //! Which nodes read which of a load's splits.
 //!
-//! Machines of one kind can differ by half. So in a large load, half of the splits of edges have a second reader, and the
+//! Machines of one kind can differ threefold. So in a large load, three quarters of the splits of edges have a second reader, and the
 //! nodes settle among themselves which of the two reads each.
 
 use std::collections::BTreeMap;
@@ -75,7 +75,7 @@ fn second_readers(source: &Source, nodes: &[NodeId], dealt: &[(usize, NodeId)]) 
         return BTreeMap::new();
     }
     let count = dealt.iter().filter(|(split, _)| source.edge_splits().contains(split)).count();
-    let turns = (count / 2).min(MOST_SHARED) / nodes.len();
+    let turns = (count / 4 * 3).min(MOST_SHARED) / nodes.len();
     let others = nodes.len() - 1;
     let second = |(number, (place, &(split, _))): (usize, (usize, &(usize, NodeId)))| {
         let distance = 1 + number / nodes.len() * others / turns;
