@@ -90,3 +90,9 @@ and two seconds later 306 of one. Two facts were missing at the moment of choice
 - The links had been measured while the load filled them, at 45 MB/s. The check-up found 320. The scheduler now takes their speed only from a check-up.
 
 Neither mend has run on real machines.
+
+## Slow for a moment
+
+The first load on 128 machines needed about 300 s. Twice in a row a link was found slow after 140 s, once for only 15 s, and each verdict made the load start again.
+A node is now shunned only when it has been slow for half of the unsaved work beyond 20 s, and at most a minute. These figures are a guess from that one log.
+A machine that stays slow now costs up to a minute more, and still makes a load start again.

@@ -56,12 +56,20 @@ impl Cluster {
         self.recall_slow_nodes(work);
     }
 
-    /// Lets slow nodes be shunned again once the work that needed them has ended. The caller updates the ring.
+    /// Lets slow nodes be shunned again once the work that needed them has ended, and the sooner the less unsaved work
+    /// there is. The caller updates the ring.
     pub(super) fn release_slow_nodes(&mut self) {
         self.needing_slow_nodes.retain(|need| match need {
             Need::Job(id) => self.tables.jobs.is_open(*id),
             Need::Load(key) => self.loads.get(key).is_some(),
         });
         self.members.set_needs_slow_nodes(!self.needing_slow_nodes.is_empty());
+        let unsaved_since = self.runs.attempts().filter_map(|attempt| match attempt.work {
+            Work::Load(_) | Work::Layout(_) => Some(attempt.started_at),
+            Work::Pass(id) => Some(attempt.started_at.max(self.passes.get(id)?.saved_at)),
+            Work::Sum(_) | Work::Export(_) => None,
+        });
+        let now = self.cx.now();
+        self.members.note_unsaved_work(now - unsaved_since.min().unwrap_or(now));
     }
 }

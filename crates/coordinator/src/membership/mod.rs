@@ -63,6 +63,8 @@ pub struct Membership {
     health: Health,
     /// Whether slow nodes stay in the ring, because some work does not fit without them.
     needs_slow_nodes: bool,
+    /// For how long a node must have been slow before it is shunned.
+    patience_with_slow_nodes: Duration,
     ring: Ring,
     ring_changed_at: Duration,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
@@ -203,6 +205,7 @@ impl Membership {
             crashes: CrashLog::default(),
             health: Health::default(),
             needs_slow_nodes: false,
+            patience_with_slow_nodes: Duration::ZERO,
             ring: Ring::default(),
             ring_changed_at: now,
             bypassed: BTreeSet::new(),

@@ -65,6 +65,7 @@ pub(super) struct Session {
     pub cut_from: Option<String>,
     /// Why it counts as slow, if it does.
     pub slow: Option<Finding>,
+    pub slow_since: Duration,
     /// Whether that alone keeps it out of the ring.
     pub is_shunned: bool,
     /// The last fault of its disk, and until when work that needs that disk does not try again.
@@ -121,6 +122,7 @@ impl Node {
             is_engaged: false,
             cut_from: None,
             slow: None,
+            slow_since: Duration::ZERO,
             is_shunned: false,
             disk_fault: None,
             quarantines: 0,

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use phantom_protocol::{Order, Resource, Speed, Vitals};
 use phantom_transport::Address;
@@ -16,6 +17,10 @@ use crate::ids::{NodeId, SessionId};
 
 /// At most one node in this many is shunned.
 const ONE_IN: usize = 3;
+/// So little unsaved work is given up at once.
+const LITTLE_WORK: Duration = Duration::from_secs(20);
+/// A node that has been slow for so long is unlikely to recover soon.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Membership {
     pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
@@ -59,7 +64,9 @@ impl Membership {
             let Some(session) = node.session.as_mut().filter(|session| session.slow != finding) else {
                 continue;
             };
-            session.slow = finding;
+            if std::mem::replace(&mut session.slow, finding).is_none() {
+                session.slow_since = self.now;
+            }
             has_changed = true;
             match finding {
                 Some(why) => warn!(node = node.name(), machine = node.machine(), %why, "a node is slow"),
@@ -71,6 +78,12 @@ impl Membership {
             self.roster.sessions().for_each(|session| cx.send(session, Order::Avoid(slow.clone())));
         }
         has_changed
+    }
+
+    /// Takes in how much work shunning a node would throw away. Among a hundred machines some are often slow for a moment,
+    /// so long work would never end if each of them made it start again.
+    pub fn note_unsaved_work(&mut self, work: Duration) {
+        self.patience_with_slow_nodes = (work.saturating_sub(LITTLE_WORK) / 2).min(LONGEST_PATIENCE);
     }
 
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
@@ -103,6 +116,11 @@ impl Membership {
         }
         let mut slow: Vec<_> =
             sound.iter().filter_map(|&id| Some((id, self.roster.get(id)?.slow()?))).collect();
+        slow.retain(|&(id, _)| {
+            let session = self.roster.get(id).and_then(|node| node.session.as_ref());
+            session
+                .is_some_and(|it| it.is_shunned || self.now >= it.slow_since + self.patience_with_slow_nodes)
+        });
         // Those that are shunned already come first, so that two slow nodes do not take turns.
         slow.sort_by_key(|&(id, finding)| {
             (!self.roster.is_shunned(id), (finding.speed / finding.typical * 1e6) as u64)

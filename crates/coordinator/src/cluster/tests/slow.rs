@@ -131,3 +131,35 @@ fn a_job_that_runs_out_of_memory_without_the_slow_node_is_tried_with_it() {
     rig.finish();
     assert_eq!(rig.job(1).state, JobState::Done);
 }
+
+#[test]
+fn a_long_load_and_a_long_pass_outlast_machines_that_are_each_slow_for_a_moment() {
+    for is_a_load in [true, false] {
+        let mut rig = Rig::new(8, None);
+        rig.loads_hang = true;
+        match is_a_load {
+            true => rig.begin(&load_request("k", "h", 1000, None)).unwrap(),
+            false => _ = rig.submit_to("g", vec![lone(0, "a")], 1),
+        }
+        let runs = |rig: &Rig| Vec::from_iter(rig.cluster.runs.attempts().map(|attempt| attempt.run));
+        let first = runs(&rig);
+        for node in [3, 6] {
+            rig.wait(140);
+            rig.slow_down(node);
+            rig.wait(11);
+            assert_eq!(rig.slow_nodes(), [node]);
+            rig.cores[node] = 8;
+        }
+        rig.wait(140);
+        assert_eq!(runs(&rig), first);
+
+        // One that stays slow is left out within a minute, and interrupts nothing when it returns.
+        rig.slow_down(1);
+        rig.wait(62);
+        let second = runs(&rig);
+        assert_eq!(rig.cluster.runs.get(second[0]).unwrap().group.nodes().len(), 7);
+        rig.cores[1] = 8;
+        rig.wait(60);
+        assert_eq!((rig.slow_nodes(), runs(&rig)), (vec![], second));
+    }
+}
