@@ -96,3 +96,8 @@ A node's peak was 13.3 to 15.5 GB, as worked out beforehand.
   A verdict threw away any amount of work at once. Sixteen machines had never shown that, since their verdicts are eight times rarer and their loads half as long.
 - **A listing was counted twice.** It waited its turn for 4 MiB of its caller's budget, gave that to the next in line, and then asked for its real size without waiting. With nine callers in line that always fails,
   and each then tried again after 0.1 s. One host had never had nine listings of one caller at once.
+
+### The second attempt
+
+**With patience for slow machines, second readers and listings mended, does the load end, and then the batch?** The first attempt never reached a job, so its question stands, and nothing smaller answers it.
+Each machine is first timed for a few seconds, and any that loses much of its time to other tenants is left out, as an operator would do. If the load has not ended after 480 s, we stop again.
