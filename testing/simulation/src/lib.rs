@@ -63,8 +63,9 @@ pub use resets::{Resets, changes_of_leader};
 pub use restarts::restart_storm;
 pub use scenario::{
     Crash, analysis_storm, community_storm, crash_during_aggregate, crash_during_commits,
-    crash_during_dependent_search, crash_during_split_jobs, dependent_storm, grouped_storm, money_storm,
-    restless_storm, sick_storm, sparse_storm, storm, structure_storm, window_storm,
+    crash_during_dependent_search, crash_during_leiden, crash_during_split_jobs, dependent_storm,
+    grouped_storm, money_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
+    window_storm,
 };
 pub use sickness::{
     Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,

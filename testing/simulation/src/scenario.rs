@@ -71,9 +71,11 @@ pub fn window_storm(seed: u64) -> Result<Tally> {
 
 /// As [`grouped_storm`], on a graph that is too large for `leiden` to copy to every node.
 pub fn community_storm(seed: u64) -> Result<Tally> {
-    let enlarge =
-        |spec| Spec { model: Model::Payments, edges: 40_000, vertices: Some(40_000), amounts: true, ..spec };
-    storm_on(seed, enlarge, crate::windows::community_pools, Setting::Groups)
+    storm_on(seed, with_many_communities, crate::windows::community_pools, Setting::Groups)
+}
+
+fn with_many_communities(spec: Spec) -> Spec {
+    Spec { model: Model::Payments, edges: 40_000, vertices: Some(40_000), amounts: true, ..spec }
 }
 
 /// As [`grouped_storm`], under leaders that split jobs, take lanes back and move passes at random. Some batches have a job
@@ -206,7 +208,23 @@ pub fn crash_during_split_jobs(crash: Crash) -> Result<Option<Tally>> {
     crash_during(&jobs, crash, None, true)
 }
 
+/// As [`crash_during_commits`], with one question for `leiden` twice, on the graph of [`community_storm`].
+pub fn crash_during_leiden(crash: Crash) -> Result<Option<Tally>> {
+    let job = |name| serde_json::from_value(json!({"name": name, "algorithm": "leiden"}));
+    crash_on(with_many_communities, &[job("first")?, job("again")?], crash, None, false)
+}
+
 fn crash_during(
+    jobs: &[Job],
+    crash: Crash,
+    groups: Option<NonZeroU32>,
+    is_restless: bool,
+) -> Result<Option<Tally>> {
+    crash_on(|spec| spec, jobs, crash, groups, is_restless)
+}
+
+fn crash_on(
+    reshape: fn(Spec) -> Spec,
     jobs: &[Job],
     crash: Crash,
     groups: Option<NonZeroU32>,
@@ -219,7 +237,7 @@ fn crash_during(
     let has_crashed = Rc::new(Cell::new(false));
     let adversary = CrashAtStep { has_crashed: has_crashed.clone(), back_at: None };
     let client = Client::new(World::new(shape, SmallRng::seed_from_u64(0)), adversary);
-    let mut workload = Workload::begin(client, Spec::new(Model::Rmat, 1000), "partial", jobs)?;
+    let mut workload = Workload::begin(client, reshape(Spec::new(Model::Rmat, 1000)), "partial", jobs)?;
     match crash {
         Crash::Node(node, step) => {
             _ = workload.client.world.disks[node].set_fault(Some(Fault::StopAfter(step)))

@@ -405,8 +405,13 @@ fn every_promise_holds_for_jobs_that_filter_the_edges_by_their_columns() {
 #[test]
 fn leiden_finds_the_same_communities_in_any_group_and_through_any_fault() {
     let tally = tally_of(0..10, "--communities", phantom_simulation::community_storm);
-    assert_resumed(&tally, &["leiden"]);
     assert!(tally.get("answers checked: leiden") > 30, "too few were repeated: {tally}");
+}
+
+/// Ten storms may all miss the time after a checkpoint, so the power fails at each step in turn.
+#[test]
+fn leiden_on_several_nodes_resumes_from_its_checkpoints() {
+    assert_resumed(&at_every_step(Some(0), phantom_simulation::crash_during_leiden), &["leiden"]);
 }
 
 /// An aggregate is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
