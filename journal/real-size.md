@@ -101,3 +101,26 @@ A node's peak was 13.3 to 15.5 GB, as worked out beforehand.
 
 **With patience for slow machines, second readers and listings mended, does the load end, and then the batch?** The first attempt never reached a job, so its question stands, and nothing smaller answers it.
 Each machine is first timed for a few seconds, and any that loses much of its time to other tenants is left out, as an operator would do. If the load has not ended after 480 s, we stop again.
+
+db2525db was given up too, after 245 s and 117 core-hours. Four of the 128 machines had over a fifth of their time stolen in the first timing, so 124 took part.
+
+| second | |
+|---|---|
+| 0 to 80 | Reading. Nodes read from 2.0e8 to 6.8e8 rows each, by their pace |
+| 80 to 201 | Registering took 78 s, ranking 17 and probing 26. In one sample of 4 s, half of the machines had from 13% to 64% of their time stolen, and each took in about 40 MB/s |
+| 172, 178 | Two links were found slow |
+| 232 | After 60 s of patience both were shunned, and the load began again with reading |
+| 245, 247 | Both were well again, as soon as the load had stopped sending |
+
+No listing was refused. **We had guessed that patience would be enough, and that a bad machine stays bad. Both guesses were wrong.** The machines share their hosts, perhaps with each other, so
+which ones are slow changes from minute to minute, and the timing beforehand had found almost none of them. Neither of the two that were shunned had much time stolen in that sample.
+
+What to change before a third attempt:
+
+1. **Shun a node only if that ends the work sooner.** While many others are nearly as slow, it gains nothing. A load that cannot resume should not be restarted for a node that still makes progress.
+2. **A verdict lasts too long under load.** It takes three comparisons in a row at one and a half times the threshold to clear one, which a busy link seldom gives.
+3. **Measuring never stopped.** There were 332 rounds on links in 245 s, most on 16 or 33 nodes at once. What those take from the load's own traffic was not measured.
+4. **Keep the read edges,** at least until the disk is really needed for the topology. Both late restarts had to read again.
+5. Second readers shortened reading from 123 s to 80, on other machines. But a node that has read more also has more to register, which may be part of the 78 s.
+
+Nothing of the batch has been seen at this size, nor has a machine been destroyed there.
