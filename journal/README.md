@@ -118,6 +118,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)
+- Earlier builds' figures, [on one host](earlier-benchmarks.md) and [on machines](earlier-scaling.md)
 - [Making the peers as fast as we could](peer-baselines.md)
 
 ## Bugs

@@ -43,4 +43,4 @@ padding and all, takes 4 s. The batch takes nine times that and keeps nearly eve
 Memory was not where we looked for it either. The graph with its mirrors is 0.86 GB of the 13.8; the report
 puts the jobs' state at about 12. Wide shared passes, not copies, set the night's peak.
 
-[docs/benchmarks.md](../docs/benchmarks.md) times the final version against this one.
+[the earlier benchmarks](earlier-benchmarks.md) times the final version against this one.

@@ -61,5 +61,5 @@ tighter limit, as before.
 
 On a host whose load average was 1,500 from other work, and then with the cluster's own priority lowered,
 1,000 nodes were evicted by the hundred at the 8 s timeout. On a host of their own, none was. Timeouts now stretch while many nodes are
-late ([recovery](../docs/recovery.md)). With that, the [night on 64 machines](../docs/scaling.md) had no false eviction at 8 s. A starved
+late ([recovery](../docs/recovery.md)). With that, the [night on 64 machines](earlier-scaling.md) had no false eviction at 8 s. A starved
 host was not tried again with 1,000 nodes.

@@ -100,7 +100,7 @@ for another.
 
 ## The result, and what is left
 
-[Scaling](../docs/scaling.md#with-groups) keeps some of these figures. Its version at 0e244e4 has them all. The case that Phantom is for, a graph that needs several machines, scales: 3.5× from 4 machines to 16.
+[Scaling](earlier-scaling.md#with-groups) keeps some of these figures. Its version at 0e244e4 has them all. The case that Phantom is for, a graph that needs several machines, scales: 3.5× from 4 machines to 16.
 With memory to spare the aim of 6× was missed, at 5.1 and 4.2. The batch cannot be shorter than forming plus one pass of PageRanks, and splitting that pass further
 gains little, because two lanes cost nearly as much as eight. Most machines are idle for the last 4 s.
 

@@ -6,7 +6,7 @@ saved. We had to win on bytes and on memory at once.
 
 All figures are exact counts from real layouts, and do not depend on the host:
 `cargo run --release -p phantom-layout --example census -- MODEL 5e7 NODES...` at 706afa0. *Lines* are the messages of a
-superstep in which every vertex sends. End-to-end bytes and memory are in [benchmarks](../docs/benchmarks.md).
+superstep in which every vertex sends. End-to-end bytes and memory are in [benchmarks](earlier-benchmarks.md).
 
 ## One side or two
 

@@ -5,7 +5,7 @@
 **How these were measured.** The standard night's jobs, one algorithm at a time, on its graph without padding (5e6
 vertices, 9.6e7 edges), 8 nodes × 4 threads on one 32-core EPYC virtual machine. The host was busy with other work, so
 the figures are the nodes' user plus system seconds, one run each, and repeat to about 15%. Verified end-to-end timings
-are in [benchmarks](../docs/benchmarks.md). To repeat a cell: `phantom bench --pad-bytes 0 --jobs FILE`.
+are in [benchmarks](earlier-benchmarks.md). To repeat a cell: `phantom bench --pad-bytes 0 --jobs FILE`.
 
 | core-seconds [GB sent] | BFS, 90 | PageRank, 40 | CC, 28 | k-core, 17 | all cores, 9 | betweenness, 16 | sum |
 |---|---|---|---|---|---|---|---|

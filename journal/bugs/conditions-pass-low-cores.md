@@ -14,7 +14,7 @@ where it used to be sampled.
 and 1. It fails without the fix.
 
 **Cost.** Cores of larger subgraphs need `--subgraph` or the whole reference. The sampled checks in [the scaling
-runs](../../docs/scaling.md) could not have seen numbers that were too low throughout.
+runs](../earlier-scaling.md) could not have seen numbers that were too low throughout.
 
 **Attempt to break it.** Core numbers that were all 1, an empty 2-core and a 0-core that lacked a vertex were each refused. The
 right results passed, an empty subgraph's among them.

@@ -1,10 +1,10 @@
-# Scaling
+# Scaling, as earlier builds were measured
 
 Sixteen machines run a 200-job night over 3e8 edges in 15 to 20 s, load included. On a rough graph that is over four times as fast as 37d3a4b, whose passes
 could not be split or moved, and takes a third of the memory. On payments and Chung-Lu it is 1.7 and 1.4 times as fast. Where memory is tight at 1e9 edges, 16 machines are 5.9 times as
 fast as 4. **Where it is plentiful, they are only two to three times as fast as one.**
 
-## The present state
+## The last full set
 
 These figures are of 33ff473. A time is the load plus the batch, and a ratio compares medians. Three figures in a cell are for
 `rough`, `payments` and `chung-lu`, at 3e8 edges on 16 machines. The column for 0e244e4 was measured earlier, on other machines.
@@ -93,7 +93,7 @@ With `memory=640MiB`, every build ran in one group. Of the two older builds, onl
 32c87b2, which is release 0.1, refuses the jobs that do not fit, so it is credited with those that it finished, and timed by its coordinator's log. By time alone, the ratios to it are 1.79 and 1.89.
 
 The aim was for a limit at which only one group *fits*, and **this one is not quite so low for 33ff473**. Asked for two groups, it ran each night's first ten jobs in two
-(in 11.7, 9.7 and 7.6 s, and 6 to 7 GiB). Lower limits were not tried, and [an earlier build](../journal/dealing.md#tight-memory) took 81 s on rough at 512MiB.
+(in 11.7, 9.7 and 7.6 s, and 6 to 7 GiB). Lower limits were not tried, and [an earlier build](dealing.md#tight-memory) took 81 s on rough at 512MiB.
 
 ### A graph that needs several machines
 
@@ -123,7 +123,7 @@ machine looks to the others. The failure timeout is 8 s. The destroyed machine's
 | `searches=1` | 8.7 + 16.4, 8.9 + 15.9 | 1.03, 1.02 | 25, 24 | no |
 
 The searches run one after another, from the end of the load, and each is timed until its output is durable. The median of the hundred took 0.11 s.
-[An earlier build](../journal/dealing.md#faults-and-short-searches) had one of 2.8 s.
+[An earlier build](dealing.md#faults-and-short-searches) had one of 2.8 s.
 
 ## With groups
 
@@ -208,7 +208,7 @@ two hops, and are counted twice.
 
 At 1,000 nodes an empty superstep takes 5.2 ms, and one with 20 bytes from every node to every other 31 ms
 (`cargo run --release -p phantom-transport --example supersteps -- 1000 auto 20 999 20`). The batch took 236 s before light
-supersteps went [through hubs](../journal/routing.md), core numbers fell from 1,065 supersteps to 174, and communities were placed together.
+supersteps went [through hubs](routing.md), core numbers fell from 1,065 supersteps to 174, and communities were placed together.
 
 ### Real machines
 
@@ -238,8 +238,8 @@ where the later takes about 230, yet was faster at 16 and 32, so the hosts' othe
 
 What stops the gain is waiting at barriers, not bytes. From 8 machines to 64, a node's compute in PageRank falls from 5.5 to 1.1 s and
 in core numbers from 7.5 to 2.0 s, and under 0.1 s of transfer spills past it. But the wait for the last node *rises*, from 1.5 to 2.1 s and
-from 2.6 to 4.7 s. Other trees and routes [made no difference](../journal/routing.md) then. Barriers have since become
-[quicker](../journal/thin-supersteps.md).
+from 2.6 to 4.7 s. Other trees and routes [made no difference](routing.md) then. Barriers have since become
+[quicker](thin-supersteps.md).
 
 The whole night at 1e9 edges has more work to hide that behind. It took 145 s on 8 machines and 82 s on 16 (at 280ab63, on busier
 hosts), and 55 s on 64. Those answers were not verified.
@@ -271,7 +271,7 @@ copy. The jobs are those of `phantom generate --model payments --edges 5e9 --job
 
 An earlier build (a794a41) lost a machine with 83 of its 1,000 nodes. The coordinator then took 20% of a core, and etcd 2%.
 
-The graph is beyond the reference's reach, so the results were downloaded after the loss and checked [in two ways](../journal/reference.md):
+The graph is beyond the reference's reach, so the results were downloaded after the loss and checked [in two ways](reference.md):
 
 | check | jobs | found right |
 |---|---|---|
@@ -281,7 +281,7 @@ The graph is beyond the reference's reach, so the results were downloaded after 
 | none: the subgraph was too large | 31 PageRanks, 14 betweenness | |
 
 Merging values at relays took PageRank from 27 to 17 s at 500 Mbit/s, but gained nothing on these machines uncapped and lost
-on one host, so it was removed (6c6b7c1; [journal](../journal/combining.md)).
+on one host, so it was removed (6c6b7c1; [journal](combining.md)).
 
 ### A cost model
 
@@ -318,4 +318,4 @@ measured, and at 300 the 1,000-node night's 560. A load sends the 3.4 TB snapsho
 
 So by time about **8 machines** would finish in six hours. But the night used 50 bytes an edge when memory was plentiful, which is
 **15 machines**. On fewer, passes would be narrower, at a cost that was not measured. A node also numbers at most 2³¹ vertices and mirrors
-([limits](limits.md#the-size-of-a-graph)). All this extrapolates 12-fold in edges, and 5-fold in machines.
+([limits](../docs/limits.md#the-size-of-a-graph)). All this extrapolates 12-fold in edges, and 5-fold in machines.
