@@ -209,9 +209,10 @@ pub fn crash_during_split_jobs(crash: Crash) -> Result<Option<Tally>> {
 }
 
 /// As [`crash_during_commits`], with one question for `leiden` twice, on the graph of [`community_storm`].
+/// They share nothing, so the crash strikes only one, whose answer must equal the other's.
 pub fn crash_during_leiden(crash: Crash) -> Result<Option<Tally>> {
     let job = |name| serde_json::from_value(json!({"name": name, "algorithm": "leiden"}));
-    crash_on(with_many_communities, &[job("first")?, job("again")?], crash, None, false)
+    crash_on(with_many_communities, false, &[job("first")?, job("again")?], crash, None, false)
 }
 
 fn crash_during(
@@ -220,11 +221,12 @@ fn crash_during(
     groups: Option<NonZeroU32>,
     is_restless: bool,
 ) -> Result<Option<Tally>> {
-    crash_on(|spec| spec, jobs, crash, groups, is_restless)
+    crash_on(|spec| spec, true, jobs, crash, groups, is_restless)
 }
 
 fn crash_on(
     reshape: fn(Spec) -> Spec,
+    sharing: bool,
     jobs: &[Job],
     crash: Crash,
     groups: Option<NonZeroU32>,
@@ -244,7 +246,7 @@ fn crash_on(
         }
         Crash::Leader(step) => workload.client.world.backend.lock().steps_left = Some(step),
     }
-    workload.run(jobs, Some(3), true, false, groups)?;
+    workload.run(jobs, Some(3), sharing, false, groups)?;
     // The last checkpoint is deleted only after the job is done.
     workload.client.wait(Duration::from_millis(50))?;
     if !has_crashed.get() {
