@@ -91,6 +91,9 @@ disks of their own sync side by side, which was not measured. No pass waits for 
 ## Wrong guesses
 
 - **Drop a voter as soon as it is down.** A cluster that is shut down one machine after another then depends on the last. A voter now stays for a failure timeout, unless it misses a write and the others could not spare one more rack or machine.
+- **A bare majority should shrink at once.** In seed 20 of `store_keeps_forgetting`, two nodes of five restarted 70 ms apart, and each was back within 90 ms. A step to three voters began, the power failed, and one of the three stayed away.
+  The wait was then right: the step might have ended, and the absent machine and one with an old disk acknowledged a write. But the step was needless. A set that can spare a machine after a power cut now stays for 2 s from the first absence, while the rest are a majority.
+  No write waits for that. The price is that one more loss within those 2 s stops writes until a machine returns. The test is unchanged.
 - **Any heartbeat renews a lease.** A leader that is cut off from etcd keeps its nodes for 15 s, and would have renewed their leases while its successor's step ran out. A lease now needs a commit.
 - **Reads wait for the latest stamp.** A step draws stamps too, so reads would have stopped for 16 s whenever one machine of two went. They wait only for writes that clients can see.
 - **Every read waits for every visible write.** An audit killed three machines of five under load. A write was under way, so nothing could be read until they returned. Snapshots and ended jobs now wait only for writes to their own records.

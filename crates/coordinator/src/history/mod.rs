@@ -51,6 +51,8 @@ use crate::tables::records::{Record, Voter, VotersRecord};
 const LEASE_BEYOND_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a voter may lack a stamp that it has been sent, if that holds up answers. Otherwise it has a failure timeout.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How long voters that may only be restarting keep their votes, though the others are a majority with no slack.
+const TIME_TO_RESTART: Duration = Duration::from_secs(2);
 
 /// What a leader knows of its catalogue.
 enum Standing {
@@ -322,16 +324,15 @@ impl History {
             Some(last) => {
                 // Voters that have only just gone, and have missed nothing, stay. Otherwise a cluster that is shut down would
                 // come to depend on the machine that stops last. They may even miss writes while the others have slack,
-                // since after a power cut a smaller set can spare fewer machines.
+                // or for the time of a restart, since after a power cut a smaller set can spare fewer machines.
                 let (since, visible) = *self.absence.get_or_insert((now, self.visible));
                 let stays =
                     |voter: &Voter| names.contains(voter.node.as_str()) || !self.turnout.is_up(&voter.node);
                 let only_lacks_some =
                     last.iter().all(stays) && wanted.iter().all(|it| last.get(&it.node) == Some(it));
-                let has_slack = || self.is_shared && last.has_slack(|node| self.turnout.is_prompt(node));
                 !only_lacks_some
                     || now >= since + self.failure_timeout
-                    || (self.visible > visible && !has_slack())
+                    || (self.visible > visible && !self.may_miss_writes(last, now - since))
             }
         };
         if !is_due || (self.is_shared && !self.quorum.can_go_on_with(|node| self.turnout.is_able(node))) {
@@ -344,6 +345,15 @@ impl History {
             self.quorum.replace(wanted)
         }
         true
+    }
+
+    /// Whether the absent among these voters stay though they have missed a write, when some have been away for this long.
+    fn may_miss_writes(&self, voters: &Voters, absence: Duration) -> bool {
+        let is_prompt = |node: &str| self.turnout.is_prompt(node);
+        let awaits_restart = absence < TIME_TO_RESTART
+            && voters.can_spare_a_machine_after_a_power_cut()
+            && voters.share_of(is_prompt) == Greater;
+        self.is_shared && (awaits_restart || voters.has_slack(is_prompt))
     }
 
     fn list_voters(&mut self, root: &mut Root, cx: &mut Context) {

@@ -89,6 +89,18 @@ impl Voters {
         self.against_half(domains.values().sum::<u64>() - heaviest) == Ordering::Greater
     }
 
+    /// Whether some machine could stay away when all have restarted, and the others still rule out a loss.
+    pub fn can_spare_a_machine_after_a_power_cut(&self) -> bool {
+        let mut machines = BTreeMap::<&str, u64>::new();
+        for ballot in self.0.values() {
+            *machines.entry(&ballot.voter.machine).or_default() += ballot.weight;
+        }
+        let mut weights = Vec::from_iter(machines.into_values());
+        weights.sort_unstable();
+        let [_absent, others @ .., _suspect] = &weights[..] else { return false };
+        self.against_half(others.iter().sum()) == Ordering::Greater
+    }
+
     /// How the nodes that have written down this stamp compare with half of the votes.
     pub fn share_with(&self, stamp: Option<RunId>) -> Ordering {
         self.against_half(self.weight_of(|ballot| ballot.stamp >= stamp))

@@ -118,6 +118,35 @@ fn four_of_five_suffice_after_a_power_cut_though_one_had_just_missed_a_write() {
 }
 
 #[test]
+fn four_of_five_suffice_after_a_power_cut_though_two_were_restarting() {
+    let mut rig = shared(5, |_, _| {});
+    for node in 0..2 {
+        rig.kill(node);
+        rig.write();
+    }
+    rig.wait(1);
+    assert!(rig.is_acknowledged());
+    rig.leases.clear();
+    rig.fail_over(0..4);
+    rig.wait(30);
+    assert!(rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
+fn a_bare_majority_waits_for_a_restart_only_briefly_and_only_if_that_helps_after_a_power_cut() {
+    for (machines, left, at_first) in [(3, 2, 2), (4, 3, 3), (5, 3, 5)] {
+        let mut rig = shared(machines, |_, _| {});
+        (left..machines).for_each(|node| rig.kill(node));
+        rig.write();
+        assert!(rig.is_acknowledged());
+        rig.wait(1);
+        assert_eq!(rig.cluster.status().voters.len(), at_first);
+        rig.wait(2);
+        assert_eq!(rig.cluster.status().voters.len(), left);
+    }
+}
+
+#[test]
 fn a_leader_that_loses_most_machines_at_once_reads_on_and_says_which_its_writes_wait_for() {
     let mut rig = shared(5, |_, _| {});
     (2..5).for_each(|node| rig.kill(node));
