@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Edge filters: derived layouts against masks](edge-filters.md)
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [threads for links](link-threads.md), [routing](routing.md) and [combining on the way](combining.md)
+- [A credit that never came](bugs/shrunken-window-stops-a-pass.md)
 - [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
 - [One superstep loop for the engine and the loader](one-superstep-loop.md)

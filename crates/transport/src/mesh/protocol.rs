@@ -336,6 +336,8 @@ impl Protocol {
         }
         inflow.next_sequence += 1;
         inflow.step_bits = header.number as u8;
+        // A smaller step may make a credit due at once, and a small bundle does not wake the consumer to find that out.
+        self.hops.return_credit(hop, 0);
         let batches = wire::batches(&bundle, self.router.size()).ok_or("it sent a malformed bundle")?;
         self.state_of(header.superstep)?.store(hop, bundle, batches);
         Ok(())

@@ -260,6 +260,32 @@ fn a_window_that_shrinks_below_what_is_owed_does_not_stop_the_sender() {
 }
 
 #[test]
+fn a_small_bundle_that_names_a_smaller_step_brings_its_credit_without_waking_the_consumer() {
+    let mut world = World::new(2, Routing::Direct, 0);
+    let pool = Pool::new(2 << 20);
+    world.members[0].protocol = Protocol::new(0, 0, router(2, Routing::Direct), pool.clone());
+    world.members[1].protocol.arrive(vec![1], concatenate);
+    let mut received = 0;
+    for (batch, bytes) in [32 << 10; 7].into_iter().chain([100, 32 << 10]).enumerate() {
+        if batch == 7 {
+            (0..100).for_each(|_| pool.exchange_opened());
+        }
+        world.members[0].protocol.send(1, vec![0; bytes]);
+        world.collect(0);
+        world.carry_all();
+        let receiver = &mut world.members[1].protocol;
+        while receiver.bytes_worth_waking_for() > 0
+            && let Some(delivery) = receiver.receive()
+        {
+            receiver.consumed(&delivery);
+            received += 1;
+        }
+        world.collect(1);
+    }
+    assert_eq!(received, 9);
+}
+
+#[test]
 fn a_little_for_everyone_leaves_in_few_writes() {
     let mut protocol = Protocol::new(0, 0, router(36, Routing::Auto), Pool::new(1 << 24));
     (1..36).for_each(|to| protocol.send(to, vec![0; 100]));
