@@ -124,3 +124,17 @@ What to change before a third attempt:
 5. Second readers shortened reading from 123 s to 80, on other machines. But a node that has read more also has more to register, which may be part of the 78 s.
 
 Nothing of the batch has been seen at this size, nor has a machine been destroyed there.
+Both builds also had [a fault that could stop a pass](bugs/shrunken-window-stops-a-pass.md).
+
+## A year of payments, at a thousandth
+
+`python3 -m benchmarks.money year --nodes 4 --memory 14GiB` at db2525db, on a host that was also compiling and testing. It was stopped in the second of its three nights, to free the host.
+
+| | seconds | core-seconds | peak, GiB | |
+|---|---|---|---|---|
+| the first load | 27 | 149 | 7.6 | 2.3e8 rows, from 6.3 GB of Parquet. A copy is 2.1 GB |
+| the analysts' night | 638 | 2,176 | 16.2 | 154 passes, and 55 GB sent. DuckDB checked four of the 200 answers, and agreed |
+| the export | 8 | 40 | | 5.9 GB |
+| the second load, with `--like` | 9 | 121 | 15.0 | 6.2 GB of input were not read again |
+
+So with one day of 365 replaced, `--like` saves only a fifth of the processor time. And the analysts' jobs hardly share passes.
