@@ -104,3 +104,23 @@ A cluster that has really gone on with four voters still needs all four after a 
 
 One reproduction of an older defect lost its aim: that of [a lost snapshot that blocks repair](bugs/lost-snapshot-blocks-repair.md) no longer recognised the packs that it meant to damage.
 Aimed at the body, and then at the stored splits, it held.
+
+## Since ed4ce26a: new kernels, the planned night and second readers
+
+The same check was made, by reading each change. Only the audit's tests of its rules were also run. No seed or number of seeds was changed, and no test was newly skipped.
+
+| test | change | verdict |
+|---|---|---|
+| the audit's `done_means_on_two_machines` | Its waiver now also needs an earlier sighting with two holders, and ends after 30 s | Stricter than at ed4ce26a. It is still looser than at 8f6c7d99, as is told above |
+| `store_keeps_forgetting` | The operator no longer acts on five machines | Stricter. The scenario and the operator are exactly those of 8f6c7d99 |
+| the simulation's `seeds.rs` | Shared helpers | As strict: every range of seeds, scenario and threshold is the same. The oracle also demands one answer for each job of `leiden` |
+| `leiden_finds_the_same_communities…`, which is new | It ceased to demand that one of its ten storms resume a `leiden` from a checkpoint. A new test cuts the power at each step, and demands that. Its two jobs share nothing, so the one that is struck must equal one that is not | As strict about resuming, and no longer by chance. Neither is sure to resume in another group |
+| `triangles_of_a_dense_graph…` | Three checkpoints, where there were over three | Stricter. The algorithm now has four supersteps, and each checkpoint is resumed on all seven layouts, not on one |
+| `contest` | The pretended nodes now answer orders to add up pieces | As strict. Real nodes do, and a sum does not count as progress |
+| `nights`: `a_night_leaves_no_room_unused…` | Its room is that of 4½ small jobs, and no longer that of a betweenness, which has shrunk | As strict. The bound is the same, and needs four jobs at once |
+| `early_jobs`: `the_survivors_keep_their_splits…` | A split whose second reader survives need not be taken over | As strict. Every split must have one reader, or two that know of it, and only the lost machine's may move |
+| `helping`: `a_pass_is_moved_to_a_larger_group…` | A sum that waits at no barrier is measured first | The same assertion. It no longer covers a cluster that has measured no sum. It has no fault |
+| `dividing`: `more_groups_are_not_formed…` | Forming takes 150 s, and no longer 100 | **Weaker:** nothing now says what happens at 100 s. It tests a forecast, and has no fault |
+| `upgrades`: the fields of the catalogue | Further fixtures of the same versions count too | As strict only while each is made by the release that first had those versions. No test enforces that |
+| the dashboard without a coordinator; `quotas`; `aggregates`, `money` and `windows` | New markup, or shared helpers | As strict |
+| the refusal of equality deletes | They are applied now | Forced. Their rows are tested |

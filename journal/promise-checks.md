@@ -615,3 +615,56 @@ These alarms were no breaches:
 
 **Not checked:** S3, also for lakes; Iceberg's equality deletes; `edge_where` on `communities`; the same `leiden` on different clusters; power cuts, rot and full disks; etcd put back; backups; quotas; Python and Ray;
 the audit and the simulation; and anything beyond nine nodes or a few million rows. So paths that only large loads take were not reached.
+
+## The checks of `db2525db` and `43a6a850`
+
+New since the last check were PageRank's random rounding, betweenness's hubs and tails, and rewritten `leiden`, `triangles`, `sssp`, `cycles` and `aggregate` (P2, P5, P26, P65); loads with second readers
+and loads that outlive their leader (P9, P61, P71); Iceberg's commits and equality deletes (P61); new routes and footers (P10, P57, P70); and voters that keep their vote through a restart (P14, P18, P31).
+No promise was added. `fed8c89b` and `141a13fc` were checked while the changes landed, and then `db2525db` with new seeds. Answers were compared with those of DuckDB, SciPy, igraph, deltalake, pyiceberg
+and plain searches, by tools that are not in this repository. The host had 32 cores and a load of 50 to 450, so no time here is a measurement.
+
+Most jobs ran on three graphs: 1.9e6 rows with a hub of 160,000 equal leaves and ids at the limits of int64, 2e6 rows in communities, and a grid with string ids.
+
+| what was run | on the earlier builds | on `db2525db` |
+|---|---|---|
+| 5 machines, or 6 in three racks, in network namespaces with 3 coordinators and etcd. 41 kinds of fault: kills, pauses, cuts, empty and old disks, whole racks, leaders, etcd put back | 105 faults; 698 jobs, of which 131 resumed from a checkpoint | 112 faults; 627 jobs, of which 116 did |
+| In those runs: tables from `download`; traces; requests that had to be refused or empty | 198; 148; 882 | 203; 126; 750 |
+| A job loses a node just after a checkpoint, and ends on the others | 185 resumed: 35 of `triangles`, 18 of `leiden` | 72 resumed: 9 of each |
+| Loads of 1.4e7 to 2.3e7 rows of Parquet and text, with a throttled node. Each vertex's rows and sums are compared | 52 loads; 71 faults, 46 in mid-read | 28 loads; 43 faults, 31 in mid-read |
+| Loads of files, S3, Delta and Iceberg that lose their leader or machines; of those, with input that changes just then | 140; 81 | 47; 28 |
+| Random histories of Iceberg's equality deletes, against a model of its specification | 165 loads | 108 loads |
+| PageRank on stars, trees, layers and funnels, whose rounding errors would all agree | 1,152 jobs | 936 jobs |
+| Jobs on a snapshot that `ed4ce26a` stored, and on one that is `--like` it | 284 | 78 |
+| Answers and footers searched for closed columns, sources and others' jobs: with a grant, revoked, removed, replaced and restarted | 3,870, twice | 3,870 |
+| Random large graphs and batches under faults | 54 faults; 261 jobs | 121 faults; 936 jobs |
+| The exact algorithms in crowded passes | 630 jobs | 358 jobs in tight memory |
+
+**No table was wrong, nothing confirmed was lost, and nothing leaked.** PageRank's worst error was 31% of its bound. Each job of `leiden` gave one answer on every cluster of a build, and its modularity was at most 0.00005 below
+that of one run of igraph's. A load whose input changed had one whole version, or was refused. Two things were broken.
+
+**A pass could hang for good, with no fault (P39).** One PageRank stayed at superstep 20 of 30 for four minutes, on a whole and idle cluster. Another pass had started on its nodes at that moment.
+The first guess, an upload to a machine that had been cut off, was wrong. With PageRanks beside a stream of short jobs, five of five clusters of two machines hung within 22 s, after 209 PageRanks in all.
+Six clusters of three to five machines ran 1,187 and did not, and `ed4ce26a` ran 432 on two. Each machine had an address of its own.
+
+The cause was a deadlock in the links' credits. A receiver owes up to a large step in silence. A second exchange opens, so the sender's window shrinks, and its next bundle names a small step.
+The receiver heeds that only when it consumes the bundle, and at the barrier it is not woken for a small one. So no credit comes, and the rest never leaves. Since `43a6a850` it looks when the bundle comes.
+Side by side, both clusters of `db2525db` hung within 10 s, and four of `43a6a850` ran 2,124 PageRanks and did not.
+
+**A pause shortened a trace.** While a rack was paused, a path of four steps came back as its last two, marked as cut. A node follows a path for only 2 s, and the route did not ask for the rest. `694e1470` mended that,
+and six traces through such pauses were whole. The project has no test of it.
+
+These were also seen:
+
+- Iceberg's equality deletes by a decimal that no int64 holds are refused. The message advises `--string-ids`, and does not name the deletes.
+- Machines were called slow while they were cut from their peers.
+- Of 146 reproductions of older defects, 143 held on `db2525db`. That of kept results deposing leaders needs a quiet host, and failed at a low priority on a busy one. It held in its one run on `43a6a850`, at the usual priority.
+  That of a lost snapshot blocking repair still misses its aim. That of users filling etcd was stopped after a quarter of an hour, with no verdict.
+
+`43a6a850` also gives voters 2 s to restart, so the first four rows were run again on it, with new seeds: 165 faults and 1,187 jobs, of which 103 resumed; 32 jobs that lost a node after a checkpoint; and 19 large loads through 32 faults.
+Nothing was broken. The other rows were not repeated.
+
+The checker raised four false alarms. It took a trace's own job for one that had vanished, expected an Iceberg folder with a dead writer's commit to load, applied the wrong filter to five traces, which DuckDB then confirmed,
+and once gave a user too little time to download.
+
+**Not checked:** power cuts, rot and full disks; spot machines; backups; quotas; the dashboard, Python and Ray; lakes in S3, Delta's deletion vectors and Iceberg's deletes by position; the patience for slow machines;
+the audit and the simulation; and anything beyond 13 nodes or 2.3e7 rows, so not the barrier among 128 machines. No `aggregate` resumed from a checkpoint.
