@@ -657,8 +657,8 @@ These were also seen:
 
 - Iceberg's equality deletes by a decimal that no int64 holds are refused. The message advises `--string-ids`, and does not name the deletes.
 - Machines were called slow while they were cut from their peers.
-- Of 146 reproductions of older defects, 143 held on `db2525db`. That of kept results deposing leaders needs a quiet host, and failed at a low priority on a busy one. It held in its one run on `43a6a850`, at the usual priority.
-  That of a lost snapshot blocking repair still misses its aim. That of users filling etcd was stopped after a quarter of an hour, with no verdict.
+- Of 146 reproductions of older defects, 144 held on `db2525db`. That of kept results deposing leaders needs a quiet host, and failed at a low priority on a busy one. It held in its one run on `43a6a850`, at the usual priority.
+  That of a lost snapshot blocking repair still misses its aim.
 
 `43a6a850` also gives voters 2 s to restart, so the first four rows were run again on it, with new seeds: 165 faults and 1,187 jobs, of which 103 resumed; 32 jobs that lost a node after a checkpoint; and 19 large loads through 32 faults.
 Nothing was broken. The other rows were not repeated.
