@@ -95,3 +95,18 @@ The plain night, three runs each in turn on a quiet machine, with every answer c
 | passes that ended | 11, 14, 14 | 6 | | |
 
 All of the gain is before the load's end. What follows took 125, 98 and 117 s before, and 116, 116 and 123 s now.
+
+## After random rounding, smaller betweenness and the planned night
+
+The plain night again, three runs each in turn, with every answer checked.
+
+| | ed4ce26a | 141a13fc | medians |
+|---|---|---|---|
+| seconds | 176, 239, 171 | 227, 171, 160 | 0.97 |
+| of which the load | 54, 69, 50 | 48, 55, 50 | 0.92 |
+| core-seconds | 4,775, 6,585, 4,682 | 6,401, 4,886, 4,481 | 1.02 |
+| sent, GB | 106 | 90 | 0.84 |
+| peak memory, GB | 33.4, 50.7, 35.4 | 44.1, 43.2, 44.0 | 1.24 |
+
+**Over loopback these changes gain no time, and take about a quarter more memory.** Their gain showed only [on real links](the-tenth.md#the-third-question). The two slow runs came one after the other,
+and waited longest for the host's processors. The slow variant was not run.
