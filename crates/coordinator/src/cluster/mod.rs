@@ -3,7 +3,7 @@
 //! The parts keep their own state and rules, and none calls another's mutators except to send orders. What is here
 //! is only the order in which they hear of things:
 //!
-//! - [`requests`]: what clients ask for, and [`commands`]: doing it once;
+//! - [`jobs`], [`loads`] and [`administration`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`losses`]: the end of a wait for machines that are down;
@@ -23,6 +23,7 @@
 //! [`Effects`]. Recovery is thus no separate path: a failure only takes attempts away, and the scheduler finds their
 //! work waiting.
 
+mod administration;
 mod answers;
 mod attempts;
 mod commands;
@@ -33,13 +34,14 @@ mod exports;
 mod faults;
 mod grants;
 mod history;
+mod jobs;
+mod loads;
 mod losses;
 mod moves;
 mod nodes;
 mod pieces;
 mod precautions;
 mod repeated_loads;
-mod requests;
 mod restless;
 mod slow;
 mod splits;

@@ -1,0 +1,128 @@
+//! What clients ask of loads and snapshots. The checks are in [`queries`](crate::queries).
+
+use phantom_api::{ErrorKind, Result};
+use phantom_layout::Mirroring;
+use phantom_protocol::{Awaited, RunId};
+
+use super::Cluster;
+use crate::queries::{snapshots, users};
+use crate::rights;
+use crate::source::{Planned, Request};
+use crate::tables::no_room;
+use crate::work::Load;
+
+impl Cluster {
+    pub fn begin_load(&mut self, request: &Request, planned: Planned, mirroring: Mirroring) -> Result<()> {
+        if snapshots::load_status(self.view(), request)?.is_some() {
+            return Ok(());
+        }
+        snapshots::check_may_take_name(self.view(), &request.load.name, request.load.user.as_deref())?;
+        if self.tables.room.is_exhausted {
+            return Err(no_room());
+        }
+        if let Some(user) = &request.load.user {
+            users::allow_load(self.view(), user, planned.source.bytes())?;
+            users::allow_columns(self.view(), user, &planned.source)?;
+            snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
+        }
+        if request.load.user.is_none() {
+            self.take_name_from_users(&request.load.name)?;
+        }
+        let former_input = planned.former_fingerprint.loaded_by(request.load.user.as_deref());
+        let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        self.adopt_unanswered_batches(&load, &former_input);
+        self.fail_jobs_of_displaced_loads(&load);
+        let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
+        // What the last leader knew of those jobs is gone.
+        let sweeps = if awaited.is_some() { f64::INFINITY } else { 0.0 };
+        self.loads.insert(Load { awaited, sweeps, ..load });
+        self.cx.wake_scheduler();
+        Ok(())
+    }
+
+    /// Frees a name for the operator, whose load could otherwise be stopped by anyone who guessed it. A user's load of that
+    /// name fails. A user's snapshot is renamed, and keeps its data and its jobs.
+    fn take_name_from_users(&mut self, name: &str) -> Result<()> {
+        /// This leaves room for the ending in the longest name that the server takes.
+        const STEM_BYTES: usize = 100;
+        if let Some(key) = self.loads.named(name).map(|load| load.key.clone()) {
+            let reason = format!("the operator has taken the name {name}; load yours under another");
+            self.fail_load(&key, ErrorKind::Conflict.because(reason));
+        }
+        while let Some(id) =
+            self.tables.snapshots.named(name).ok().filter(|it| it.graph.user.is_some()).map(|it| it.id())
+        {
+            self.check(super::Access::Write)?;
+            let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
+            let is_free = |name: &String| {
+                self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none()
+            };
+            let renamed = (1..)
+                .map(|number| format!("{stem}-moved-{number}"))
+                .find(is_free)
+                .expect("some name is free");
+            tracing::warn!(name, renamed, "a user's snapshot gives up its name to the operator's load");
+            self.tables.snapshots.rename(id, renamed, &mut self.cx);
+        }
+        Ok(())
+    }
+
+    pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        let load = self.loads.named(name).filter(|load| user.is_none() || load.user.as_deref() == user);
+        let key = load.map(|load| load.key.clone()).ok_or_else(|| {
+            let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
+            kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them"))
+        })?;
+        self.fail_load(&key, ErrorKind::Conflict.because(format!("the load of {name} was cancelled")));
+        Ok(())
+    }
+
+    /// Removes a snapshot, or cancels its load if that has not ended.
+    pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        if self.tables.snapshots.named(name).is_err() && rights::to_name(self.view(), user, name).is_ok() {
+            return self.cancel_load(name, user);
+        }
+        let (snapshot, _) = rights::named(self.view(), user, name)?;
+        if !snapshot.may_be_removed_by(user) {
+            let reason = format!("only the operator, or the user who loaded it, may remove snapshot {name}");
+            return Err(ErrorKind::Forbidden.because(reason));
+        }
+        let id = snapshot.id();
+        if !self.view().is_lost(id) && self.tables.jobs.open().any(|job| job.snapshot == id) {
+            let reason =
+                format!("snapshot {name} has jobs that have not ended; wait for them or cancel them");
+            return Err(ErrorKind::Conflict.because(reason));
+        }
+        self.remove_snapshot(id);
+        Ok(())
+    }
+
+    /// Only a snapshot that is lost may still have jobs.
+    pub(super) fn remove_snapshot(&mut self, id: RunId) {
+        self.fail_build(
+            id,
+            "both copies of a shard of its snapshot were lost or down, and the snapshot has been removed",
+        );
+        self.runs.forget_snapshot(id, self.members.roster(), &mut self.cx);
+        for object in id.all_series().into_iter().filter(|&object| object != id.ids()) {
+            self.replication.discard(object, self.members.roster(), &mut self.cx);
+        }
+        self.release_splits(self.tables.snapshots[id].splits.clone());
+        self.tables.snapshots.mark_removed(id, &mut self.cx);
+        self.release_ids(id);
+    }
+
+    /// Deletes what is left of a removed snapshot, if no result needs it.
+    fn release_ids(&mut self, id: RunId) {
+        let is_needed = self.tables.jobs.has_results_on(id) || self.tables.set_aside.may_refer_to(id);
+        if self.tables.snapshots[id].removed && !is_needed {
+            self.tables.snapshots.delete(id, &mut self.cx);
+            if self.tables.root.may_have_forgotten(id.ids()) {
+                // Results that only a newer backup lists may need them. They go with those results.
+                self.replication.unlist(id.ids());
+            } else {
+                self.replication.discard(id.ids(), self.members.roster(), &mut self.cx);
+            }
+        }
+    }
+}

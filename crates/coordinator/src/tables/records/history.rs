@@ -1,0 +1,66 @@
+//! The records of the cluster's identity, of the stamps that it has drawn, and of who votes on them.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use phantom_api::Process;
+use phantom_protocol::{ClusterId, RunId, Term};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct RootRecord {
+    pub cluster: ClusterId,
+    pub batches: u64,
+    pub jobs: u64,
+    #[serde(default)]
+    pub history: History,
+    /// The cluster's [uptime](crate::context::Context::uptime) when this was last noted.
+    #[serde(default)]
+    pub uptime: u64,
+}
+
+/// The stamps that this catalogue has drawn. See [`Root`](super::Root).
+#[derive(Default, Serialize, Deserialize)]
+pub struct History {
+    /// Stamps of this term and earlier ones are not questioned.
+    pub closed: Term,
+    /// The first and the last of each later term.
+    pub stamps: VecDeque<RangeInclusive<RunId>>,
+    /// The stamp of the last write that revoked or replaced a token or a grant.
+    #[serde(default)]
+    pub revocation: Option<RunId>,
+}
+
+impl History {
+    pub fn has_drawn(&self, stamp: RunId) -> bool {
+        self.stamps.iter().any(|drawn| drawn.contains(&stamp))
+    }
+
+    pub fn knows(&self, stamp: RunId) -> bool {
+        stamp.term() <= self.closed || self.has_drawn(stamp)
+    }
+}
+
+/// The first and the last stamp of a term that [`History`] has no room for, or whose writes a restore has replaced.
+#[derive(Serialize, Deserialize)]
+pub struct PastStamps(pub RangeInclusive<RunId>);
+
+/// The nodes that must have a write's stamp before it is acknowledged. While they change there are several sets, the oldest first.
+#[derive(Serialize, Deserialize)]
+pub struct VotersRecord {
+    pub sets: Vec<Vec<Voter>>,
+}
+
+/// A node, and where it was when it was given its vote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Voter {
+    pub node: String,
+    pub machine: String,
+    pub rack: Option<String>,
+}
+
+impl Voter {
+    pub fn of(process: &Process) -> Self {
+        Self { node: process.id.clone(), machine: process.machine.clone(), rack: process.rack.clone() }
+    }
+}

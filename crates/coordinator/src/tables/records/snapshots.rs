@@ -1,0 +1,84 @@
+//! The records of snapshots, and of what a load has stored so far.
+
+use std::sync::Arc;
+
+use phantom_api::Graph;
+use phantom_ingest::{Identity, OriginRecord};
+use phantom_layout::Census;
+use phantom_protocol::{RunId, Snapshot, StoredSplit};
+use phantom_storage::Object;
+use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::Fingerprint;
+use crate::origin::Origin;
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotRecord {
+    pub shape: Arc<Snapshot>,
+    /// The idempotency key of its load.
+    pub key: String,
+    /// Of the request that loaded it.
+    #[serde(default)]
+    pub request: Option<Fingerprint>,
+    /// Of what was read: the generator's settings, or the files with their sizes and versions.
+    #[serde(default)]
+    pub input: Option<Fingerprint>,
+    #[serde(default)]
+    pub origin: Origin,
+    pub graph: Graph,
+    /// The names that it has had to give up to the operator's loads.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_names: Vec<String>,
+    /// Only its ids are left, for the results that need them.
+    pub removed: bool,
+    /// By shard, how many linked pairs of vertices have an end in it. Earlier builds did not write this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<u64>,
+    /// The most that the string ids of one shard take.
+    #[serde(default)]
+    pub id_bytes: u64,
+    /// The layout that its load built, if it built one: on how many nodes, and the most that any had of each thing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_layout: Option<(usize, Census)>,
+    /// What a later load needs to keep its placement, if it has one.
+    #[serde(default)]
+    pub placement: Option<phantom_ingest::PlacementRecord>,
+    /// What is stored of the splits of its vertex table, ascending. Other snapshots may list the same objects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<StoredSplit>,
+    /// That of each of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub split_identities: Vec<Option<Identity>>,
+    /// The origins of its rows, and by shard how many pieces say which row has which.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<OriginRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origin_pieces: Vec<u32>,
+}
+
+/// Some splits that a load has stored, so that it need not store them again under the next leader.
+#[derive(Serialize, Deserialize)]
+pub struct SplitsRecord {
+    pub id: RunId,
+    /// That of the load.
+    pub input: Fingerprint,
+    pub splits: Vec<(Identity, StoredSplit)>,
+}
+
+impl SnapshotRecord {
+    pub fn id(&self) -> RunId {
+        self.shape.id
+    }
+
+    /// The series that its shards are stored as, each with the number of pieces in every shard.
+    pub fn series(&self) -> impl Iterator<Item = (Object, Vec<u32>)> {
+        let origins =
+            (!self.origin_pieces.is_empty()).then(|| (self.id().origins(), self.origin_pieces.clone()));
+        self.shape.objects().chain(origins)
+    }
+
+    /// Whether it is this user's own. With no user it is the operator who asks.
+    pub fn may_be_removed_by(&self, user: Option<&str>) -> bool {
+        user.is_none() || self.graph.user.as_deref() == user
+    }
+}
