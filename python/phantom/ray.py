@@ -135,7 +135,8 @@ class _Host:
         process = None
         with open(self._dir / f"{role}.log", "ab") as log:
             while process is None or not self._stopping.wait(1):
-                if process is None or process.poll() is not None:
+                # A node that exits with 0 has been drained.
+                if process is None or process.poll() not in (None, 0):
                     process = subprocess.Popen([sys.executable, "-c", _TETHER, *argv], stdout=log, stderr=log)
         process.kill()
         process.wait()

@@ -54,6 +54,13 @@ fn describe(status: &Status) -> String {
     for rack in &status.racks_with_both_copies {
         text += &format!("\nThe rack {rack} holds both copies of some data, which would be lost with it.");
     }
+    for (how, ids) in [("Drained", &status.drained), ("Given up", &status.given_up)] {
+        match ids.len() {
+            0 => {}
+            1..=MOST_NODES_LISTED => text += &format!("\n{how}: {}.", ids.join(", ")),
+            count => text += &format!("\n{how}: {count} nodes, which `--json` lists."),
+        }
+    }
     if let Some(why) = &status.waiting {
         text += &format!("\nThe leader waits: {why}.");
     }
@@ -103,7 +110,7 @@ impl Drain {
             format!("{node} has left the cluster, and can be switched off.")
         } else {
             client.drain(node).await?;
-            format!("{node} is draining. Switch it off once `phantom status` no longer lists it.")
+            format!("{node} is draining. Switch it off once `phantom status` says that it has been drained.")
         };
         console.answer(&json!({ "node": node, "drained": self.wait }), text);
         Ok(())

@@ -1,5 +1,6 @@
 //! Starts a local cluster's processes, and waits until they serve.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
@@ -25,6 +26,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the same ports are tried again when a coordinator could not listen on one.
 const MOST_LOST_RACES: u32 = 3;
 
+/// The ids of the processes that have been started, and have exited with 0.
+type Exited = RefCell<BTreeSet<String>>;
+
 impl Cluster {
     /// Creates the cluster if it is new, starts whichever of its processes are not running, and returns when
     /// all are ready. On failure it stops those that it started.
@@ -49,10 +53,11 @@ impl Cluster {
     /// Starts the missing processes and waits for all. If that fails, it kills those that it started.
     async fn launch(&self, console: &Console) -> Result<()> {
         let mut started = BTreeMap::new();
+        let exited = Exited::default();
         let outcome = tokio::select! {
             biased;
-            exited = self.start_missing(&mut started) => exited,
-            ready = self.wait_until_ready(console) => ready,
+            exited = self.start_missing(&mut started, &exited) => exited,
+            ready = self.wait_until_ready(&exited, console) => ready,
         };
         if outcome.is_err() {
             for child in started.values_mut() {
@@ -163,7 +168,7 @@ impl Cluster {
         flags
     }
 
-    async fn wait_until_ready(&self, console: &Console) -> Result<()> {
+    async fn wait_until_ready(&self, exited: &Exited, console: &Console) -> Result<()> {
         let client = self.connect()?;
         let total = self.plan.ids().count();
         let bar = console.progress("Starting", total as u64);
@@ -172,7 +177,7 @@ impl Cluster {
         loop {
             // On a busy host the coordinator can take longer to listen than a client waits.
             let status = timeout(START_TIMEOUT / 4, client.status()).await.ok().and_then(Result::ok);
-            let waiting = self.not_serving(&status.unwrap_or_default());
+            let waiting = self.not_serving(&status.unwrap_or_default(), exited);
             let Some(first) = waiting.first() else { return Ok(()) };
             if waiting.len() < fewest_waiting {
                 fewest_waiting = waiting.len();
@@ -192,7 +197,7 @@ impl Cluster {
     /// The ids of the processes that are not serving yet.
     ///
     /// The catalogue remembers processes from before a restart, so an entry counts only if its pid is running.
-    fn not_serving(&self, status: &Status) -> Vec<String> {
+    fn not_serving(&self, status: &Status, exited: &Exited) -> Vec<String> {
         let nodes = status.nodes.iter().map(|node| (&node.process, node.state));
         let coordinators =
             status.coordinators.iter().map(|coordinator| (&coordinator.process, coordinator.state));
@@ -205,17 +210,20 @@ impl Cluster {
             let holder = pid_file::holder(&self.pid_file(id)).filter(|&pid| !pid_file::is_being_killed(pid));
             holder.is_some_and(|holder| serving.get(id) == Some(&(holder.as_raw_pid() as u32)))
         };
-        self.plan.ids().filter(|id| !is_serving(id)).collect()
+        // A drained node exits at once, unless its folder has been emptied.
+        let is_drained = |id: &String| status.drained.contains(id) && exited.borrow().contains(id);
+        self.plan.ids().filter(|id| !is_serving(id) && !is_drained(id)).collect()
     }
 
-    /// Starts each process that is not running, and returns only if one of those ends. It keeps looking, because
+    /// Starts each process that is not running, and returns only if one of those fails. It keeps looking, because
     /// a process that was killed a moment ago holds its pid file until its last thread has gone.
-    async fn start_missing(&self, children: &mut BTreeMap<String, Child>) -> Result<()> {
+    async fn start_missing(&self, children: &mut BTreeMap<String, Child>, exited: &Exited) -> Result<()> {
         loop {
             for (index, id) in self.plan.ids().enumerate() {
                 if let Some(child) = children.get_mut(&id) {
                     if let Some(status) = child.try_wait()? {
-                        bail!("{id} ended at once ({status}): {}", self.end_of_log(&id));
+                        ensure!(status.success(), "{id} ended at once ({status}): {}", self.end_of_log(&id));
+                        exited.borrow_mut().insert(id);
                     }
                 } else if pid_file::holder(&self.pid_file(&id)).is_none() {
                     let child = self.spawn(index, &id).with_context(|| format!("cannot start {id}"))?;

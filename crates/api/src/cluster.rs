@@ -11,8 +11,14 @@ pub const MAX_BATCHES_IN_LOSSES: usize = 100;
 /// The cluster as its leading coordinator sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
-    /// Every node that has joined and not been drained.
+    /// Every node that has joined and has not left.
     pub nodes: Vec<NodeStatus>,
+    /// The ids of the nodes that have been drained. They hold nothing that is needed, and can be switched off.
+    #[serde(default)]
+    pub drained: Vec<String>,
+    /// The ids of the nodes that have been given up. Their disks may have the last copy of something.
+    #[serde(default)]
+    pub given_up: Vec<String>,
     /// Every coordinator that has ever stood for leader.
     pub coordinators: Vec<CoordinatorStatus>,
     /// How many shards and parts of outputs have fewer than two copies on machines that are up, or have both in one

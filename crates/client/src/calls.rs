@@ -36,40 +36,26 @@ impl Client {
         self.post("/v1/nodes/give-up", absentees).await
     }
 
-    /// Drains a node, and waits until it has left the cluster.
+    /// Drains a node, and waits until the cluster says that it has been drained.
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
-        let path = format!("/v1/nodes/{}/drain", escape(node));
-        let mut tries = Tries::of_new_command();
-        let lists_node = |status: &Status| status.nodes.iter().any(|listed| listed.process.id == node);
-        self.post_as::<()>(&mut tries, &path, &()).await?;
-        let mut listed_in = None;
-        loop {
+        self.drain(node).await?;
+        let why = loop {
             let status = self.status().await?;
-            if lists_node(&status) {
-                listed_in = Some(status.term_id).filter(|id| !id.is_empty());
-                tokio::time::sleep(Duration::from_millis(250)).await;
-                continue;
-            }
-            // A catalogue that has forgotten the node does not list it either. Only the one that took the drain has its receipt.
-            let repeated = self.post_as::<()>(&mut tries, &path, &()).await;
-            let status = self.status().await?;
-            match repeated {
-                Ok(()) => {}
-                Err(error) if error.kind.is_passing() => return Err(error),
-                // A drain may outlast its receipt. Within one term, nothing else takes a node off the list.
-                Err(_) if listed_in.as_ref() == Some(&status.term_id) && !lists_node(&status) => {}
-                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Conflict) => {
-                    return Err(ErrorKind::Conflict.because(format!(
-                        "the catalogue has no record of this drain, and may have been lost or restored; keep {node} and \
-                         its disk until `phantom status` shows the other nodes with no copy missing"
-                    )));
-                }
-                Err(error) => return Err(error),
-            }
-            if !lists_node(&status) {
+            if status.drained.iter().any(|id| id == node) {
                 return Ok(());
             }
-        }
+            if status.given_up.iter().any(|id| id == node) {
+                break "the node was given up before its drain had ended";
+            }
+            // A leader that waits may yet get back what its catalogue has forgotten.
+            if status.waiting.is_none() && status.nodes.iter().all(|listed| listed.process.id != node) {
+                break "the catalogue has no record of this drain, and may have been lost or restored";
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        };
+        Err(ErrorKind::Conflict.because(format!(
+            "{why}; keep {node} and its disk until `phantom status` shows the other nodes with no copy missing"
+        )))
     }
 
     /// Has a leader that waits for machines go on without them.

@@ -37,6 +37,8 @@ pub struct Connection {
 enum Answer {
     Welcome(Connection),
     Refusal,
+    /// The node has been drained, and must not join again.
+    Retirement,
     /// Its store has forgotten writes, and it asks for the node's tail.
     Recall(Sender<Report>, Receiver<Order>),
 }
@@ -48,18 +50,22 @@ pub async fn await_successor(node: &Arc<Context>, leader: &Address) -> Option<Co
     let timeout = node.config.failure_timeout;
     // No standby takes over sooner.
     sleep(timeout / 2).await;
-    Silence(timeout * STRETCH).bear(find(node, Some(leader))).await
+    Silence(timeout * STRETCH).bear(find(node, Some(leader))).await.flatten()
 }
 
-/// Returns once a coordinator, other than `except`, has accepted the node.
+/// Returns once a coordinator, other than `except`, has accepted the node. Returns nothing if the node has been drained.
 ///
 /// Each is tried on its own schedule, so that one that is silent does not delay the others.
-pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Connection {
+pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Option<Connection> {
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
             match Silence(node.network.silence_timeout()).bear(greet(node, coordinator)).await {
-                Some(Ok(Answer::Welcome(connection))) => return connection,
+                Some(Ok(Answer::Welcome(connection))) => return Some(connection),
+                Some(Ok(Answer::Retirement)) => {
+                    warn!("this node has been drained; to have it join again, empty its folder");
+                    return None;
+                }
                 Some(Ok(Answer::Refusal)) => sleep(AFTER_REFUSAL).await,
                 // A tail may take longer than any search for a leader lasts, and one that is cut short is of no use.
                 Some(Ok(Answer::Recall(reports, orders))) => {
@@ -141,6 +147,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
             warn!(%coordinator, reason, "turned away");
             Ok(Answer::Refusal)
         }
+        Order::Retire => Ok(Answer::Retirement),
         Order::Recall => Ok(Answer::Recall(reports, orders)),
         _ => Err(std::io::ErrorKind::InvalidData.into()),
     }

@@ -141,12 +141,12 @@ pub async fn start(
 }
 
 /// Follows one leader after another, until one retires the node.
-async fn follow_leaders(node: &Arc<Context>, mut connection: leader::Connection) {
-    loop {
-        connection = match session::follow(node, connection).await {
+async fn follow_leaders(node: &Arc<Context>, mut next: Option<leader::Connection>) {
+    while let Some(connection) = next {
+        next = match session::follow(node, connection).await {
             Ending::Disconnected => leader::find(node, None).await,
-            Ending::NewLeader(successor) => successor,
-            Ending::Retired => return,
+            Ending::NewLeader(successor) => Some(successor),
+            Ending::Retired => None,
         };
     }
 }

@@ -96,6 +96,7 @@ async fn send_heartbeats(node: &Context, reports: &ReportQueue, interval: Durati
 async fn report_damage(node: &Context, reports: &ReportQueue) -> ! {
     loop {
         node.store.damaged().await;
+        reports.send(Report::Spoilt(node.store.take_spoilt()));
         reports.send(Report::Damage);
     }
 }

@@ -1,5 +1,6 @@
 //! What a node tells its coordinator.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use phantom_format::jobs::Id;
 use phantom_format::pass::PassReport;
 use phantom_ingest::Summary;
 use phantom_layout::Census;
-use phantom_storage::{Error, Failure, Stock};
+use phantom_storage::{Error, Failure, Object, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +83,8 @@ pub enum Report {
     Stock(Stock, Option<Fault>),
     /// Something on the disk failed its checksum, so the last stock is out of date.
     Damage,
+    /// The objects that have that damage. A stock says nothing of those that have yet to be committed.
+    Spoilt(BTreeSet<Object>),
     /// This [stamp](crate::Order::Stamp) is on the disk.
     Witnessed(RunId),
     /// Whether one more of the stretches that it was told to [keep](crate::Order::Keep) is on the disk.

@@ -81,12 +81,17 @@ impl PackStore {
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
         self.packs_where(|_| true).into_iter().for_each(|pack| _ = self.condemn_if_rotten(pack));
+        let were_endangered = !self.packs_where(Summary::is_endangered).is_empty();
         let _tables = self.hold_endangered_tables();
         let compacting = self.compacting.lock();
         let collected = self.collect_garbage();
         drop(compacting);
         // That ends at its first failure, which must not keep the other packs in danger.
-        collected.and(self.rescue_condemned())
+        let rescued = self.rescue_condemned();
+        if were_endangered {
+            self.changed.notify_one();
+        }
+        collected.and(rescued)
     }
 
     /// Fails if some blobs that count would not be found after a restart, and that cannot be mended.

@@ -23,6 +23,8 @@ pub(crate) struct Index {
     /// Shards with blobs that are not yet durable or were damaged. They are listed because they take space, and
     /// what is never listed is never deleted.
     begun: BTreeSet<(Object, u32)>,
+    /// The objects of which a blob has failed to be read, until that has been passed on.
+    pub spoilt: BTreeSet<Object>,
     /// Rises whenever a pack is added or a blob revived, which are the only ways in which a blob moves.
     generation: u64,
 }
@@ -128,6 +130,14 @@ impl Index {
         }
     }
 
+    /// Kills the blobs of a pack whose table cannot be read, and keeps its file.
+    pub fn withhold_all(&mut self, pack: PackId) {
+        let summary = self.packs.get_mut(&pack).expect("it had blobs");
+        summary.withheld.add_table();
+        self.spoilt.extend(summary.stock.objects().map(|(object, _)| object));
+        self.kill_all(pack);
+    }
+
     /// A pack that is condemned counts as wasteful, however much of it lives.
     pub fn set_condemned(&mut self, pack: PackId, is_condemned: bool) {
         self.packs.entry(pack).and_modify(|summary| summary.is_condemned = is_condemned);
@@ -136,6 +146,7 @@ impl Index {
     /// Keeps the bytes of a blob that has been [killed](Self::kill), and lists its shard so that it can be deleted.
     pub fn withhold(&mut self, pack: PackId, id: BlobId) {
         self.begin(id);
+        self.spoilt.insert(id.object);
         self.packs.entry(pack).and_modify(|summary| summary.withheld.add_blob(id));
     }
 

@@ -18,7 +18,7 @@ use crate::index::Index;
 use crate::pack::{Draft, Leftovers, PackId};
 use crate::scratch::{self, PROBE_FILE};
 use crate::table::{SortedTable, TableCache};
-use crate::{BlobId, Disk, Error, Extent, Kind, Object, Result, Slice};
+use crate::{BlobId, Disk, Error, Extent, Kind, Object, Result, Slice, values};
 
 /// Packs whose numbers differ by so many wait for each other's tables.
 const TABLE_TURNS: usize = 64;
@@ -67,6 +67,19 @@ fn group_of(id: BlobId) -> Object {
 /// Whether a file is one that a node may leave unfinished. The folder may hold other drafts, which are not ours to delete.
 fn is_own_draft(name: &str) -> bool {
     name == PROBE_FILE || PackId::is_draft_file(name) || scratch::is_spill_file(name)
+}
+
+/// Fails if no node has used the folder, and yet a file in it is named like a draft. A start would delete that.
+pub(crate) fn check_for_lookalikes(disk: &dyn Disk) -> Result<()> {
+    let names = disk.list()?;
+    let is_used = names.iter().any(|name| name == values::FILE || PackId::of_file(name).is_some());
+    match names.iter().find(|name| !is_used && is_own_draft(name)) {
+        None => Ok(()),
+        Some(name) => Err(Error::Unsupported(format!(
+            "no node has used this folder, but {name} in it is named like a file that a node deletes; nothing \
+             was changed: move the file elsewhere, or give the node a folder of its own"
+        ))),
+    }
 }
 
 impl PackStore {
@@ -258,8 +271,7 @@ impl PackStore {
         let withholds_blobs = index.summary(pack).is_some_and(|summary| !summary.withheld.blobs.is_empty());
         // Otherwise it was deleted while we read, or its blobs are withheld already and can wait for the disk.
         if index.has_live_blobs(pack) || (withholds_blobs && is_damage(&error)) {
-            index.kill_all(pack);
-            index.withheld_mut(pack).expect("it had blobs").add_table();
+            index.withhold_all(pack);
             drop(index);
             self.changed.notify_one();
             warn!(file = pack.file(), %error, "a pack's table cannot be read");

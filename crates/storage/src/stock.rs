@@ -31,6 +31,9 @@ pub struct Stock {
     /// [discarded](crate::Store::discard).
     #[serde(default)]
     pub rotten_packs: Vec<u64>,
+    /// Whether some of what is listed would be gone after a restart, because a table has rotted and has not been mended.
+    #[serde(default)]
+    pub is_endangered: bool,
 }
 
 /// Objects of one run that have consecutive numbers and the same shards.

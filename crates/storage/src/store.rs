@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use crate::index::Summary;
 use crate::pack::PackId;
-use crate::pack_store::PackStore;
+use crate::pack_store::{PackStore, check_for_lookalikes};
 use crate::scrub::Part;
 use crate::sending::{Room, SendLimit};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
@@ -89,6 +89,7 @@ impl Store {
     /// format is refused with [`Error::Unsupported`].
     pub async fn open(disk: Arc<dyn Disk>, workers: Workers) -> Result<Self> {
         let open = move || -> Result<Inner> {
+            check_for_lookalikes(&*disk)?;
             let tries_at_values = AtomicU32::new(0);
             let values = open_values(&*disk, &tries_at_values)?;
             let pack_store = PackStore::open(disk.clone())?;
@@ -199,10 +200,12 @@ impl Store {
         let is_withholding = index.packs().any(|(_, pack)| pack.withheld.is_expected_back());
         let rotten_packs = index.packs().filter(|(_, pack)| pack.withheld.has_rotten_table());
         let rotten_packs = rotten_packs.map(|(pack, _)| pack.0).collect();
+        let is_endangered = index.packs().any(|(_, pack)| pack.is_endangered());
         drop(index);
         let mut stock = Stock::sum(parts.iter().map(|part| &**part));
         stock.is_withholding = is_withholding;
         stock.rotten_packs = rotten_packs;
+        stock.is_endangered = is_endangered;
         stock
     }
 
@@ -373,6 +376,11 @@ impl Store {
     /// Waits until a blob has failed to be read, or can be read again, which makes the last inventory out of date.
     pub async fn damaged(&self) {
         self.inner.pack_store.changed.notified().await;
+    }
+
+    /// The objects of which a blob has failed to be read since the last call.
+    pub fn take_spoilt(&self) -> BTreeSet<Object> {
+        std::mem::take(&mut self.inner.pack_store.index.lock().spoilt)
     }
 
     /// Reads the numbers, if the disk failed to deliver them at the start. Until this succeeds, none is known.

@@ -277,60 +277,35 @@ async fn a_job_that_is_removed_during_a_wait_is_not_passed_over() {
 }
 
 #[tokio::test]
-async fn a_drain_has_not_ended_just_because_the_catalogue_has_forgotten_the_node() {
-    for has_forgotten in [false, true] {
-        let keys = Mutex::new(Vec::new());
+async fn a_drain_has_ended_only_when_the_catalogue_says_that_the_node_was_drained() {
+    let named = || vec!["node-0".to_owned()];
+    let endings = [
+        (Status { drained: named(), ..Status::default() }, None),
+        (Status { given_up: named(), ..Status::default() }, Some("given up")),
+        (Status { drained: vec!["node-1".into()], ..Status::default() }, Some("no record of this drain")),
+    ];
+    for (last, complaint) in endings {
+        let node = serde_json::from_value(serde_json::json!({
+            "id": "node-0", "machine": "m", "pid": 1, "dir": "", "command": [], "url": "", "state": "draining",
+            "memory": 0, "peak_memory": 0, "failures": 0,
+        }));
+        let earlier = Mutex::new(vec![
+            Status { waiting: Some("for the voters".into()), ..Status::default() },
+            Status { nodes: vec![node.unwrap()], ..Status::default() },
+        ]);
         let leader = peer(move |request| {
-            let Some(key) = request.lines().find(|line| line.starts_with("idempotency-key")) else {
-                return healthy();
-            };
-            let mut keys = keys.lock();
-            keys.push(key.to_owned());
-            let is_taken = keys.len() == 1 || (!has_forgotten && keys[0] == key);
-            if is_taken { Act::Answer("null".into()) } else { Act::Refuse(ErrorKind::NotFound) }
-        });
-        assert_eq!(client(&[&leader.await]).drain_and_wait("node-0").await.is_err(), has_forgotten);
-    }
-}
-
-#[tokio::test]
-async fn a_drain_whose_receipt_has_gone_says_to_keep_the_disk() {
-    let leader = peer(|request| match request.contains(DOUBT_HEADER) {
-        true => Act::Refuse(ErrorKind::Conflict),
-        false if request.starts_with("POST") => Act::Answer("null".into()),
-        false if request.starts_with("GET /readyz") => Act::Ready("1-10"),
-        false => healthy(),
-    });
-    let error = client(&[&leader.await]).drain_and_wait("node-0").await.unwrap_err();
-    assert!(error.message.contains("keep node-0 and its disk"), "{error}");
-}
-
-#[tokio::test]
-async fn a_drain_that_outlasts_its_receipt_ends_well_if_one_term_has_seen_the_node_leave() {
-    for (last_term, has_ended) in [("first", true), ("second", false)] {
-        // How many drains and how many statuses have been asked for.
-        let asked = Mutex::new((0, 0));
-        let leader = peer(move |request| {
-            let (drains, statuses) = &mut *asked.lock();
             if request.starts_with("POST") {
-                *drains += 1;
-                return if *drains == 1 {
-                    Act::Answer("null".into())
-                } else {
-                    Act::Refuse(ErrorKind::NotFound)
-                };
+                return Act::Answer("null".into());
             }
-            *statuses += usize::from(request.contains("/v1/status"));
-            let node = serde_json::from_value(serde_json::json!({
-                "id": "node-0", "machine": "m", "pid": 1, "dir": "", "command": [], "url": "", "state": "draining",
-                "memory": 0, "peak_memory": 0, "failures": 0,
-            }));
-            let (nodes, term_id) =
-                if *statuses <= 1 { (vec![node.unwrap()], "first") } else { (Vec::new(), last_term) };
-            let status = Status { nodes, term_id: term_id.into(), ..Status::default() };
-            Act::Answer(serde_json::to_string(&status).unwrap())
+            let status = earlier.lock().pop_if(|_| request.contains("/v1/status"));
+            Act::Answer(serde_json::to_string(status.as_ref().unwrap_or(&last)).unwrap())
         });
-        assert_eq!(client(&[&leader.await]).drain_and_wait("node-0").await.is_ok(), has_ended);
+        let error = client(&[&leader.await]).drain_and_wait("node-0").await.err();
+        assert_eq!(error.is_some(), complaint.is_some(), "{error:?}");
+        if let Some((error, complaint)) = error.zip(complaint) {
+            assert!(error.message.contains(complaint), "{error}");
+            assert!(error.message.contains("keep node-0 and its disk"), "{error}");
+        }
     }
 }
 

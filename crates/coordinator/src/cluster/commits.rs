@@ -43,7 +43,6 @@ impl Cluster {
             match (work, milestone) {
                 (Work::Export(key), milestone) => self.on_export_milestone(run, &key, node, milestone),
                 (Work::Sum(id), Milestone::Failed(fault)) => self.on_sum_fault(run, id, &fault),
-                (Work::Sum(id), Milestone::Complete) => self.commit_sum(run, id),
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
                 (work, Milestone::Hindered(fault)) => self.on_hindrance(run, work, &fault),
                 (Work::Load(_), Milestone::Topology(bytes)) => {
@@ -51,10 +50,12 @@ impl Cluster {
                 }
                 (Work::Load(key), Milestone::Stored) => self.note_stored_snapshot(run, &key),
                 (Work::Load(key), Milestone::Hung) => self.on_hung_input(run, &key),
-                (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
+                (Work::Load(key), Milestone::Complete) => {
+                    self.note_inherited_copies(&key);
+                    self.commit_when_durable(run);
+                }
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
-                (Work::Pass(id), Milestone::Complete) => self.commit_stored(run, id, true),
-                (Work::Pass(id), Milestone::Stored) => self.commit_stored(run, id, false),
+                (_, Milestone::Complete | Milestone::Stored) => self.commit_when_durable(run),
                 (Work::Pass(id), Milestone::Superstep(superstep)) => self.note_superstep(run, id, superstep),
                 (Work::Pass(id), Milestone::Advanced(share)) => {
                     self.passes[id].jobs().for_each(|job| self.tables.jobs.note_progress(job, share));
@@ -75,7 +76,7 @@ impl Cluster {
         }
     }
 
-    fn commit_load(&mut self, run: RunId, key: &LoadKey) {
+    pub(super) fn commit_load(&mut self, run: RunId, key: &LoadKey) {
         // A snapshot of that name which seemed lost may have come back meanwhile, and is then not replaced.
         let load = &self.loads[key];
         if let Err(error) = snapshots::check_name_is_free(self.view(), &load.name, load.user.as_deref()) {
@@ -92,7 +93,6 @@ impl Cluster {
             ),
         };
         self.forget_saved_work(key);
-        self.note_inherited_copies(key);
         let mut record = self.loads[key].snapshot(run, summary, self.cx.now());
         let splits = self.take_splits_of_load(key);
         let load = self.loads.remove(key);

@@ -15,7 +15,7 @@ impl Cluster {
     pub fn give_up_nodes(&mut self, names: &[String]) -> Result<()> {
         for node in losses::nodes_to_give_up(self.view(), names)? {
             warn!(node = self.members.roster().process(node).id, "the operator has given a node up");
-            self.members.retire(node, &mut self.cx);
+            self.members.retire(node, crate::tables::records::Departure::GivenUp, &mut self.cx);
         }
         self.update_ring();
         Ok(())

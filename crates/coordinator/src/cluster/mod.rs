@@ -6,12 +6,13 @@
 //! - [`jobs`], [`loads`] and [`administration`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures;
+//! - [`departures`]: drains, and when a node may leave;
 //! - [`losses`]: the end of a wait for machines that are down;
 //! - [`precautions`]: checkpoints ahead of faults that are expected;
 //! - [`history`]: what waits until the catalogue is known to lack no write;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
-//! - [`commits`], [`answers`] and [`faults`]: how those come out;
+//! - [`commits`], [`answers`] and [`faults`]: how those come out, and [`durability`]: when that may be confirmed;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
 //! - [`completion`]: ending a load that lost a node after all of it was stored;
@@ -29,6 +30,8 @@ mod attempts;
 mod commands;
 mod commits;
 mod completion;
+mod departures;
+mod durability;
 mod early_jobs;
 mod exports;
 mod faults;
@@ -70,7 +73,7 @@ use crate::replication::Replication;
 use crate::runs::Runs;
 use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
-use crate::tables::records::{End, JobRecord, PassRecord};
+use crate::tables::records::{Departure, End, JobRecord, PassRecord};
 use crate::view::View;
 use crate::work::{Dependants, Exports, Loads, Parsed, Passes};
 
@@ -103,6 +106,8 @@ pub struct Cluster {
     restless: Option<Restless>,
     activity: Activity,
     precautions: precautions::Precautions,
+    /// The attempts whose answers wait for repair.
+    held_commits: BTreeSet<RunId>,
     reviewed_at: Duration,
     /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
     awaits_loads_since: Option<Duration>,
@@ -125,7 +130,7 @@ impl Cluster {
         let mut cx = Context::new(now, config.started_at, last_run);
         let abandoned = Term(config.abandoned_term);
         let (tables, rows) = Tables::read(contents, term, abandoned, ClusterId(config.seed), &mut cx)?;
-        let nodes = rows.nodes.iter().map(|node| &node.process);
+        let nodes = rows.nodes.iter().filter(|node| node.left.is_none()).map(|node| &node.process);
         let history = History::new(rows.voters, nodes, &tables.root, config.failure_timeout, &mut cx);
         let mut cluster = Self {
             algorithms: config.algorithms,
@@ -152,6 +157,7 @@ impl Cluster {
             scheduler: Scheduler::default(),
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
             precautions: Default::default(),
+            held_commits: BTreeSet::new(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
@@ -185,6 +191,8 @@ impl Cluster {
         let after = |seconds: f64| self.cx.timestamp() + (seconds.min(FURTHEST_FINISH) * 1e3) as u64;
         Status {
             nodes: self.members.roster().statuses(),
+            drained: self.members.roster().former(Departure::Drained),
+            given_up: self.members.roster().former(Departure::GivenUp),
             coordinators: self.coordinators.statuses(),
             under_replicated: self.replication.under_replicated(&self.members),
             racks_with_both_copies: self.replication.racks_with_both_copies(&self.members),
@@ -234,6 +242,7 @@ impl Cluster {
         self.record_activity();
         self.record_splits();
         self.consider_hedging();
+        self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
         self.drop_vacated_layouts();
@@ -245,12 +254,12 @@ impl Cluster {
             self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
             self.release_slow_nodes();
-            self.retire_departed_nodes();
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.fail_jobs_of_forgotten_loads();
             self.release_idle_splits();
+            self.write_off_lost_origins();
             self.dependants.wake_stranded();
             self.ask_again_for_checkpoints();
             self.exports.forget_old_outcomes(now);
@@ -258,11 +267,7 @@ impl Cluster {
                 self.replication.forget_departures();
             }
         }
-        // Copies are not moved for a machine that may yet speak.
-        if self.members.is_steady()
-            && self.members.bypassed().is_empty()
-            && self.replication.is_repair_due(now)
-        {
+        if self.members.is_steady() && self.replication.is_repair_due(now) {
             self.repair();
         }
     }

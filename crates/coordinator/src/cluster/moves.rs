@@ -29,17 +29,14 @@ impl Cluster {
         self.ask_for_checkpoint(id);
     }
 
-    /// A member gives up a checkpoint if its routes change while it saves, so a move asks until one is committed.
+    /// A member gives up a checkpoint if other work needs the memory, so a move asks until one is committed.
     pub(super) fn ask_again_for_checkpoints(&mut self) {
         let moving = self.passes.iter().filter(|pass| pass.destination.is_some()).map(|pass| pass.record.id);
         moving.collect::<Vec<_>>().into_iter().for_each(|id| self.ask_for_checkpoint(id));
     }
 
     pub(super) fn ask_for_checkpoint(&mut self, id: PassId) {
-        let Some(attempt) = self.runs.attempt_at(&Work::Pass(id)) else { return };
-        for &node in attempt.group.nodes() {
-            self.members.roster().send(node, Order::Checkpoint(attempt.run), &mut self.cx);
-        }
+        self.runs.ask_for_checkpoint(&Work::Pass(id), self.members.roster(), &mut self.cx);
     }
 
     /// Stops the attempt at a pass that has little to lose now, if the pass is to be moved.

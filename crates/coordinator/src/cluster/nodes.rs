@@ -43,6 +43,10 @@ impl Cluster {
                 self.cx.send(session, Order::Refuse(reason));
                 self.cx.hang_up(session);
             }
+            None if self.members.roster().was_drained(&hello) => {
+                self.cx.send(session, Order::Retire);
+                self.cx.hang_up(session);
+            }
             None => self.admit(session, &hello),
         }
     }
@@ -69,6 +73,7 @@ impl Cluster {
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Leaving => self.on_leaving(node),
             Report::Damage => self.replication.note_damage(node),
+            Report::Spoilt(objects) => self.on_spoilt(node, &objects),
             Report::Seek(sought) => {
                 let found = self.find(&sought);
                 self.cx.send(session, Order::Found(found));
@@ -147,20 +152,13 @@ impl Cluster {
 
     pub(super) fn update_ring(&mut self) {
         self.cx.wake_scheduler();
-        let had_one_rack = self.members.ring().racks() < 2;
         let change = self.members.update_ring();
-        if had_one_rack && self.members.ring().racks() >= 2 {
-            let members = &self.members;
-            let stores_in_one_rack = |attempt: &Attempt| {
-                attempt.pass().is_some() && !attempt.replicas.iter().all(|nodes| members.are_spread(nodes))
-            };
-            self.runs.invalidate_routes_where(stores_in_one_rack, &mut self.cx);
-        }
         if let RingChange::LostEngagedNodes(nodes) = &change {
             self.go_on_without(nodes);
         }
         if change != RingChange::None {
             self.replication.note_ring_change();
+            self.review_replicas();
             self.runs.drop_broken_layouts(&self.members, &mut self.cx);
         }
     }
@@ -225,8 +223,6 @@ impl Cluster {
         if self.members.note_disk_state(node, state) {
             self.fail_node(node);
         } else if was_hung != self.members.roster().is_hung(node) {
-            // Other copies count now, even if the node was out of the ring already.
-            self.replication.note_ring_change();
             self.replication.request_listing(node);
             self.update_ring();
         }
@@ -241,27 +237,20 @@ impl Cluster {
 
     pub(super) fn repair(&mut self) {
         let in_use = self.splits_in_use();
-        for node in self.replication.repair(&self.members, &in_use, &mut self.cx) {
-            self.members.retire(node, &mut self.cx);
-        }
-    }
-
-    /// Forgets a spot node that has gone, or one that has died during its drain, once no copy is missing.
-    pub(super) fn retire_departed_nodes(&mut self) {
-        let dead = self.members.departed_nodes();
-        if !dead.is_empty()
-            && self.members.doubt_about_catalogue().is_none()
-            && self.replication.under_replicated(&self.members) == 0
-        {
-            dead.into_iter().for_each(|node| self.members.retire(node, &mut self.cx));
-        }
+        let awaited = self.awaited_objects();
+        self.retire_nodes();
+        self.replication.repair(&self.members, &in_use, &awaited, &mut self.cx);
     }
 
     fn on_repair_done(&mut self, node: NodeId, stock: &Stock, fault: Option<Fault>) {
         self.members.note_withholding(node, stock.is_withholding);
         let fault = self.replication.finish_task(node, stock, fault, &mut self.cx);
+        if self.members.note_danger(node, stock.is_endangered) {
+            self.update_ring();
+        }
         self.sweep(node, stock);
         self.discard_rotten_packs(node, stock);
+        self.review_held_commits();
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
         if let Fault::Disk(address, reason) = fault {
@@ -287,7 +276,7 @@ impl Cluster {
         self.members.is_assembled()
             && self.members.doubt_about_catalogue().is_none()
             && self.tables.lists_everything()
-            && self.replication.under_replicated(&self.members) == 0
+            && self.replication.is_all_durable(&self.members)
     }
 
     /// Has a node delete whatever it lists that belongs to nothing, and has what may belong to something repaired.

@@ -95,16 +95,17 @@ impl Cluster {
         due.into_iter().for_each(|id| self.ask_for_checkpoint(id));
     }
 
-    /// Has the passes save that a node computes for. It waits for a few seconds at most, and stops when its session ends.
+    /// Has the passes save that a node computes or stores for, since others may be stopping with it. It waits for a few
+    /// seconds at most, and stops when its session ends.
     pub(super) fn on_leaving(&mut self, node: NodeId) {
         self.precautions.leaving.insert(node, self.cx.now());
-        self.ask_to_save(|attempt| attempt.group.overlaps(&[node]));
+        self.ask_to_save(|attempt| attempt.nodes().contains(&node));
         self.release_leaving_nodes();
     }
 
     pub(super) fn release_leaving_nodes(&mut self) {
         for (node, since) in self.precautions.leaving.clone() {
-            if self.unsaved_passes(|attempt| attempt.group.overlaps(&[node]), since).is_empty() {
+            if self.unsaved_passes(|attempt| attempt.nodes().contains(&node), since).is_empty() {
                 // A stop that was announced has lost no work, so it is no reason to save more often.
                 let Precautions { interrupted_at, last_gap, .. } = self.precautions;
                 self.fail_node(node);

@@ -49,7 +49,9 @@ impl Cluster {
         self.adopt_splits(key);
         let Self { replication, members, loads, .. } = self;
         let nodes = BTreeSet::from_iter(nodes);
-        let replicas = |split: &StoredSplit| replication.split_replicas(split.object(), members).concat();
+        let objects = loads[key].splits.iter().map(|split| split.object());
+        let placed = BTreeMap::from_iter(objects.map(|it| (it, replication.split_replicas(it, members))));
+        let replicas = |split: &StoredSplit| placed[&split.object()].clone();
         let sources = |split: &StoredSplit| {
             let mut holders = replication.split_holders(split);
             holders.retain(|holder| nodes.contains(holder) && !members.roster().is_hung(*holder));

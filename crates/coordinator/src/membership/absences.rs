@@ -33,11 +33,16 @@ impl Membership {
     }
 
     /// Whether a disk began to fail reads so lately that its copies may yet come back.
-    fn expects_copies(&self) -> bool {
+    pub fn expects_copies(&self) -> bool {
         self.roster.iter().any(|(id, _)| self.expects_copies_from(id))
     }
 
-    pub fn expects_copies_from(&self, id: NodeId) -> bool {
+    /// Whether a node is up, and is not expected to have more than it has listed.
+    pub fn has_listed_all(&self, id: NodeId) -> bool {
+        self.roster.session_of(id).is_some() && !self.roster.is_hung(id) && !self.expects_copies_from(id)
+    }
+
+    fn expects_copies_from(&self, id: NodeId) -> bool {
         let onset = self.roster.get(id).and_then(|node| node.session.as_ref()?.withholds_since);
         onset.is_some_and(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
     }
@@ -93,13 +98,17 @@ impl Membership {
             || self.roster.iter().all(|(_, node)| node.is_unheard() || node.is_spot())
     }
 
-    /// The spot nodes and those that were being drained, if they have been down for too long to be expected back.
-    pub fn departed_nodes(&self) -> Vec<NodeId> {
-        let was_to_leave = |node: &Node| node.record.draining || node.is_spot();
-        let down = self.roster.iter().filter(|(_, node)| was_to_leave(node) && node.session.is_none());
-        let dead = down
-            .filter(|(_, node)| self.now >= node.failed_at.unwrap_or(self.took_over_at) + self.patience());
-        dead.map(|(id, _)| id).collect()
+    /// The nodes that leave as soon as they are not needed: those that are being drained, and spot nodes that have gone.
+    /// One that has gone down by itself is first given time to return.
+    pub fn leaving_nodes(&self) -> Vec<NodeId> {
+        let is_leaving = |&(id, node): &(NodeId, &Node)| match node.session {
+            Some(_) => node.record.draining && !self.ring.contains(id) && !self.bypassed.contains(&id),
+            None => {
+                let is_overdue = self.now >= node.failed_at.unwrap_or(self.took_over_at) + self.patience();
+                node.is_written_off || (is_overdue && (node.record.draining || node.is_spot()))
+            }
+        };
+        self.roster.iter().filter(is_leaving).map(|(id, _)| id).collect()
     }
 
     /// Whether it seems to be this leader that is cut off, and not the nodes that it lacks: a standby has long been called

@@ -30,32 +30,50 @@ impl Cuts {
     }
 
     /// Chooses nodes to leave out until no cut joins two of the rest: a greedy vertex cover. `machines` has the
-    /// machine of every node that is up, and the cluster needs `copies` machines. Each comes with the other end of the cut.
-    pub fn cover(&self, machines: &BTreeMap<NodeId, &str>, copies: usize) -> BTreeMap<NodeId, NodeId> {
+    /// machine of every node that is up, and the cluster needs `copies` machines with a node that `stores`. Each comes with
+    /// the other end of the cut.
+    pub fn cover(
+        &self,
+        machines: &BTreeMap<NodeId, &str>,
+        stores: impl Fn(NodeId) -> bool,
+        copies: usize,
+    ) -> BTreeMap<NodeId, NodeId> {
         let mut left_out = BTreeMap::new();
-        while let Some((node, far_end)) = self.likeliest_cause(machines, &left_out) {
+        let mut chosen = Vec::new();
+        while self.iter().any(|(from, to)| !left_out.contains_key(&from) && !left_out.contains_key(&to)) {
+            let storing = machines.iter().filter(|&(&node, _)| stores(node) && !left_out.contains_key(&node));
+            let storing = BTreeSet::from_iter(storing.map(|(_, &machine)| machine));
+            let is_spare = |machine: &str| !storing.contains(machine) || storing.len() > copies;
+            let (node, far_end) =
+                self.likeliest_cause(machines, &left_out, is_spare).expect("a cut is uncovered");
             // Cables and firewalls belong to machines, and finding each node's cut in turn would take a timeout
             // apiece. So the whole machine is left out, if the cluster can spare it.
             let machine = machines[&node];
-            let others =
-                machines.iter().filter(|(other, name)| **name != machine && !left_out.contains_key(*other));
-            let other_machines: BTreeSet<_> = others.map(|(_, name)| name).collect();
-            if other_machines.len() >= copies {
+            if is_spare(machine) {
                 let beside = machines.keys().filter(|other| machines[other] == machine);
                 left_out.extend(beside.map(|&other| (other, far_end)));
+                chosen.push(machine);
             } else {
                 left_out.insert(node, far_end);
+            }
+        }
+        // Those that were chosen later may cover all the cuts of an earlier one.
+        for machine in chosen {
+            let stays_out = |node| machines[&node] != machine && left_out.contains_key(&node);
+            if self.iter().all(|(from, to)| stays_out(from) || stays_out(to)) {
+                left_out.retain(|node, _| machines[node] != machine);
             }
         }
         left_out
     }
 
-    /// The end of an uncovered cut whose machine is in the most cuts, and its other end. Not being reached weighs
-    /// more than not reaching, which breaks the tie between the two ends of a single cut.
+    /// The end of an uncovered cut whose machine is in the most cuts, and its other end. A machine that `is_spare` comes
+    /// before any other. Not being reached weighs more than not reaching, which breaks the tie between the ends of a single cut.
     fn likeliest_cause(
         &self,
         machines: &BTreeMap<NodeId, &str>,
         left_out: &BTreeMap<NodeId, NodeId>,
+        is_spare: impl Fn(&str) -> bool,
     ) -> Option<(NodeId, NodeId)> {
         let uncovered =
             self.iter().filter(|(from, to)| !left_out.contains_key(from) && !left_out.contains_key(to));
@@ -66,6 +84,6 @@ impl Cuts {
         }
         uncovered
             .flat_map(|(from, to)| [(from, to), (to, from)])
-            .max_by_key(|(node, _)| weights[machines[node]])
+            .max_by_key(|(node, _)| (is_spare(machines[node]), weights[machines[node]]))
     }
 }

@@ -4,6 +4,7 @@
 //! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains,
 //! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
 //! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
+//! [`holders`] says whose copies count, and [`former`] remembers the nodes that have left.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
@@ -13,7 +14,9 @@ mod coordinators;
 mod crashes;
 mod cuts;
 mod detector;
+mod former;
 mod health;
+mod holders;
 mod hung;
 mod node;
 mod outages;
@@ -35,6 +38,7 @@ pub use self::crashes::{CrashLog, Overlap, Suspect, Workload};
 use self::cuts::Cuts;
 use self::detector::FailureDetector;
 use self::health::Health;
+use self::holders::Holders;
 use self::node::INTERRUPTIONS;
 pub use self::outages::DISK_REST;
 pub use self::ring::RingChange;
@@ -43,7 +47,7 @@ pub use self::slow::Stake;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
-use crate::tables::records::{NodeRecord, Record};
+use crate::tables::records::{Departure, NodeRecord, Record};
 
 /// A new leader stops waiting for one machine once no node has arrived for this long. For several it waits a
 /// failure timeout, because they may still be listening to the last leader.
@@ -68,6 +72,7 @@ pub struct Membership {
     patience_with_slow_nodes: Duration,
     ring: Ring,
     ring_changed_at: Duration,
+    holders: Holders,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
     bypassed: BTreeSet<NodeId>,
     /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
@@ -144,12 +149,6 @@ impl Membership {
             .then(|| format!("too few machines are up: {up} of the {needed} that storing anything needs"))
     }
 
-    /// Whether copies on these nodes are enough: on as many machines as there must be, and in two racks if two are up.
-    pub fn are_spread(&self, nodes: &[NodeId]) -> bool {
-        self.roster.count_machines(nodes) >= self.copies
-            && self.roster.count_racks(nodes) >= self.copies.min(self.ring.racks())
-    }
-
     /// The name under which a node joins. That is its spare one if it has joined so before, or if another host or
     /// folder is up under the first.
     pub fn name_for(&self, hello: &NodeHello) -> String {
@@ -209,6 +208,7 @@ impl Membership {
             patience_with_slow_nodes: Duration::ZERO,
             ring: Ring::default(),
             ring_changed_at: now,
+            holders: Holders::default(),
             bypassed: BTreeSet::new(),
             is_assembled: false,
             doubt_about_catalogue: None,
@@ -357,18 +357,19 @@ impl Membership {
     }
 
     pub fn start_draining(&mut self, node: NodeId, cx: &mut Context) {
-        let record = &mut self.roster.node_mut(node).record;
-        record.draining = true;
-        cx.write(record.put());
+        let node = self.roster.node_mut(node);
+        node.is_written_off = node.session.is_none();
+        node.record.draining = true;
+        cx.write(node.record.put());
     }
 
-    /// Forgets a node that holds nothing that is needed, and tells it to exit.
-    pub fn retire(&mut self, node: NodeId, cx: &mut Context) {
-        info!(node = self.roster.process(node).id, "a node has left the cluster");
+    /// Takes a node off the roster, and tells it to exit if it is up.
+    pub fn retire(&mut self, node: NodeId, departure: Departure, cx: &mut Context) {
+        info!(node = self.roster.process(node).id, ?departure, "a node has left the cluster");
         if let Some(session) = self.roster.session_of(node) {
             cx.send_after_commit(session, Order::Retire);
         }
-        self.roster.remove(node, cx);
+        self.roster.remove(node, departure, cx);
         self.detector.unwatch(node);
         self.health.forget(node);
         self.cuts.remove_node(node);

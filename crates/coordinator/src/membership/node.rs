@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use phantom_api::{NodeStatus, ProcessState};
+use phantom_api::{NodeStatus, Process, ProcessState};
 use phantom_protocol::memory::Usage;
 use phantom_protocol::{DiskState, Fault, NodeHello};
 use phantom_storage::FreeSpace;
@@ -28,6 +28,8 @@ fn quarantine(earlier_ones: u32) -> Duration {
 
 pub(super) struct Node {
     pub record: NodeRecord,
+    /// What it says of itself, but with the rack and the spot flag of its machine.
+    pub process: Process,
     /// While it is up.
     pub session: Option<Session>,
     pub failures: u32,
@@ -45,6 +47,8 @@ pub(super) struct Node {
     pub hung_call_at: Option<Duration>,
     /// Whether it was known, and last joined with a folder that had been in no cluster.
     pub came_back_blank: bool,
+    /// Whether the operator has drained it since it went down, and so does not expect it back.
+    pub is_written_off: bool,
 }
 
 /// What is known of a node only while it is connected.
@@ -59,6 +63,8 @@ pub(super) struct Session {
     pub free_space: Option<FreeSpace>,
     /// Since when its disk has failed to read some of its copies, if it does.
     pub withholds_since: Option<Duration>,
+    /// Whether a restart would cost it some of its copies. None of them counts then, and it is given no work.
+    pub is_endangered: bool,
     /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
     /// The name of a node that it cannot reach or be reached by, if it is left out for that.
@@ -80,6 +86,7 @@ impl Node {
     /// A node that is down.
     pub fn new(record: NodeRecord) -> Self {
         Self {
+            process: record.process.clone(),
             record,
             session: None,
             failures: 0,
@@ -90,6 +97,7 @@ impl Node {
             disk: DiskState::Answering,
             hung_call_at: None,
             came_back_blank: false,
+            is_written_off: false,
         }
     }
 
@@ -112,6 +120,7 @@ impl Node {
         self.memory = Usage::default();
         self.disk = DiskState::Answering;
         self.hung_call_at = None;
+        self.is_written_off = false;
         self.session = Some(Session {
             id,
             address: hello.address.clone(),
@@ -119,6 +128,7 @@ impl Node {
             threads: hello.threads,
             free_space: None,
             withholds_since: hello.stock.is_withholding.then_some(now),
+            is_endangered: hello.stock.is_endangered,
             is_engaged: false,
             cut_from: None,
             slow: None,
@@ -154,7 +164,7 @@ impl Node {
     }
 
     pub fn is_spot(&self) -> bool {
-        self.record.process.spot
+        self.process.spot
     }
 
     /// Whether this leader has yet to learn what is on its disk. Nothing that is needed is on a spot machine's.
@@ -207,12 +217,13 @@ impl Node {
     fn exclusion(&self) -> Option<String> {
         let session = self.session.as_ref()?;
         let cut = session.cut_from.as_ref().map(|other| format!("it is cut off from {other}"));
-        cut.or_else(|| session.quarantined_for.clone())
+        let danger = || session.is_endangered.then(|| "its disk has damage that it cannot mend".into());
+        cut.or_else(|| session.quarantined_for.clone()).or_else(danger)
     }
 
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
-            process: self.record.process.clone(),
+            process: Process { spot: self.is_spot(), ..self.record.process.clone() },
             state: match self.uncut_session() {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,

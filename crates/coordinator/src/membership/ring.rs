@@ -26,10 +26,11 @@ impl Membership {
             node.session.iter_mut().for_each(|session| session.quarantined_for = None);
         }
         let has_shunning_changed = self.mark_shunned(&shunned);
-        if ring == self.ring {
-            return if has_shunning_changed { RingChange::Harmless } else { RingChange::None };
-        }
         let earlier = std::mem::replace(&mut self.ring, ring);
+        let have_others_changed = self.update_holders() || has_shunning_changed;
+        if earlier == self.ring {
+            return if have_others_changed { RingChange::Harmless } else { RingChange::None };
+        }
         self.ring_changed_at = self.now;
         let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
         let missed: Vec<_> = earlier.nodes().iter().copied().filter(is_missed).collect();
@@ -45,6 +46,7 @@ impl Membership {
     fn choose_ring(&self) -> (Ring, BTreeSet<NodeId>) {
         let reachable =
             self.roster.iter().filter(|(id, node)| node.address().is_some() && !self.bypassed.contains(id));
+        let reachable = reachable.filter(|&(id, _)| self.counts_copies_at(id));
         let able = reachable.clone().filter(|(_, node)| !node.record.draining);
         let sound = able.clone().filter(|(_, node)| !node.is_quarantined(self.now));
         let sound: Vec<_> = sound.map(|(id, _)| id).collect();
@@ -68,7 +70,9 @@ impl Membership {
     /// Has one end of every cut sit out.
     fn mark_cut_off(&mut self) {
         let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
-        let cut_off = self.cuts.cover(&up.map(|(id, node)| (id, node.machine())).collect(), self.copies);
+        let machines = up.map(|(id, node)| (id, node.machine())).collect();
+        let stores = |node| self.counts_copies_at(node) && !self.roster.process(node).spot;
+        let cut_off = self.cuts.cover(&machines, stores, self.copies);
         let name = |(node, far_end)| (node, self.roster.process(far_end).id.clone());
         let mut cut_off: BTreeMap<_, _> = cut_off.into_iter().map(name).collect();
         for (id, node) in self.roster.iter_mut() {

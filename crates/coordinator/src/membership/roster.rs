@@ -1,4 +1,4 @@
-//! Every node that has joined and not been drained, and the session of each that is up.
+//! Every node that has joined and has not left, and the session of each that is up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use super::node::Node;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
-use crate::tables::records::{NodeRecord, Record};
+use crate::tables::records::{Departure, NodeRecord, Record};
 
 /// What the network between some nodes can do.
 pub struct Link {
@@ -26,6 +26,8 @@ const BETWEEN_HOSTS: Link = Link { bytes_a_second: 250e6, round_trip_seconds: 2e
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
     sessions: BTreeMap<SessionId, NodeId>,
+    /// The records of the nodes that [have left](super::former), by name.
+    pub(super) former: BTreeMap<String, NodeRecord>,
     /// What a typical link between hosts carries, in bytes a second, once that has been measured.
     pub(super) link_speed: Option<f64>,
 }
@@ -41,8 +43,9 @@ impl Roster {
         self.nodes.contains_key(&node)
     }
 
+    /// What a node says of itself, but with the rack and the spot flag of its machine.
     pub fn process(&self, node: NodeId) -> &Process {
-        &self.nodes[&node].record.process
+        &self.nodes[&node].process
     }
 
     pub fn memory_limit(&self, node: NodeId) -> Option<u64> {
@@ -160,12 +163,8 @@ impl Roster {
 
     /// In how many racks those machines are. One that has no label is a rack of its own.
     pub fn count_racks<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
-        let mut labels = BTreeMap::<&str, Option<&str>>::new();
-        for process in self.ordinary(nodes) {
-            let label = labels.entry(&process.machine).or_default();
-            *label = process.rack.as_deref().max(*label);
-        }
-        BTreeSet::from_iter(labels.into_iter().map(|(machine, label)| label.ok_or(machine))).len()
+        BTreeSet::from_iter(self.ordinary(nodes).map(|process| process.rack.as_ref().ok_or(&process.machine)))
+            .len()
     }
 
     fn ordinary<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> impl Iterator<Item = &Process> {
@@ -191,8 +190,13 @@ impl Roster {
 impl Roster {
     /// Every node is down until it says hello.
     pub(super) fn new(records: Vec<NodeRecord>) -> Self {
-        let nodes = (0..).map(NodeId).zip(records.into_iter().map(Node::new)).collect();
-        Self { nodes, sessions: BTreeMap::new(), link_speed: None }
+        let (former, present): (Vec<_>, Vec<_>) = records.into_iter().partition(|it| it.left.is_some());
+        let machines = BTreeSet::from_iter(present.iter().map(|record| record.process.machine.clone()));
+        let former = former.into_iter().map(|record| (record.key(), record)).collect();
+        let nodes = (0..).map(NodeId).zip(present.into_iter().map(Node::new)).collect();
+        let mut roster = Self { nodes, sessions: BTreeMap::new(), former, link_speed: None };
+        machines.iter().for_each(|machine| roster.label(machine));
+        roster
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> + Clone {
@@ -225,28 +229,49 @@ impl Roster {
     ) -> NodeId {
         let known = self.named(&hello.process.id);
         let id = known.unwrap_or_else(|| NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0 + 1)));
-        let draining = known.is_some_and(|id| self.is_draining(id));
-        let record = NodeRecord { process: hello.process.clone(), memory: hello.memory, draining };
+        // One that was given up in the middle of its drain goes on with that, if it has its folder.
+        let former = self.former.remove(&hello.process.id).filter(|_| hello.cluster.is_some());
+        let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
+        let record =
+            NodeRecord { process: hello.process.clone(), memory: hello.memory, draining, left: None };
         if known.is_none_or(|id| self.nodes[&id].record != record) {
             cx.write(record.put());
         }
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
         node.note_greeting(hello, now);
-        node.record = record;
+        let earlier = std::mem::replace(&mut node.record, record);
         node.came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
         node.connect(session, hello, now);
         self.sessions.insert(session, id);
+        self.label(&earlier.process.machine);
+        self.label(&hello.process.machine);
         id
     }
 
     pub(super) fn disconnect(&mut self, node: NodeId) {
         if let Some(session) = self.node_mut(node).session.take() {
             self.sessions.remove(&session.id);
+            self.label(&self.process(node).machine.clone());
         }
     }
 
-    pub(super) fn remove(&mut self, node: NodeId, cx: &mut Context) {
+    pub(super) fn remove(&mut self, node: NodeId, departure: Departure, cx: &mut Context) {
         self.disconnect(node);
-        cx.write(self.nodes.remove(&node).expect("the node is known").record.delete());
+        let record = self.nodes.remove(&node).expect("the node is known").record;
+        self.label(&record.process.machine);
+        self.remember(record, departure, cx);
+    }
+
+    /// Gives all the nodes of a machine one rack and one spot flag. The word of any of them makes it a spot machine. They
+    /// disagree on the rack while they are restarted one by one with a new label, and those that are up are then believed.
+    fn label(&mut self, machine: &str) {
+        let nodes = Vec::from_iter(self.nodes.values_mut().filter(|node| node.machine() == machine));
+        let spot = nodes.iter().any(|node| node.record.process.spot);
+        let labels =
+            nodes.iter().filter_map(|it| Some((it.session.is_some(), it.record.process.rack.clone()?)));
+        let rack = labels.max().map(|(_, rack)| rack);
+        for node in nodes {
+            node.process = Process { rack: rack.clone(), spot, ..node.record.process.clone() };
+        }
     }
 }

@@ -8,12 +8,14 @@ mod assignment;
 mod partners;
 mod replicas;
 mod ring;
+mod splits;
 #[cfg(test)]
 mod tests;
 
 pub use assignment::{assign, assign_in_runs};
 pub use replicas::replicas;
 pub use ring::Ring;
+pub use splits::{Split, split_replicas};
 
 use crate::ids::NodeId;
 

@@ -33,16 +33,10 @@ pub(super) struct Machine {
 }
 
 impl Ring {
-    /// Arranges nodes by what they say of themselves.
+    /// Arranges nodes by their labels, on which those of one machine must agree.
     pub fn new<'a>(nodes: impl IntoIterator<Item = (NodeId, &'a Process)>) -> Self {
         let mut nodes = Vec::from_iter(nodes);
-        // The nodes of a machine disagree on its rack while they are restarted one by one with a new label.
-        let mut labels = BTreeMap::<&str, Option<&str>>::new();
-        for (_, process) in &nodes {
-            let label = labels.entry(&process.machine).or_default();
-            *label = process.rack.as_deref().max(*label);
-        }
-        let rack = |process: &Process| (process.spot, labels[process.machine.as_str()].map(numbers_in_order));
+        let rack = |process: &'a Process| (process.spot, process.rack.as_deref().map(numbers_in_order));
         let machine = |process: &'a Process| (rack(process), numbers_in_order(&process.machine));
         nodes.sort_by_cached_key(|&(_, process)| (machine(process), numbers_in_order(&process.id)));
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use phantom_storage::ShardCopy;
 
 use crate::ids::NodeId;
+use crate::membership::Membership;
 use crate::placement::ByShard;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +73,11 @@ impl Arrangement {
     /// The nodes with a whole copy of each shard.
     pub fn whole(&self) -> ByShard {
         self.by_shard(|copy| copy.pieces == self.pieces[copy.shard as usize])
+    }
+
+    /// Whether the whole copies of every shard [are spread](Membership::are_spread).
+    pub fn is_spread(&self, members: &Membership) -> bool {
+        self.has_every_shard && self.whole().iter().all(|nodes| members.are_spread(nodes))
     }
 
     /// The nodes with any piece of each shard.

@@ -247,6 +247,11 @@ impl Inventory {
         self.unsettled.iter().map(|object| (*object, &self.entries[object]))
     }
 
+    /// Whether the copies of an object that is listed are known to be where they belong.
+    pub fn is_settled(&self, object: Object) -> bool {
+        !self.unsettled.contains(&object)
+    }
+
     pub fn first_settled(&self) -> Option<&Entry> {
         self.entries.iter().find(|(object, _)| !self.unsettled.contains(object)).map(|(_, entry)| entry)
     }

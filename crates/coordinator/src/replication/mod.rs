@@ -19,9 +19,9 @@ use std::time::Duration;
 use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
-use self::inventory::{CommitCount, Inventory};
+use self::inventory::{CommitCount, Entry, Inventory};
 use self::repair::{PlannedTask, RepairPlan};
-use self::shared::NO_SNAPSHOT;
+use self::shared::{NO_SNAPSHOT, Shared};
 pub use self::survey::Survey;
 use self::unlisted::Unlisted;
 use crate::context::Context;
@@ -46,8 +46,9 @@ pub struct Replication {
     inventory: Inventory,
     unlisted: Unlisted,
     snapshots: BTreeMap<RunId, Sharding>,
-    /// By [shared] object, how many snapshots and loads list it.
-    listers: BTreeMap<Object, u32>,
+    shared: BTreeMap<Object, Shared>,
+    /// Whether the ring has changed under those, and they have yet to be placed on it.
+    must_place_splits: bool,
     /// Where the loads that have previews are storing them. Repair leaves those alone.
     previews: BTreeMap<RunId, Arc<ByShard>>,
     /// For each node that is up.
@@ -75,6 +76,8 @@ struct RepairWorker {
     sought: BTreeSet<Object>,
     /// Those of which it seeks one that is whole nowhere.
     joining: BTreeSet<Object>,
+    /// The objects that it has found damaged, until it has listed its disk again.
+    spoilt: BTreeSet<Object>,
     /// Its last task, if that brought nothing and the node has not seen every other object since.
     failure: Option<Failure>,
     backoff_until: Duration,
@@ -157,9 +160,39 @@ impl Replication {
     /// How many shards of snapshots and outputs are on too few machines, or in one rack while two are up.
     pub fn under_replicated(&self, members: &Membership) -> u64 {
         let mut survey = Survey::default();
-        let durable = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
-        let listed: u64 = durable.map(|(_, entry)| survey.short_shards(entry, members) as u64).sum();
+        let listed: u64 = self.unsettled_data().map(|entry| survey.short_shards(entry, members) as u64).sum();
         listed + self.unlisted.count_unsettled() as u64
+    }
+
+    /// Whether every shard of an object is whole on two machines now, and in two racks if two can store. After a
+    /// report of damage to it, that is not known until the next listing.
+    pub fn is_durable(&self, object: Object, members: &Membership) -> bool {
+        let is_spread = |entry: &Entry| entry.arrangement.is_spread(members);
+        self.inventory.get(object).is_some_and(|entry| self.inventory.is_settled(object) || is_spread(entry))
+            && self.workers.values().all(|worker| !worker.spoilt.contains(&object))
+    }
+
+    /// Whether that holds of all snapshots and outputs, so that nothing is needed of a node that is down.
+    pub fn is_all_durable(&self, members: &Membership) -> bool {
+        let mut seen = BTreeSet::new();
+        let mut distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
+        self.workers.values().all(|worker| worker.spoilt.is_empty())
+            && self.unlisted.count_unsettled() == 0
+            && distinct.all(|entry| entry.arrangement.is_spread(members))
+    }
+
+    /// Whether a node has a copy of anything that is kept, or is at a task that may bring it one.
+    pub fn depends_on(&self, node: NodeId) -> bool {
+        self.workers.get(&node).is_some_and(|worker| {
+            worker.busy_since.is_some()
+                || self.inventory.holds_anything(node)
+                || self.unlisted.depends_on(node)
+        })
+    }
+
+    /// The snapshots and outputs whose copies may not be where they belong.
+    fn unsettled_data(&self) -> impl Iterator<Item = &Entry> {
+        self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint).map(|(_, it)| it)
     }
 
     /// Whether some node is fetching copies, which takes memory there and at their holders.
@@ -244,6 +277,8 @@ impl Replication {
 
     pub fn note_ring_change(&mut self) {
         self.snapshots.values_mut().for_each(|sharding| sharding.replicas = None);
+        self.shared.values_mut().for_each(|shared| shared.replicas = None);
+        self.must_place_splits = !self.shared.is_empty();
         self.inventory.unsettle_all();
         self.unlisted.unsettle_all();
     }
@@ -254,6 +289,7 @@ impl Replication {
             busy_since: None,
             sought: BTreeSet::new(),
             joining: BTreeSet::new(),
+            spoilt: BTreeSet::new(),
             failure: None,
             backoff_until: now,
             next_listing_at: now + LISTING_INTERVAL,
@@ -265,8 +301,13 @@ impl Replication {
     }
 
     pub fn remove_node(&mut self, node: NodeId) {
-        self.workers.remove(&node);
         self.inventory.remove_node(node);
+        self.forget_node(node);
+    }
+
+    /// Ends a node's part in repair. It must have no copy of what is listed.
+    pub fn forget_node(&mut self, node: NodeId) {
+        self.workers.remove(&node);
         self.unlisted.update(node, BTreeMap::new());
     }
 
@@ -288,6 +329,12 @@ impl Replication {
     pub fn note_damage(&mut self, node: NodeId) {
         self.proposed_discards().for_each(|proposal| _ = proposal.unheard.insert(node));
         self.request_listing(node);
+    }
+
+    /// Stops relying on a node's copies of these objects until it has listed them again.
+    pub fn note_spoilt(&mut self, node: NodeId, objects: &BTreeSet<Object>) {
+        self.workers.entry(node).and_modify(|worker| worker.spoilt.extend(objects));
+        self.note_damage(node);
     }
 
     /// Has all other nodes list their disks before a node's rotten packs are discarded, unless that is under way for some.
@@ -316,29 +363,36 @@ impl Replication {
         self.workers.values_mut().filter_map(|worker| worker.proposed_discard.as_mut())
     }
 
-    /// Gives each idle node whatever there is for it to do. Returns the draining nodes that now hold nothing.
+    /// Gives each idle node whatever there is for it to do. Commits wait for the `awaited` objects, which come first.
     /// Loads have been told where the objects are that are `in_use`, so only a draining node drops a spare copy of those.
     pub fn repair(
         &mut self,
         members: &Membership,
         in_use: &BTreeMap<Object, Haste>,
+        awaited: &BTreeSet<Object>,
         cx: &mut Context,
-    ) -> Vec<NodeId> {
+    ) {
         let now = cx.now();
         let roster = members.roster();
         let idle = self
             .workers
             .iter()
             .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
-        let mut plan = RepairPlan::new(idle.map(|(&node, _)| node).filter(|&node| !roster.is_hung(node)));
+        let answers = |node: &NodeId| !roster.is_hung(*node) && !members.bypassed().contains(node);
+        let mut plan = RepairPlan::new(idle.map(|(&node, _)| node).filter(answers), awaited.clone());
         let has_enough_machines = members.too_few_machines().is_none();
-        // Even one machine can save what is only on disks that hang.
-        if has_enough_machines || (members.keeps_hung_disks() && members.ring().machines() > 0) {
-            let begins_sweep = self.planned_up_to.is_none();
-            self.plan_repairs(&mut plan, members, in_use);
-            self.put_off_failures(&mut plan, begins_sweep);
+        // Nothing else is moved for a silent machine, which may yet speak.
+        let repairs_all = members.bypassed().is_empty();
+        // Even one machine can save what is only on disks that hang or rot.
+        if has_enough_machines || (members.has_unreliable_disks() && members.ring().machines() > 0) {
+            awaited.iter().for_each(|&object| self.plan_repair(object, &mut plan, members));
+            if repairs_all {
+                let begins_sweep = self.planned_up_to.is_none();
+                self.plan_repairs(&mut plan, members, in_use);
+                self.put_off_failures(&mut plan, begins_sweep);
+            }
         }
-        if has_enough_machines {
+        if has_enough_machines && repairs_all {
             plan.add_unlisted(self.unlisted.plan(members));
         }
         let planning = PAUSE_PER_STEP * plan.steps() as u32;
@@ -349,19 +403,12 @@ impl Replication {
         }
         tasks.sort_by_key(|(node, _)| self.workers[node].next_listing_at);
         let mut listed_objects = 0;
-        let mut drained = Vec::new();
         for (node, planned) in tasks {
-            let is_leaving = roster.is_draining(node) && !members.ring().contains(node);
-            if is_leaving && !self.may_need(node, members) {
-                self.workers.remove(&node);
-                self.unlisted.update(node, BTreeMap::new());
-                drained.push(node);
-            } else if listed_objects < LISTED_OBJECTS_PER_ROUND && self.assign(node, planned, roster, cx) {
+            if listed_objects < LISTED_OBJECTS_PER_ROUND && self.assign(node, planned, roster, cx) {
                 listed_objects += self.inventory.count();
             }
         }
         self.next_round_at = now + planning + PAUSE_PER_LISTED_OBJECT * listed_objects as u32;
-        drained
     }
 
     /// Takes in the listing with which a node ends its task. Returns the task's fault, if it is one that counts.
@@ -375,6 +422,7 @@ impl Replication {
         // If another listing has been requested meanwhile, this one may be too old.
         if self.workers.get(&node)?.next_listing_at > Duration::ZERO {
             self.proposed_discards().for_each(|proposal| _ = proposal.unheard.remove(&node));
+            self.workers.get_mut(&node)?.spoilt.clear();
         }
         let worker = self.workers.get_mut(&node)?;
         let asked = worker.busy_since.take()?;
@@ -396,13 +444,6 @@ impl Replication {
         Some(fault)
     }
 
-    /// Whether a node has copies, or cannot read at present what may be the copies that are lacking.
-    fn may_need(&self, node: NodeId, members: &Membership) -> bool {
-        self.inventory.holds_anything(node)
-            || self.unlisted.depends_on(node)
-            || (members.expects_copies_from(node) && self.under_replicated(members) > 0)
-    }
-
     fn plan_repairs(
         &mut self,
         plan: &mut RepairPlan,
@@ -416,24 +457,31 @@ impl Replication {
                 return;
             }
             latest = Some(object);
-            if in_use.get(&object) >= Some(&Haste::CopiesLast) && self.listers.get(&object) == Some(&1) {
+            if plan.awaits(object) {
+                continue;
+            }
+            if in_use.get(&object) >= Some(&Haste::CopiesLast) && self.shared[&object].listers == 1 {
                 // Only that load needs it, and could read it again.
                 continue;
             }
-            let snapshot = self.inventory.get(object).expect("it is unsettled").snapshot;
-            if let Some(Sharding { replicas: None, single_pieces, .. }) = self.snapshots.get(&snapshot) {
-                plan.note_placement(single_pieces.len());
-            }
-            let replicas = if snapshot == NO_SNAPSHOT {
-                plan.note_placement(members.ring().nodes().len());
-                Arc::new(self.split_replicas(object, members))
-            } else {
-                self.replicas(snapshot, members)
-            };
-            let entry = self.inventory.get(object).expect("it is unsettled");
-            if plan.add(object, entry, &replicas, members) {
-                self.inventory.settle(object);
-            }
+            self.plan_repair(object, plan, members);
+        }
+    }
+
+    fn plan_repair(&mut self, object: Object, plan: &mut RepairPlan, members: &Membership) {
+        let Some(&Entry { snapshot, .. }) = self.inventory.get(object) else { return };
+        if let Some(Sharding { replicas: None, single_pieces, .. }) = self.snapshots.get(&snapshot) {
+            plan.note_placement(single_pieces.len());
+        }
+        let replicas = if snapshot == NO_SNAPSHOT {
+            plan.note_placement(if self.must_place_splits { self.shared.len() } else { 1 });
+            Arc::new(vec![self.split_replicas(object, members)])
+        } else {
+            self.replicas(snapshot, members)
+        };
+        let entry = self.inventory.get(object).expect("it is listed");
+        if plan.add(object, entry, &replicas, members) {
+            self.inventory.settle(object);
         }
     }
 

@@ -35,15 +35,15 @@ fn is_body(object: Object) -> bool {
     [snapshot.body(), snapshot.rows(), snapshot.origins()].contains(&object) || StoredSplit::names(object)
 }
 
-/// A shard's replicas, with a shunned node that has a `whole` copy in place of one that would have to fetch it. That
-/// copy is as safe as any, and moving all of a slow machine's would load the others when they are already short of one.
-fn keeping_slow_copies(replicas: &[NodeId], whole: &[NodeId], members: &Membership) -> Vec<NodeId> {
-    let roster = members.roster();
+/// A shard's replicas, with a node that sits out and has a `whole` copy in place of one that would have to fetch it. That
+/// copy is as safe as any. Moving all of a machine's would load the others when they are already short of one, and might
+/// fill their disks in turn.
+fn keeping_sound_copies(replicas: &[NodeId], whole: &[NodeId], members: &Membership) -> Vec<NodeId> {
     let mut replicas = replicas.to_vec();
-    for &slow in whole.iter().filter(|&&node| roster.is_shunned(node)) {
+    for &holder in whole.iter().filter(|&&node| members.holds_while_sitting_out(node)) {
         let with_it_at = |position: usize| {
             let mut changed = replicas.clone();
-            changed[position] = slow;
+            changed[position] = holder;
             changed
         };
         let lacking = (0..replicas.len()).filter(|&position| !whole.contains(&replicas[position]));
@@ -62,6 +62,8 @@ pub struct PlannedTask {
     pub joining: BTreeSet<Object>,
     /// It seeks nothing that has been sought in vain so often.
     pub too_fruitless: Option<u32>,
+    /// Whether it fetches what a commit waits for. It then takes on nothing else, since a copy counts only when the task ends.
+    is_urgent: bool,
 }
 
 impl PlannedTask {
@@ -101,7 +103,10 @@ type Remedies = Option<Rc<[Remedy]>>;
 
 pub struct RepairPlan {
     tasks: BTreeMap<NodeId, PlannedTask>,
-    remedies: BTreeMap<(RunId, ArrangementId), Remedies>,
+    /// What commits wait for.
+    awaited: BTreeSet<Object>,
+    /// Splits that lie together need not belong together, so the key has the replicas of the first shard too.
+    remedies: BTreeMap<(RunId, ArrangementId, Vec<NodeId>), Remedies>,
     /// Each with how often it has been sought in vain.
     objects: Vec<(Object, u32, Rc<[Remedy]>)>,
     unlisted: Vec<(NodeId, Want)>,
@@ -109,9 +114,16 @@ pub struct RepairPlan {
 }
 
 impl RepairPlan {
-    pub fn new(idle_nodes: impl Iterator<Item = NodeId>) -> Self {
+    pub fn new(idle_nodes: impl Iterator<Item = NodeId>, awaited: BTreeSet<Object>) -> Self {
         let tasks = idle_nodes.map(|node| (node, PlannedTask::default())).collect();
-        Self { tasks, remedies: BTreeMap::new(), objects: Vec::new(), unlisted: Vec::new(), steps: 0 }
+        Self {
+            tasks,
+            awaited,
+            remedies: BTreeMap::new(),
+            objects: Vec::new(),
+            unlisted: Vec::new(),
+            steps: 0,
+        }
     }
 
     /// How much work it has taken so far.
@@ -122,6 +134,11 @@ impl RepairPlan {
     /// A node's share, if it is idle.
     pub fn task_of(&mut self, node: NodeId) -> Option<&mut PlannedTask> {
         self.tasks.get_mut(&node)
+    }
+
+    /// Whether a commit waits for the object.
+    pub fn awaits(&self, object: Object) -> bool {
+        self.awaited.contains(&object)
     }
 
     pub fn is_full(&self) -> bool {
@@ -135,7 +152,8 @@ impl RepairPlan {
 
     /// Adds what would put one object's copies exactly at `replicas`. Says whether they are there already.
     pub fn add(&mut self, object: Object, entry: &Entry, replicas: &ByShard, members: &Membership) -> bool {
-        let remedies = self.remedies.entry((entry.snapshot, entry.arrangement.id())).or_insert_with(|| {
+        let key = (entry.snapshot, entry.arrangement.id(), replicas.first().cloned().unwrap_or_default());
+        let remedies = self.remedies.entry(key).or_insert_with(|| {
             self.steps += replicas.len();
             find_remedies(&entry.arrangement, replicas, |node| self.tasks.contains_key(&node), members)
         });
@@ -156,19 +174,23 @@ impl RepairPlan {
     pub fn into_tasks(mut self) -> BTreeMap<NodeId, PlannedTask> {
         // Outputs and their ids have been acknowledged and are small, so they go before the bodies. What has been sought
         // in vain goes behind the rest, or what is beyond repair would fill every task for ever.
-        self.objects.sort_by_key(|&(object, fruitless_tasks, _)| (is_body(object), fruitless_tasks));
+        let is_urgent = |object, fruitless_tasks| fruitless_tasks == 0 && self.awaited.contains(&object);
+        self.objects.sort_by_key(|&(object, tasks, _)| (!is_urgent(object, tasks), is_body(object), tasks));
         let mut salvage = Vec::new();
         for &(object, fruitless_tasks, ref remedies) in &self.objects {
             for &Remedy { node, action, shard, pieces, ref holders } in remedies.iter() {
                 let planned = self.tasks.get_mut(&node).expect("the node is idle");
                 let want = || Want { object, shard, pieces, holders: holders.clone() };
-                let is_put_off = planned.too_fruitless.is_some_and(|limit| fruitless_tasks >= limit);
+                let is_urgent = is_urgent(object, fruitless_tasks);
+                let is_put_off = (planned.is_urgent && !is_urgent)
+                    || planned.too_fruitless.is_some_and(|limit| fruitless_tasks >= limit);
                 match action {
                     Action::Drop if planned.task.drop.len() < DROPS_PER_TASK => {
                         planned.task.drop.push(want())
                     }
                     Action::Copy | Action::Join if !is_put_off && planned.can_fetch(object) => {
                         planned.task.fetch.push(want());
+                        planned.is_urgent |= is_urgent;
                         planned.joining.extend((action == Action::Join).then_some(object));
                     }
                     Action::Salvage => salvage.push((node, want())),
@@ -178,7 +200,8 @@ impl RepairPlan {
         }
         self.unlisted.sort_by_key(|(_, want)| is_body(want.object));
         for (node, want) in self.unlisted.into_iter().chain(salvage) {
-            if let Some(planned) = self.tasks.get_mut(&node).filter(|planned| planned.can_fetch(want.object))
+            if let Some(planned) =
+                self.tasks.get_mut(&node).filter(|it| !it.is_urgent && it.can_fetch(want.object))
             {
                 planned.task.fetch.push(want);
             }
@@ -205,16 +228,25 @@ fn find_remedies(
     for (shard, replicas) in replicas.iter().enumerate() {
         let pieces = arrangement.pieces[shard];
         let remedy = |node, action, holders| Remedy { node, action, shard: shard as u32, pieces, holders };
-        let replicas = &keeping_slow_copies(replicas, &whole[shard], members);
+        let replicas = &keeping_sound_copies(replicas, &whole[shard], members);
         let lacking: Vec<_> = replicas.iter().copied().filter(|node| !whole[shard].contains(node)).collect();
-        is_settled &= lacking.is_empty() && present[shard].len() == replicas.len();
+        is_settled &=
+            lacking.is_empty() && present[shard].len() == replicas.len() && !members.are_short(replicas);
         if lacking.is_empty() && has_enough_machines {
-            let spares = present[shard].iter().filter(|&node| !replicas.contains(node) && is_idle(*node));
+            let widens_spread = |node: &NodeId| {
+                whole[shard].contains(node)
+                    && members.spread(replicas.iter().chain([node])) > members.spread(replicas)
+            };
+            let others = present[shard].iter().filter(|&node| !replicas.contains(node) && is_idle(*node));
+            let spares = others.filter(|&node| roster.is_draining(*node) || !widens_spread(node));
             remedies.extend(spares.map(|&node| remedy(node, Action::Drop, roster.addresses(replicas))));
         }
         for node in lacking.into_iter().filter(|&node| is_idle(node)) {
             // Damaged copies are sources too: between them they may have every piece.
-            let others = present[shard].iter().copied().filter(|&other| other != node);
+            let others = present[shard]
+                .iter()
+                .copied()
+                .filter(|other| *other != node && !members.bypassed().contains(other));
             let (hung, sources): (Vec<_>, Vec<_>) = others.partition(|&other| roster.is_hung(other));
             let needs_hung_disks =
                 !hung.is_empty() && whole[shard].iter().all(|&other| roster.is_hung(other));

@@ -6,15 +6,25 @@ use phantom_storage::Object;
 use super::Replication;
 use crate::ids::NodeId;
 use crate::membership::Membership;
-use crate::placement::{self, ByShard};
+use crate::placement::{self, Split};
 
 /// Stands for the snapshot of a shared object, whose one shard lies beside those of none.
 pub(super) const NO_SNAPSHOT: RunId = RunId(u64::MAX);
 
+/// What is known of a shared object, beside where its copies are.
+pub(super) struct Shared {
+    /// How many snapshots and loads list it.
+    pub listers: u32,
+    bytes: u64,
+    /// Where it belongs on the present ring, once someone has asked.
+    pub replicas: Option<Vec<NodeId>>,
+}
+
 impl Replication {
     /// Notes that one more snapshot or load lists a split.
     pub fn hold(&mut self, split: &StoredSplit) {
-        *self.listers.entry(split.object()).or_default() += 1;
+        let unlisted = Shared { listers: 0, bytes: split.bytes, replicas: None };
+        self.shared.entry(split.object()).or_insert(unlisted).listers += 1;
         if !self.lists(split.object()) {
             self.inventory.insert(split.object(), NO_SNAPSHOT, [split.pieces].into(), &[]);
         }
@@ -22,9 +32,9 @@ impl Replication {
 
     /// Undoes that. If nothing lists the split any more it returns true, and the caller must discard it.
     pub fn release(&mut self, split: &StoredSplit) -> bool {
-        let listers = self.listers.remove(&split.object()).expect("it was held") - 1;
-        self.listers.extend((listers > 0).then_some((split.object(), listers)));
-        listers == 0
+        let shared = self.shared.get_mut(&split.object()).expect("it was held");
+        shared.listers -= 1;
+        shared.listers == 0 && self.shared.remove(&split.object()).is_some()
     }
 
     /// Notes that a split which is held is whole at these `nodes` too.
@@ -42,10 +52,27 @@ impl Replication {
         self.inventory.get(split.object()).map(|entry| entry.arrangement.whole().concat()).unwrap_or_default()
     }
 
-    /// Where the one shard of a split's object belongs. Its copies stay where they are for as long as they are spread.
-    pub fn split_replicas(&self, object: Object, members: &Membership) -> ByShard {
-        let holders = self.holders(object).expect("it is held");
-        placement::replicas(&holders, members.ring(), members.copies().min(members.ring().machines()))
+    /// Where a split belongs. All are placed together after the ring has changed. One that has been stored since then stays
+    /// where it is, so that a load does not have them all placed again for each of its thousands.
+    pub fn split_replicas(&mut self, object: Object, members: &Membership) -> Vec<NodeId> {
+        if let Some(known) = &self.shared[&object].replicas {
+            return known.clone();
+        }
+        let ring = members.ring();
+        let copies = members.copies().min(ring.machines());
+        let holders = |object| self.holders(object).expect("it is held").concat();
+        let own = holders(object);
+        let is_in_place =
+            own.len() == copies && own.iter().all(|&node| ring.contains(node)) && members.are_spread(&own);
+        if is_in_place && !self.must_place_splits {
+            return own;
+        }
+        let splits =
+            self.shared.iter().map(|(&it, shared)| Split { bytes: shared.bytes, holders: holders(it) });
+        let placed = placement::split_replicas(&Vec::from_iter(splits), ring, copies);
+        self.shared.values_mut().zip(placed).for_each(|(shared, replicas)| shared.replicas = Some(replicas));
+        self.must_place_splits = false;
+        self.split_replicas(object, members)
     }
 
     /// Every object that the jobs on a snapshot may need. Those that it lacks are not listed.

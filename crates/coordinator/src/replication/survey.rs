@@ -68,19 +68,17 @@ impl Survey {
         let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
         let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
+        let is_down =
+            |node| roster.contains(node) && roster.session_of(node).is_none() && !roster.is_hung(node);
         let counted = holders
-            .filter(|&node| roster.contains(node) && !roster.is_hung(node) && !roster.process(node).spot);
+            .filter(|&node| (members.counts_copies_at(node) || is_down(node)) && !roster.process(node).spot);
         let machines: BTreeSet<_> = counted.map(|node| &roster.process(node).machine).collect();
         machines.into_iter().cloned().collect()
     }
 
     /// How many of an object's shards are on too few machines, or in too few racks, whose disks answer.
     pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
-        let roster = members.roster();
-        let is_short = |nodes: &Vec<_>| {
-            !members.are_spread(&Vec::from_iter(nodes.iter().copied().filter(|&node| !roster.is_hung(node))))
-        };
-        let count = || entry.arrangement.whole().into_iter().filter(is_short).count();
+        let count = || entry.arrangement.whole().iter().filter(|nodes| members.are_short(nodes)).count();
         *self.short_shards.entry(entry.arrangement.id()).or_insert_with(count)
     }
 }
@@ -104,7 +102,7 @@ impl Replication {
         let roster = members.roster();
         let mut arrangements = BTreeMap::new();
         // While there is one rack, such copies are where they belong. Any settled object then stands for all.
-        let settled = self.inventory.first_settled().filter(|_| members.ring().racks() < 2);
+        let settled = self.inventory.first_settled().filter(|_| !members.has_two_racks());
         for entry in self.inventory.unsettled().map(|(_, entry)| entry).chain(settled) {
             arrangements.insert(entry.arrangement.id(), &entry.arrangement);
         }

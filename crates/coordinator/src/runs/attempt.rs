@@ -56,6 +56,10 @@ pub struct Attempt {
     /// The other work that was stopped on its nodes just before it began. A node waits for a stopped run, but cannot
     /// tell which requests from other nodes were that run's, so some of its memory may not be free yet.
     pub follows: Vec<Work>,
+    /// Whether it has been asked for a checkpoint, and has not stored one since.
+    pub(super) owes_checkpoint: bool,
+    /// Whether it is a load, of which a node has found a copy damaged.
+    pub is_spoilt: bool,
     /// The members that have yet to report their part complete.
     pub(super) unfinished: BTreeSet<NodeId>,
     /// While a member is silent and the attempt is stalled: what the others have reported meanwhile.
@@ -242,6 +246,19 @@ impl Attempt {
 
     pub fn is_computing(&self) -> bool {
         self.pass().is_some_and(|(_, progress)| progress.is_computing)
+    }
+
+    /// Whether every member has done its part.
+    pub fn is_complete(&self) -> bool {
+        self.unfinished.is_empty()
+    }
+
+    /// Whether every member has stored a snapshot or an answer that has yet to be committed.
+    pub fn awaits_commit(&self) -> bool {
+        match &self.progress {
+            Progress::Pass(pass) => pass.stored.has_answers(self.group.nodes().len()),
+            _ => self.is_complete(),
+        }
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -160,6 +160,8 @@ impl Runs {
             work,
             routes: RouteVersion::default(),
             awaits_routes: false,
+            owes_checkpoint: false,
+            is_spoilt: false,
             unfinished: group.nodes().iter().copied().collect(),
             group,
             replicas,
@@ -214,6 +216,11 @@ impl Runs {
         }
         let milestone = attempt.hear(node, event, now)?;
         Some((attempt.work.clone(), milestone))
+    }
+
+    /// Notes that a node has found damage in what an attempt at a load has stored.
+    pub fn note_spoilt(&mut self, run: RunId) {
+        self.attempts.get_mut(&run).expect("the attempt is running").is_spoilt = true;
     }
 
     /// Takes back what an attempt was promised beyond so many `bytes`.
@@ -335,7 +342,21 @@ impl Runs {
     /// Takes out the latest checkpoint that may be committed, if nobody wants the `closed` lanes.
     pub fn take_checkpoint(&mut self, run: RunId, closed: LaneSet) -> Option<u64> {
         let (pass, members) = self.pass_mut(run);
-        pass.stored.take_checkpoint(closed, members)
+        let superstep = pass.stored.take_checkpoint(closed, members)?;
+        self.attempts.get_mut(&run)?.owes_checkpoint = false;
+        Some(superstep)
+    }
+
+    /// Has the attempt at a pass save, if it has one.
+    pub fn ask_for_checkpoint(&mut self, work: &Work, roster: &Roster, cx: &mut Context) {
+        for attempt in self.attempts.values_mut().filter(|it| it.work == *work && !it.is_stalled()) {
+            attempt.owes_checkpoint = true;
+            attempt
+                .group
+                .nodes()
+                .iter()
+                .for_each(|&node| roster.send(node, Order::Checkpoint(attempt.run), cx));
+        }
     }
 
     /// Tells every attempt at a pass, stalled or not, that nobody wants these lanes.
@@ -377,6 +398,10 @@ impl Runs {
         for (rank, &node) in attempt.group.nodes().iter().enumerate() {
             let routes = attempt.group.routes(rank, inputs, &replicas, members);
             members.roster().send(node, Order::Reroute(run, attempt.routes, routes), cx);
+            // A member gives up the checkpoint that it is storing when its routes change.
+            if attempt.owes_checkpoint {
+                members.roster().send(node, Order::Checkpoint(run), cx);
+            }
         }
         attempt.replicas = replicas;
         attempt.awaits_routes = false;

@@ -58,6 +58,11 @@ impl Stored {
         checkpoint.by.insert(node) && checkpoint.by.len() == members
     }
 
+    /// Whether there is an answer that all `members` have stored.
+    pub fn has_answers(&self, members: usize) -> bool {
+        self.answers.values().any(|answer| answer.by.len() == members)
+    }
+
     /// Takes out the answers that all `members` have stored.
     pub fn take_answers(&mut self, members: usize) -> Answers {
         let whole = self.answers.extract_if(.., |_, answer| answer.by.len() == members);

@@ -82,6 +82,14 @@ impl Snapshots {
         cx.write(record.put());
     }
 
+    /// Notes that a snapshot no longer says which file each of its rows came from.
+    pub fn forget_origins(&mut self, id: RunId, cx: &mut Context) {
+        let record = self.records.get_mut(&id).expect("the snapshot exists");
+        record.origins.clear();
+        record.origin_pieces.clear();
+        cx.write(record.put());
+    }
+
     /// Frees a snapshot's name, and notes that only its ids are left.
     pub fn mark_removed(&mut self, id: RunId, cx: &mut Context) {
         let record = self.records.get_mut(&id).expect("the snapshot exists");

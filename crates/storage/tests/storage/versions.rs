@@ -120,3 +120,14 @@ async fn a_start_deletes_only_the_drafts_that_a_node_makes() {
     open(&disk).await.unwrap();
     assert_eq!(Vec::from_iter(files(&disk).into_keys().filter(|name| name.ends_with(".draft"))), others);
 }
+
+#[tokio::test]
+async fn a_folder_that_no_node_has_used_is_refused_untouched_if_a_file_is_named_like_a_draft() {
+    let disk = MemoryDisk::default();
+    disk.create("20270102.draft").unwrap();
+    for _start in 0..2 {
+        let error = open(&disk).await.err().unwrap();
+        assert!(error.to_string().contains("20270102.draft"), "{error}");
+        assert_eq!(Vec::from_iter(files(&disk).into_keys()), ["20270102.draft"]);
+    }
+}

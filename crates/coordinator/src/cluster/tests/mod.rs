@@ -16,8 +16,10 @@ mod crashes;
 mod crowd;
 mod cut_off;
 mod dealing;
+mod departures;
 mod dividing;
 mod doubt;
+mod durability;
 mod early_jobs;
 mod errands;
 mod estimates;
@@ -49,6 +51,7 @@ mod runs;
 mod set_aside;
 mod setbacks;
 mod silence;
+mod sitting_out;
 mod slow;
 mod sources;
 mod splits;
@@ -194,6 +197,8 @@ struct Rig {
     rotten_packs: BTreeMap<usize, Vec<u64>>,
     /// The nodes that say that they have more than they can read.
     withholding: Range<usize>,
+    /// The nodes that say that a restart would cost them copies.
+    endangered: Range<usize>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -240,6 +245,7 @@ impl Rig {
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),
             withholding: 0..0,
+            endangered: 0..0,
             versions: BTreeMap::new(),
             passes,
         };

@@ -8,12 +8,12 @@ use super::*;
 use crate::queries::reports;
 use crate::tables::MOST_PIECES;
 
-fn sum_over(name: &str, sources: u64) -> Value {
+pub(super) fn sum_over(name: &str, sources: u64) -> Value {
     json!({"name": name, "algorithm": "tally", "sources": Vec::from_iter(0..sources)})
 }
 
 /// Submits jobs, and splits each so many ways before any can start.
-fn submit_split(rig: &mut Rig, jobs: Vec<Value>, ways: u32) {
+pub(super) fn submit_split(rig: &mut Rig, jobs: Vec<Value>, ways: u32) {
     let submission = rig.submission(jobs);
     rig.act(|cluster| {
         let batch = cluster.submit(submission).unwrap();

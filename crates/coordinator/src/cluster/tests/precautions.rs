@@ -72,6 +72,34 @@ fn a_node_that_is_told_to_stop_is_let_go_once_its_pass_has_saved() {
 }
 
 #[test]
+fn a_node_that_is_told_to_stop_stays_for_the_checkpoints_of_other_groups() {
+    let mut rig = Rig::new(6, None);
+    rig.submit_to("g", vec![lone(0, "a"), lone(1, "a")], 2);
+    rig.finish();
+    rig.wait(5);
+    let members = Vec::from_iter(rig.pass().1.into_keys());
+    let idle = (0..6).find(|node| !members.contains(node)).unwrap();
+    [idle, members[0]].into_iter().for_each(|node| rig.tell(node, Report::Leaving));
+    assert_eq!(rig.hush(0..0, 1), 6);
+    rig.checkpoint(9, members);
+    assert_eq!(rig.hush(0..0, 1), 4);
+}
+
+#[test]
+fn a_checkpoint_that_new_routes_have_voided_is_asked_for_again() {
+    let mut rig = Rig::new(6, None);
+    rig.submit_to("g", vec![lone(0, "a"), lone(1, "a")], 2);
+    rig.finish();
+    rig.wait(5);
+    let (run, members) = rig.pass();
+    rig.act(Cluster::ask_all_to_save);
+    rig.asked_to_save.clear();
+    rig.kill((0..6).find(|node| !members.contains_key(node)).unwrap());
+    rig.wait(1);
+    assert!(rig.asked_to_save.contains(&run));
+}
+
+#[test]
 fn a_new_leader_does_not_take_turns_for_faults() {
     let mut working = waits::with_room_for_one_large_job();
     for (number, user) in ["ann", "bob"].into_iter().enumerate() {

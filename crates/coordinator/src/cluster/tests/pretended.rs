@@ -135,6 +135,7 @@ impl Rig {
             .collect();
         stock.rotten_packs = self.rotten_packs.get(&node).cloned().unwrap_or_default();
         stock.is_withholding = self.withholding.contains(&node);
+        stock.is_endangered = self.endangered.contains(&node);
         stock
     }
 

@@ -13,7 +13,7 @@ impl Rig {
     }
 
     /// For each shard of each object, the nodes among these that have it on their disks.
-    fn copies_on(&self, nodes: Range<usize>) -> BTreeMap<(Object, u32), Vec<usize>> {
+    pub(super) fn copies_on(&self, nodes: Range<usize>) -> BTreeMap<(Object, u32), Vec<usize>> {
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for node in nodes {
             self.disks[node].keys().for_each(|&copy| copies.entry(copy).or_default().push(node));
@@ -21,7 +21,7 @@ impl Rig {
         copies
     }
 
-    fn spans_racks(&self) -> bool {
+    pub(super) fn spans_racks(&self) -> bool {
         let copies = self.copies_on(0..self.racks.len());
         copies.values().all(|nodes| nodes.len() == 2 && self.racks[nodes[0]] != self.racks[nodes[1]])
     }

@@ -3,7 +3,7 @@
 use super::*;
 
 /// A leader with a shared store, which has had these nodes for a while.
-fn shared(nodes: usize, describe: fn(usize, &mut Process)) -> Rig {
+pub(super) fn shared(nodes: usize, describe: fn(usize, &mut Process)) -> Rig {
     let mut rig = Rig::new(nodes, None);
     rig.describe = describe;
     rig.fail_over(0..nodes);

@@ -1,6 +1,7 @@
 //! Replicas and assignments are spread over machines, and move little when the nodes change.
 
 mod racks;
+mod splits;
 
 use std::collections::{BTreeMap, BTreeSet};
 

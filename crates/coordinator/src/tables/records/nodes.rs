@@ -8,4 +8,17 @@ pub struct NodeRecord {
     pub process: Process,
     pub memory: Option<u64>,
     pub draining: bool,
+    /// How it has left the cluster, if it has, and when, in milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left: Option<(Departure, u64)>,
+}
+
+/// How a node has left the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Departure {
+    /// It held nothing that was needed.
+    Drained,
+    /// The operator stopped waiting for it, whatever it held.
+    GivenUp,
 }

@@ -1,0 +1,84 @@
+//! How nodes leave. One that is drained goes only when the cluster depends on it for nothing, and is remembered, so that
+//! whatever starts it again does not bring it back.
+
+use phantom_api::{ErrorKind, Result};
+
+use super::Cluster;
+use crate::ids::NodeId;
+use crate::tables::records::Departure;
+
+impl Cluster {
+    /// Moves a node's copies elsewhere and then retires it. One that is down must have had them rebuilt already.
+    pub fn drain(&mut self, name: &str) -> Result<()> {
+        let roster = self.members.roster();
+        match (roster.named(name), roster.departure_of(name)) {
+            (Some(node), _) if roster.session_of(node).is_some() => {
+                self.check_others_can_hold(node)?;
+                self.members.start_draining(node, &mut self.cx);
+            }
+            (Some(node), _) => {
+                self.check_copies_are_rebuilt(name)?;
+                self.members.start_draining(node, &mut self.cx);
+                self.retire_nodes();
+            }
+            (None, Some(Departure::GivenUp)) => {
+                self.check_copies_are_rebuilt(name)?;
+                self.members.call_drained(name, &mut self.cx);
+            }
+            (None, Some(Departure::Drained)) => {}
+            (None, None) => {
+                let reason = format!("there is no node {name}; `phantom status` lists them");
+                return Err(ErrorKind::NotFound.because(reason));
+            }
+        }
+        self.update_ring();
+        Ok(())
+    }
+
+    fn check_others_can_hold(&self, node: NodeId) -> Result<()> {
+        let roster = self.members.roster();
+        let usable = self.members.ring().nodes().iter().copied().chain(roster.shunned());
+        let others = Vec::from_iter(usable.filter(|&other| other != node && !roster.is_draining(other)));
+        if roster.count_machines(&others) >= self.members.copies() {
+            return Ok(());
+        }
+        let name = &roster.process(node).id;
+        let reason = format!("without {name} too few machines are left to hold its copies; add one first");
+        Err(ErrorKind::Refused.because(reason))
+    }
+
+    /// Until the copies of a node that is down have been rebuilt from the others, nobody knows that those are sound.
+    fn check_copies_are_rebuilt(&self, name: &str) -> Result<()> {
+        if self.replication.is_all_durable(&self.members) {
+            return Ok(());
+        }
+        Err(ErrorKind::Refused.because(format!(
+            "{name} is down and may hold the only sound copy of something; try again when `phantom status` shows \
+             nothing under-replicated, or first remove what is lost"
+        )))
+    }
+
+    /// Retires each node that is to leave, and has no duty left.
+    pub(super) fn retire_nodes(&mut self) {
+        let mut free = self.members.leaving_nodes();
+        free.retain(|&node| !self.has_duty(node));
+        if free.is_empty() || self.members.doubt_about_catalogue().is_some() {
+            return;
+        }
+        // A node that is down, or cannot read all that it has, may hold whatever lacks a copy.
+        if !self.replication.is_all_durable(&self.members) {
+            free.retain(|&node| self.members.has_listed_all(node));
+        }
+        for node in free {
+            self.replication.forget_node(node);
+            self.members.retire(node, Departure::Drained, &mut self.cx);
+            self.update_ring();
+        }
+    }
+
+    /// Whether a node has a copy or a checkpoint to give, or a vote.
+    fn has_duty(&self, node: NodeId) -> bool {
+        let name = &self.members.roster().process(node).id;
+        self.history.voters().contains(name) || self.replication.depends_on(node)
+    }
+}

@@ -1,0 +1,132 @@
+//! The one way to a commit: nothing is confirmed until all that is needed to read it would survive any one machine or rack.
+//!
+//! An attempt chose its replicas when it began. If a second rack has come up since, or one of them has found its copy damaged,
+//! the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits. If those have lost a copy, the
+//! commit is *held* until repair has made another.
+
+use std::collections::BTreeSet;
+
+use phantom_protocol::RunId;
+use phantom_storage::Object;
+use tracing::{info, warn};
+
+use super::Cluster;
+use crate::ids::NodeId;
+use crate::runs::{Attempt, Work};
+
+impl Cluster {
+    /// Commits what every member of an attempt at a load, a pass or a sum has stored, as soon as that is durable.
+    pub(super) fn commit_when_durable(&mut self, run: RunId) {
+        let attempt = self.runs.get(run).expect("it is running");
+        if !self.stores_durably(attempt) {
+            info!(%run, "a run's copies are damaged or too close together, so it stores them again");
+            return self.store_again(run);
+        }
+        let lacking = if attempt.awaits_commit() { self.unmet_needs(attempt) } else { Vec::new() };
+        if lacking.iter().any(|&object| !self.replication.is_reachable(object, self.members.roster())) {
+            // The scheduler knows what to do about work that lacks a shard.
+            return self.runs.stop(run, self.members.roster(), &mut self.cx);
+        }
+        match attempt.work.clone() {
+            _ if !lacking.is_empty() => _ = self.held_commits.insert(run),
+            Work::Load(key) => self.commit_load(run, &key),
+            Work::Pass(id) => self.commit_stored(run, id, attempt.is_complete()),
+            Work::Sum(id) => self.commit_sum(run, id),
+            Work::Layout(_) | Work::Export(_) => unreachable!("they store nothing on the nodes"),
+        }
+    }
+
+    /// Tries the commits again that are held. That of a stalled attempt waits until the attempt goes on.
+    pub(super) fn review_held_commits(&mut self) {
+        for run in std::mem::take(&mut self.held_commits) {
+            match self.runs.get(run) {
+                Some(attempt) if attempt.is_stalled() => _ = self.held_commits.insert(run),
+                Some(attempt) if attempt.awaits_commit() => self.commit_when_durable(run),
+                _ => {}
+            }
+        }
+    }
+
+    /// Has passes and sums store elsewhere at once if their replicas will not do. A load first stores all that it has read.
+    pub(super) fn review_replicas(&mut self) {
+        let storing = self.runs.attempts().filter(|it| matches!(it.work, Work::Pass(_) | Work::Sum(_)));
+        let misplaced = storing.filter(|attempt| !self.stores_durably(attempt));
+        Vec::from_iter(misplaced.map(|attempt| attempt.run))
+            .into_iter()
+            .for_each(|run| self.store_again(run));
+    }
+
+    /// What must be repaired before the attempts that are running can commit.
+    pub(super) fn awaited_objects(&self) -> BTreeSet<Object> {
+        self.runs.attempts().flat_map(|attempt| self.unmet_needs(attempt)).collect()
+    }
+
+    /// Takes in that a node has found its copies of these objects damaged.
+    pub(super) fn on_spoilt(&mut self, node: NodeId, objects: &BTreeSet<Object>) {
+        self.replication.note_spoilt(node, objects);
+        let uncommitted = objects.iter().filter(|&&object| !self.replication.lists(object));
+        let writers = BTreeSet::from_iter(uncommitted.map(|object| RunId(object.run)));
+        let loads = self.loads.iter().filter(|load| {
+            load.stored.as_ref().is_some_and(|stored| writers.contains(&stored.id))
+                || load.splits.inherited.iter().any(|(split, _)| objects.contains(&split.object()))
+        });
+        let heirs = loads.filter_map(|load| Some(self.view().attempt_at_load(load)?.run));
+        for run in BTreeSet::from_iter(heirs.chain(writers.iter().copied())) {
+            match self.runs.get(run) {
+                None => {}
+                Some(Attempt { work: Work::Load(_), .. }) => self.runs.note_spoilt(run),
+                // It cannot be rerouted, and another attempt stands in for it.
+                Some(it) if it.is_stalled() => self.runs.stop(run, self.members.roster(), &mut self.cx),
+                Some(_) => self.store_again(run),
+            }
+        }
+    }
+
+    /// Gives up the origins of each snapshot that lacks nothing else. They only spare a later load some reading, and would
+    /// otherwise be short of a copy for ever, with nothing called lost that the operator could remove.
+    pub(super) fn write_off_lost_origins(&mut self) {
+        let Self { tables, replication, members, cx, .. } = self;
+        if members.doubt_about_catalogue().is_some() || members.expects_copies() || tables.room.is_exhausted {
+            return;
+        }
+        let is_lost =
+            |id: &RunId| replication.is_lost(id.origins(), members) && !replication.lacks_shards(*id);
+        for id in Vec::from_iter(tables.snapshots.iter().map(|snapshot| snapshot.id()).filter(is_lost)) {
+            let snapshot = &tables.snapshots[id].graph.name;
+            warn!(
+                snapshot,
+                "the origins of a snapshot's rows are lost, so a load like it will read all its files"
+            );
+            tables.snapshots.forget_origins(id, cx);
+            replication.discard(id.origins(), members.roster(), cx);
+        }
+    }
+
+    /// Whether an attempt's own objects are durable, once its members have stored them.
+    fn stores_durably(&self, attempt: &Attempt) -> bool {
+        !attempt.is_spoilt && attempt.replicas.iter().all(|nodes| self.members.are_spread(nodes))
+    }
+
+    /// Of the other objects without which an attempt's own cannot be read, those that are not durable. A load sees to the
+    /// copies of its splits itself, until it is complete.
+    fn unmet_needs(&self, attempt: &Attempt) -> Vec<Object> {
+        let mut needs = match &attempt.work {
+            Work::Pass(id) => vec![self.passes[*id].record.snapshot.ids()],
+            Work::Sum(id) => vec![self.tables.jobs[*id].snapshot.ids()],
+            Work::Load(key) if attempt.is_complete() => {
+                self.loads[key].splits.iter().map(|it| it.object()).collect()
+            }
+            _ => Vec::new(),
+        };
+        needs.retain(|&object| !self.replication.is_durable(object, &self.members));
+        needs
+    }
+
+    /// A pass is rerouted. A sum starts again, and a load is [completed](super::completion) from what it has stored.
+    fn store_again(&mut self, run: RunId) {
+        match self.runs.get(run).and_then(Attempt::pass) {
+            Some(_) => self.runs.invalidate_routes_where(|attempt| attempt.run == run, &mut self.cx),
+            None => self.runs.stop(run, self.members.roster(), &mut self.cx),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! A node leaves only when nothing depends on it, and the cluster remembers how it left.
+
+use super::*;
+
+impl Rig {
+    fn drain(&mut self, node: usize) -> api::Result<()> {
+        self.act(|cluster| cluster.drain(&format!("n{node}")))
+    }
+}
+
+#[test]
+fn no_node_leaves_while_it_votes_however_many_are_drained_at_once() {
+    let mut rig = voters::shared(8, |_, _| {});
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    (3..8).for_each(|node| rig.drain(node).unwrap());
+    for _ in 0..50 {
+        rig.tick_after(Duration::from_millis(100));
+        let status = rig.cluster.status();
+        assert!(status.voters.iter().all(|voter| status.nodes.iter().any(|node| node.process.id == *voter)));
+    }
+    assert_eq!(rig.cluster.status().drained.len(), 5);
+    rig.cluster.check(Access::Write).unwrap();
+}
+
+#[test]
+fn a_drained_node_joins_again_only_with_a_blank_folder() {
+    let mut rig = Rig::new(4, None);
+    rig.drain(3).unwrap();
+    rig.wait(5);
+    rig.hand_over();
+    rig.wait(30);
+    assert!(rig.disks[3].is_empty());
+    assert_eq!((rig.cluster.status().nodes.len(), rig.cluster.status().drained), (3, vec!["n3".into()]));
+    rig.drain(3).expect("a drain may be repeated");
+
+    rig.stamps[3] = None;
+    rig.start(3);
+    rig.wait(5);
+    assert!(!rig.disks[3].is_empty() && rig.cluster.status().drained.is_empty());
+}
+
+#[test]
+fn a_node_that_is_given_up_during_its_drain_is_not_called_drained_until_its_copies_are_elsewhere() {
+    let mut rig = Rig::new(6, None);
+    let holders = rig.copies_on(0..6).pop_first().unwrap().1;
+    let name = format!("n{}", holders[0]);
+    rig.drain(holders[0]).unwrap();
+    holders.iter().for_each(|&node| rig.kill(node));
+    rig.wait(100);
+    rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap();
+    assert!(rig.cluster.status().given_up.contains(&name) && rig.cluster.status().drained.is_empty());
+    assert_eq!(rig.drain(holders[0]).unwrap_err().kind, api::ErrorKind::Refused);
+
+    rig.start(holders[0]);
+    rig.wait(10);
+    assert_eq!((rig.cluster.status().drained, rig.cluster.status().under_replicated), (vec![name], 0));
+    rig.drain(holders[1]).unwrap();
+    assert!(rig.cluster.status().given_up.is_empty());
+}

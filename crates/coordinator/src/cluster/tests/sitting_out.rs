@@ -1,0 +1,89 @@
+//! A node that sits out loses its work and keeps its copies, and only those that can be relied on count.
+
+use super::*;
+
+impl Rig {
+    /// A node's disk refuses to store the answer of a new job, which then ends without it.
+    fn fill_disk(&mut self, node: usize) {
+        self.submit_to("g", vec![lone(0, "a")], 1);
+        self.fail(node, Fault::Disk(address(node), "the disk is full".into()));
+        self.wait(3);
+        self.finish();
+        self.wait(3);
+    }
+
+    fn left_out(&self) -> Vec<String> {
+        let nodes = self.cluster.status().nodes.into_iter();
+        nodes.filter(|node| node.left_out.is_some()).map(|node| node.process.id).collect()
+    }
+}
+
+#[test]
+fn a_rack_that_cannot_store_keeps_its_copies_and_holds_up_no_commit_and_status_says_what_it_lacks() {
+    let mut rig = Rig::new(4, None);
+    rig.label(&[0, 0, 0, 1]);
+    rig.wait(10);
+    let held = rig.disks[3].clone();
+    // The other rack has spare copies, as after an outage.
+    rig.disks[0].extend(held.clone());
+    rig.cluster.replication.request_all_listings();
+    rig.fill_disk(3);
+    assert_eq!(rig.disks[3], held);
+    assert_eq!(rig.job(1).state, JobState::Done);
+    assert_eq!(rig.cluster.status().under_replicated, u64::from(rig.cluster.graphs()[0].shards));
+    rig.wait(30);
+    assert!(rig.spans_racks() && rig.cluster.status().under_replicated == 0);
+}
+
+#[test]
+fn a_full_disk_is_not_emptied_onto_the_others() {
+    let mut rig = Rig::new(6, None);
+    rig.fill_disk(0);
+    assert!(rig.tasks.iter().all(|task| task.fetch.is_empty() && task.drop.is_empty()));
+    assert_eq!(rig.cluster.status().under_replicated, 0);
+}
+
+#[test]
+fn copies_that_a_restart_would_lose_do_not_count_but_can_be_read() {
+    for nodes in [2, 3] {
+        let mut rig = Rig::new(nodes, None);
+        rig.submit(vec![lone(0, "a")]);
+        rig.finish();
+        rig.endangered = 0..1;
+        rig.tell(0, Report::Damage);
+        rig.wait(100);
+        assert_eq!(rig.cluster.status().under_replicated == 0, nodes == 3);
+        assert!(rig.copies_on(1..nodes).values().all(|holders| holders.len() == nodes - 1));
+        assert!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap().parts[0].output.holders.len() == 2);
+        rig.endangered = 0..0;
+        rig.wait(30);
+        assert_eq!((rig.cluster.status().under_replicated, rig.left_out()), (0, Vec::new()));
+    }
+}
+
+#[test]
+fn one_nodes_word_makes_its_whole_machine_a_spot_machine() {
+    let mut rig = Rig::new(4, None);
+    rig.spots = 3..4;
+    rig.describe = |node, process| process.machine = format!("m{}", node.min(2));
+    rig.label(&[0; 4]);
+    rig.wait(10);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    assert_eq!(rig.job(1).stored_on, ["m0", "m1"]);
+    assert!(rig.copies_on(2..4).is_empty());
+}
+
+#[test]
+fn a_cut_leaves_out_no_machine_that_storing_needs_and_no_more_than_it_must() {
+    for (cut_off, left_out) in [(0..3, &["n3", "n4", "n5", "n6"][..]), (0..1, &["n0"])] {
+        let mut rig = Rig::new(7, None);
+        rig.spots = 3..7;
+        rig.label(&[0; 7]);
+        rig.wait(10);
+        for ordinary in cut_off {
+            (3..7).for_each(|spot| rig.tell(spot, Report::Probed(address(ordinary), false)));
+        }
+        assert_eq!(rig.left_out(), left_out);
+    }
+}

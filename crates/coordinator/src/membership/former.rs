@@ -1,0 +1,54 @@
+//! The nodes that have left the cluster, and how.
+//!
+//! A drained node exits, and most supervisors start it again. If it were then given copies, the operator who has been told
+//! that it holds nothing would switch it off with them. So it joins again only with a blank folder, or under another name.
+
+use phantom_protocol::NodeHello;
+
+use super::{Membership, Roster};
+use crate::context::Context;
+use crate::tables::records::{Departure, NodeRecord, Record};
+
+/// So many of the nodes that have left are remembered, which are the latest.
+const MOST_REMEMBERED: usize = 4096;
+
+impl Roster {
+    /// How the node of this name has left, if it has.
+    pub fn departure_of(&self, name: &str) -> Option<Departure> {
+        self.former.get(name)?.left.map(|(departure, _)| departure)
+    }
+
+    /// The names of the nodes that have left in this way.
+    pub fn former(&self, departure: Departure) -> Vec<String> {
+        self.former.keys().filter(|name| self.departure_of(name) == Some(departure)).cloned().collect()
+    }
+
+    /// Whether a node that calls has been drained, and has the folder that it had then.
+    pub fn was_drained(&self, hello: &NodeHello) -> bool {
+        hello.cluster.is_some() && self.departure_of(&hello.process.id) == Some(Departure::Drained)
+    }
+
+    /// Spot nodes come and go in any number, so one is remembered only if the operator has asked it to leave.
+    pub(super) fn remember(&mut self, mut record: NodeRecord, departure: Departure, cx: &mut Context) {
+        if departure == Departure::Drained && !record.draining {
+            return cx.write(record.delete());
+        }
+        record.left = Some((departure, cx.timestamp()));
+        cx.write(record.put());
+        self.former.insert(record.key(), record);
+        if self.former.len() > MOST_REMEMBERED {
+            let oldest =
+                self.former.values().min_by_key(|it| it.left.map(|(_, at)| at)).expect("there are many");
+            cx.write(oldest.delete());
+            self.former.remove(&oldest.key());
+        }
+    }
+}
+
+impl Membership {
+    /// Records that nothing is needed of a node that was given up.
+    pub fn call_drained(&mut self, name: &str, cx: &mut Context) {
+        let record = NodeRecord { draining: true, ..self.roster.former[name].clone() };
+        self.roster.remember(record, Departure::Drained, cx);
+    }
+}

@@ -1,0 +1,108 @@
+//! Whose copies count, and how far apart they must be.
+//!
+//! The ring says only where new copies go. A node that sits out, because it is slow or its disk takes no writes, still
+//! holds what it has. So there are two standards. What is stored now must be as far apart as the ring allows, since a rack
+//! that cannot store must not hold up a commit. What is less far apart than the nodes that are up is *short* all the same.
+
+use super::Membership;
+use super::node::Node;
+use crate::ids::NodeId;
+
+/// What must fail for all the copies of a shard to be lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spread {
+    /// There are none, or they are on spot machines.
+    #[default]
+    Nothing,
+    OneMachine,
+    OneRack,
+    /// A machine that has no label is a rack of its own.
+    TwoRacks,
+}
+
+/// What [`Membership::update_ring`] last found of the nodes that are up.
+#[derive(Default, PartialEq)]
+pub(super) struct Holders {
+    /// The nodes outside the ring that others can read from, and that the operator has not asked to leave. In order.
+    sitting_out: Vec<NodeId>,
+    /// The nodes whose copies do not count, though they are up.
+    unreliable: Vec<NodeId>,
+    /// Of the ring.
+    attainable: Spread,
+    /// Of the ring and those nodes together.
+    wanted: Spread,
+}
+
+impl Membership {
+    /// How far apart copies on these nodes are, as far as the cluster keeps copies for that.
+    pub fn spread<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> Spread {
+        let known = nodes.into_iter().filter_map(|&node| self.roster.get(node));
+        let mut ordinary = known.map(|node| &node.process).filter(|process| !process.spot);
+        let Some(first) = ordinary.next() else { return Spread::Nothing };
+        let elsewhere = ordinary.filter(|other| self.copies > 1 && other.machine != first.machine);
+        let distances = elsewhere.map(|other| match other.rack.is_some() && other.rack == first.rack {
+            true => Spread::OneRack,
+            false => Spread::TwoRacks,
+        });
+        distances.max().unwrap_or(Spread::OneMachine)
+    }
+
+    /// Whether a node is up, and its disk can be relied on to deliver what it lists.
+    pub fn counts_copies_at(&self, node: NodeId) -> bool {
+        self.roster
+            .get(node)
+            .is_some_and(|node| node.session.as_ref().is_some_and(|it| !it.is_endangered) && !node.is_hung())
+    }
+
+    /// Whether some node is up whose copies do not count.
+    pub fn has_unreliable_disks(&self) -> bool {
+        !self.holders.unreliable.is_empty()
+    }
+
+    /// Takes a node's word on whether a restart would cost it some of its copies, and says whether that is news.
+    pub fn note_danger(&mut self, node: NodeId, is_endangered: bool) -> bool {
+        let session = self.roster.node_mut(node).session.as_mut();
+        session.is_some_and(|it| std::mem::replace(&mut it.is_endangered, is_endangered) != is_endangered)
+    }
+
+    /// Whether a shard that is whole on these nodes may be confirmed. A machine that is bypassed has probably failed.
+    pub fn are_spread(&self, nodes: &[NodeId]) -> bool {
+        self.reach(nodes.iter().filter(|node| !self.bypassed.contains(node)), self.holders.attainable)
+    }
+
+    /// Whether a shard that is whole on these nodes is on too few machines, or in one rack while two are up.
+    pub fn are_short(&self, nodes: &[NodeId]) -> bool {
+        !self.reach(nodes.iter(), self.holders.wanted)
+    }
+
+    /// Whether two racks are up, even if one of them takes no new copies.
+    pub fn has_two_racks(&self) -> bool {
+        self.holders.wanted == Spread::TwoRacks
+    }
+
+    /// Whether a node is outside the ring, but its copies are as good as any.
+    pub fn holds_while_sitting_out(&self, node: NodeId) -> bool {
+        self.holders.sitting_out.binary_search(&node).is_ok()
+            && self.counts_copies_at(node)
+            && !self.bypassed.contains(&node)
+    }
+
+    fn reach<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>, spread: Spread) -> bool {
+        let least = if self.copies > 1 { Spread::OneRack } else { Spread::OneMachine };
+        self.spread(nodes.filter(|&&node| self.counts_copies_at(node))) >= spread.max(least)
+    }
+
+    /// Follows a new ring, and says whether anything has changed.
+    pub(super) fn update_holders(&mut self) -> bool {
+        let sits_out = |&(id, node): &(NodeId, &Node)| {
+            node.address().is_some() && !node.record.draining && !self.ring.contains(id)
+        };
+        let sitting_out = Vec::from_iter(self.roster.iter().filter(sits_out).map(|(id, _)| id));
+        let unreliable = self.roster.up().filter(|&node| !self.counts_copies_at(node)).collect();
+        let attainable = self.spread(self.ring.nodes());
+        let wanted = self.spread(self.ring.nodes().iter().chain(&sitting_out));
+        let earlier =
+            std::mem::replace(&mut self.holders, Holders { sitting_out, unreliable, attainable, wanted });
+        earlier != self.holders
+    }
+}
