@@ -7,11 +7,12 @@ use phantom_api::{BatchId, ErrorKind, JobId, Result};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 use phantom_storage::Object;
+use tracing::info;
 
 use super::Cluster;
 use super::early_jobs::EarlyBatch;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
-use crate::queries::jobs::Rerun;
+use crate::queries::jobs::{self, Rerun};
 use crate::queries::{snapshots, users};
 use crate::tables::no_room;
 use crate::tables::records::{BatchRecord, End, JobRecord, Options};

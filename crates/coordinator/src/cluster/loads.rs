@@ -113,7 +113,7 @@ impl Cluster {
     }
 
     /// Deletes what is left of a removed snapshot, if no result needs it.
-    fn release_ids(&mut self, id: RunId) {
+    pub(super) fn release_ids(&mut self, id: RunId) {
         let is_needed = self.tables.jobs.has_results_on(id) || self.tables.set_aside.may_refer_to(id);
         if self.tables.snapshots[id].removed && !is_needed {
             self.tables.snapshots.delete(id, &mut self.cx);

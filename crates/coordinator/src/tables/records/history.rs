@@ -19,7 +19,7 @@ pub struct RootRecord {
     pub uptime: u64,
 }
 
-/// The stamps that this catalogue has drawn. See [`Root`](super::Root).
+/// The stamps that this catalogue has drawn. See [`Root`](crate::tables::Root).
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {
     /// Stamps of this term and earlier ones are not questioned.

@@ -10,6 +10,7 @@ use phantom_protocol::{LaneSet, RunId};
 use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 
+use super::{Options, Record};
 use crate::ids::PassId;
 
 /// Jobs that run together. It is stored once, with its first checkpoint, which fits exactly these lanes.

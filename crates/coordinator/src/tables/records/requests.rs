@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use phantom_api::{JobId, Resource, Token};
-use phantom_format::jobs::Job;
 use serde::{Deserialize, Serialize};
 
 /// What a command is about.
@@ -20,7 +19,7 @@ pub enum Subject {
     Administration,
 }
 
-/// How a command came out. See [`Receipts`](super::Receipts).
+/// How a command came out. See [`Receipts`](crate::tables::Receipts).
 #[derive(Serialize, Deserialize)]
 pub struct ReceiptRecord {
     pub key: String,
