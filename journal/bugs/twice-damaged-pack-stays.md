@@ -1,13 +1,16 @@
-# A pack that can no longer be recognised stays on the disk
+# A pack that could no longer be recognised stayed on the disk
 
-**State:** open.
+**State:** mended. **Found by** the simulation, in CI.
 
-**How it showed.** At 0c139a4a, seed 36 of the simulation's `--uses` ended with one pack left on a disk after everything had been removed. Five bits of that disk had been flipped. No answer was wrong.
+**How it showed.** In [an unreleased build](../unreleased-work.md), seed 36 of `--uses` ended with one pack left on a disk after everything had been removed. Five bits of that disk had been flipped. No answer was wrong.
 
-**Cause.** The node logged that the footer was not a pack's, and then that it left alone a file which is not of this format. It does that on purpose, since the file may be another version's.
-By `has_this_format` it takes two flipped bits in one pack: both in the magic, or one in the version and one in the table. The bytes themselves were not seen.
-`crates/storage/tests/storage/versions.rs` demands that the second kind is kept, and the simulation demands that no file is. So the two disagree about this case.
+**Cause.** A node deleted a rotten pack only if the file itself still showed that it was a pack of this format. Two flipped bits could take that evidence away, and so could one zeroed sector.
+The seed passed at 2c3c7b0a only because its bits fell elsewhere.
 
-**Test.** `cargo run -p phantom-simulation -- --uses --replay 36` at 0c139a4a. A seed's faults change with the code, so a later pass of that seed shows nothing.
+**Fix.** The evidence is now outside the file. The node's checksummed values say from which number on all packs are its own: one above any file that it found in its folder and could not recognise.
+Those are deleted, however damaged, once the leader says that nothing lacks a copy. A pack of another version still stops the start.
 
-**Cost.** The room of one pack, until an operator deletes the file that the log names.
+**Test.** `a_pack_that_the_node_wrote_is_discarded_however_damaged_it_is` in `crates/storage/tests/storage/versions.rs`, which failed on the code of 2c3c7b0a.
+The older test demanded that such a pack is kept. It now demands that of a file which was there before the node, with the same endings and one more.
+
+**Cost.** Two more writes at a folder's first start. A pack that was already unrecognisable at the upgrade stays. A file that someone puts among a node's packs later, under a pack's name, is taken for a rotten one.

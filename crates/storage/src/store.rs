@@ -23,7 +23,7 @@ use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
 use crate::tail::{Note, Tail};
 use crate::values::Values;
-use crate::version::{TRIES_AT_VALUES, open_values};
+use crate::version::{FIRST_OWN_PACK, TRIES_AT_VALUES, open_values};
 use crate::withheld::Withheld;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Slice, Stock};
 
@@ -358,8 +358,13 @@ impl Store {
 
     /// Deletes [rotten packs](Stock::rotten_packs). The caller must know that all data has its copies without them.
     pub async fn discard(&self, packs: Vec<u64>) -> Result<()> {
+        let first_own = self.number(FIRST_OWN_PACK);
+        let is_own = move |pack: PackId| first_own.is_some_and(|first| pack.0 >= first);
         let mut packs = packs.into_iter().map(PackId);
-        self.blocking(move |inner| Ok(packs.try_for_each(|pack| inner.pack_store.discard(pack))?)).await
+        self.blocking(move |inner| {
+            Ok(packs.try_for_each(|pack| inner.pack_store.discard(pack, is_own(pack)))?)
+        })
+        .await
     }
 
     /// While this is set, every call that needs the disk fails, and so do those that are waiting for it. Other nodes

@@ -7,6 +7,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use phantom_runtime::version::NODE_FOLDER;
+use tracing::warn;
 
 use crate::extent::{is_damage, is_out_of_reach};
 use crate::pack::{self, PackId};
@@ -14,6 +15,8 @@ use crate::values::Values;
 use crate::{Disk, Error, Result};
 
 const FORMAT: &str = "format";
+/// The value that says from which number on all packs are the node's own. Damage to a pack cannot change that.
+pub(crate) const FIRST_OWN_PACK: &str = "first own pack";
 /// How often values of which no slot is sound are read before that is believed. A node tries once a second.
 pub(crate) const TRIES_AT_VALUES: u32 = 10;
 
@@ -41,7 +44,20 @@ pub(crate) fn open_values(disk: &dyn Disk, tries: &AtomicU32) -> Result<Option<V
     if found != Some(NODE_FOLDER.current.into()) {
         values.raise_in_both_slots(FORMAT, NODE_FOLDER.current.into())?;
     }
+    if values.number(FIRST_OWN_PACK).is_none()
+        && let Err(error) = values.raise_in_both_slots(FIRST_OWN_PACK, first_own_pack(disk)?)
+    {
+        // A disk that takes no writes may have the last copy of something. The next start tries again.
+        warn!(%error, "cannot record which packs are this node's");
+    }
     Ok(Some(values))
+}
+
+/// The lowest number above every file that is named like a pack, and may be something else.
+fn first_own_pack(disk: &dyn Disk) -> Result<u64> {
+    let packs = disk.list()?.into_iter().filter_map(|name| PackId::of_file(&name));
+    let unknown = packs.filter(|pack| !pack.has_this_format(disk));
+    Ok(unknown.max().map_or(0, |pack| pack.0.saturating_add(1)))
 }
 
 /// Fails if a pack is of another version. No checksum covers a pack's version, so a single pack whose version

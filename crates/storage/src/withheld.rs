@@ -96,14 +96,14 @@ impl PackStore {
     }
 
     /// Deletes a pack whose table is rotten, on the word that nothing in it is needed. One that can be read after all is taken in.
-    pub fn discard(&self, pack: PackId) -> io::Result<()> {
+    /// Unless it `is_own`, the file must itself show that it is a pack of this format.
+    pub fn discard(&self, pack: PackId, is_own: bool) -> io::Result<()> {
         let _compacting = self.compacting.lock();
         pack.drop_cached(&*self.disk);
         if !self.withheld(pack).has_rotten_table() || !self.retry_table(pack)? {
             return Ok(());
         }
-        // Only a pack that is certainly in this build's format can be known to be damaged.
-        if pack.has_this_format(&*self.disk) {
+        if is_own || pack.has_this_format(&*self.disk) {
             warn!(file = pack.file(), "deleting a pack whose table is damaged");
             self.remove_file(&pack.file())?;
         } else {

@@ -74,26 +74,53 @@ async fn packs_of_another_version_are_refused_untouched() {
     assert_refused_untouched(&disk).await;
 }
 
-#[tokio::test]
-async fn a_flipped_bit_in_the_version_of_a_pack_does_not_stop_the_node_and_what_may_be_another_version_is_kept()
- {
+/// Each damaged ending of a pack, with whether its table is still sound.
+fn damaged_endings() -> impl Iterator<Item = ([u8; 4], bool)> {
     let flipped = (0..32).map(|bit| (u32::from_le_bytes(*b"PHP1") ^ 1 << bit).to_le_bytes());
-    for (magic, has_our_table) in flipped.chain([*b"ZIP!"]).flat_map(|magic| [(magic, true), (magic, false)])
-    {
-        let disk = used_disk().await;
-        let wrong_checksum = if has_our_table { &b""[..] } else { b"????" };
-        end_with(&disk, PACKS[1], &[wrong_checksum, &magic].concat());
+    flipped.chain([*b"ZIP!", [0; 4]]).flat_map(|magic| [(magic, true), (magic, false)])
+}
+
+async fn disk_with_damaged_pack(magic: [u8; 4], has_our_table: bool) -> MemoryDisk {
+    let disk = used_disk().await;
+    let wrong_checksum = if has_our_table { &b""[..] } else { b"????" };
+    end_with(&disk, PACKS[1], &[wrong_checksum, &magic].concat());
+    disk
+}
+
+/// Starts on a disk whose second pack is damaged, repairs its blob, and has the pack discarded.
+async fn repair_and_discard(disk: &MemoryDisk) {
+    let store = open(disk).await.unwrap();
+    assert_eq!(store.get(blob(1)).await, Err(Error::Missing(blob(1))));
+    put(&store, blob(1)).await;
+    assert!(open(disk).await.unwrap().get(blob(1)).await.is_ok());
+    store.retain(|_, _| false).await.unwrap();
+    while store.retry_unreadable().await.unwrap() {}
+    store.discard(store.stock().rotten_packs).await.unwrap();
+    assert_eq!(store.stock().rotten_packs, []);
+}
+
+#[tokio::test]
+async fn a_pack_that_the_node_wrote_is_discarded_however_damaged_it_is() {
+    for (magic, has_our_table) in damaged_endings() {
+        let disk = disk_with_damaged_pack(magic, has_our_table).await;
+        repair_and_discard(&disk).await;
+        assert_eq!(files(&disk).get(PACKS[1]), None, "{magic:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_the_node_found_in_its_folder_is_kept_if_it_may_be_of_another_format() {
+    for (magic, has_our_table) in damaged_endings() {
+        let disk = disk_with_damaged_pack(magic, has_our_table).await;
+        ["values", "00000007.draft"].iter().for_each(|name| disk.remove(name).unwrap());
         let before = files(&disk)[PACKS[1]].clone();
-        let store = open(&disk).await.unwrap();
-        assert_eq!(store.get(blob(1)).await, Err(Error::Missing(blob(1))));
-        put(&store, blob(1)).await;
-        assert!(open(&disk).await.unwrap().get(blob(1)).await.is_ok());
-        store.retain(|_, _| false).await.unwrap();
-        while store.retry_unreadable().await.unwrap() {}
-        store.discard(store.stock().rotten_packs).await.unwrap();
-        assert_eq!(store.stock().rotten_packs, []);
+        // The second start finds the values that the first has written.
+        for _ in 0..2 {
+            repair_and_discard(&disk).await;
+        }
         let ends_in_another_digit = matches!(&magic, b"PHP0" | b"PHP3" | b"PHP5" | b"PHP9");
-        let may_be_another_format = &magic == b"ZIP!" || (ends_in_another_digit && !has_our_table);
+        let may_be_another_format =
+            matches!(&magic, b"ZIP!" | [0, ..]) || (ends_in_another_digit && !has_our_table);
         assert_eq!(files(&disk).get(PACKS[1]), may_be_another_format.then_some(&before), "{magic:?}");
     }
 }
