@@ -227,15 +227,16 @@ fn comparing_keys(expression: Expression) -> Expression {
         (Operation::Compare(_), [a, b]) if let (Some(a), Some(b)) = (key_of(a), key_of(b)) => {
             Expression::Operation(operation, vec![a, b])
         }
-        (Operation::Between, [it, low, high]) if parts.iter().filter_map(key_of).count() > 1 => {
-            let compare = |(operator, bound): (Operator, &Expression)| {
-                comparing_keys(Expression::Operation(
-                    Operation::Compare(operator),
-                    vec![it.clone(), bound.clone()],
-                ))
+        // Only an operand may be written twice. Copies of anything that nests would double at each level.
+        (Operation::Between, [Expression::Operand(it), ..])
+            if parts.iter().filter_map(key_of).count() > 1 =>
+        {
+            let it = Expression::Operand(it.clone());
+            let compare = |(bound, operator)| {
+                comparing_keys(Expression::Operation(Operation::Compare(operator), vec![it.clone(), bound]))
             };
-            let bounds = [(Operator::AT_LEAST, low), (Operator::AT_MOST, high)];
-            Expression::Operation(Operation::All, bounds.map(compare).into())
+            let bounds = parts.into_iter().skip(1).zip([Operator::AT_LEAST, Operator::AT_MOST]);
+            Expression::Operation(Operation::All, bounds.map(compare).collect())
         }
         _ => Expression::Operation(operation, parts.into_iter().map(comparing_keys).collect()),
     }

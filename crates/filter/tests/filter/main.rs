@@ -1,5 +1,7 @@
 //! Filters select what SQL would, and hostile ones are refused.
 
+mod growth;
+
 use phantom_filter::{Error, Filter};
 use phantom_format::columns::Value::{Float, Int, Null};
 use phantom_format::columns::{Column, Field, Kind, Value};
