@@ -30,8 +30,14 @@ use crate::silence::SilenceTimeout;
 /// unluckiest link, and among tens of thousands on a congested network some always lose several packets in a row.
 const MEMBERS_PER_TIMEOUT: usize = 128;
 
-/// Given this member's address and a neighbour's, returns the link between them, dialling it if there is none.
-pub(super) type Dial = Box<dyn Fn(&Address, &Address) -> Arc<Link> + Send + Sync>;
+/// The links of a channel's epoch.
+pub(super) trait Peers: Send + Sync {
+    /// The link from this member to `peer`, dialled in the background if there is none.
+    fn link(self: Arc<Self>, caller: &Address, peer: &Address) -> Arc<Link>;
+
+    /// A number that changes with the [progress](super::progress) of any link to one of `members`, whoever dialled it.
+    fn progress(&self, members: &[Address]) -> u64;
+}
 
 /// All that remains of a channel that has ended: the frame that tells other members so.
 pub(super) struct Tombstone {
@@ -54,7 +60,7 @@ pub(super) struct Channel {
     pub changed: Notify,
     /// Wakes [`Self::watch`], to return.
     ended: Notify,
-    dial: Dial,
+    peers: Arc<dyn Peers>,
     unwritten: Arc<Unwritten>,
     state: Mutex<State>,
 }
@@ -79,7 +85,7 @@ impl Channel {
         rank: usize,
         config: &MeshConfig,
         pool: Arc<Pool>,
-        dial: Dial,
+        peers: Arc<dyn Peers>,
     ) -> Arc<Self> {
         let protocol = Protocol::new(id, rank, Router::new(&members, config, id), pool.clone());
         let unwritten = protocol.unwritten().clone();
@@ -99,7 +105,7 @@ impl Channel {
             rank,
             changed: Notify::new(),
             ended: Notify::new(),
-            dial,
+            peers,
             unwritten,
             state,
         })
@@ -162,7 +168,7 @@ impl Channel {
     }
 
     fn link_to(&self, rank: usize) -> Arc<Link> {
-        (self.dial)(&self.members[self.rank], &self.members[rank])
+        self.peers.clone().link(&self.members[self.rank], &self.members[rank])
     }
 
     pub fn has_room(&self) -> bool {
@@ -187,6 +193,11 @@ impl Channel {
             peak_buffer_bytes: self.pool.peak() as u64,
             last_to_arrive: state.protocol.last_to_arrive,
         }
+    }
+
+    /// Whether its superstep has lasted long enough for it to probe its neighbours.
+    pub fn is_held_up(&self) -> bool {
+        self.state.lock().liveness.is_held_up
     }
 
     /// Notes that the consumer has left.
@@ -282,7 +293,7 @@ impl Channel {
                 let reason = format!("it was silent for {timeout:?}");
                 self.fail(Some(rank), reason.clone());
                 link.close(io::Error::new(io::ErrorKind::TimedOut, reason));
-            } else if self.state.lock().check_for_lost_frame() {
+            } else if self.state.lock().check_for_lost_frame(|| self.peers.progress(&self.members)) {
                 self.fail(None, "the others have finished, and some of what they sent never came".into());
             }
         }
@@ -305,7 +316,7 @@ impl State {
 
     /// Probes each neighbour that has no probe outstanding, and returns one that has not answered for too long.
     fn probe_neighbours(&mut self) -> Option<(usize, Arc<Link>)> {
-        self.liveness.begin_check();
+        self.liveness.begin_check(|rank| self.links.get(&rank).map_or(0, |link| link.progress.count()));
         let neighbours: Vec<_> =
             self.protocol.tree().neighbours().chain(self.links.keys().copied()).collect();
         for neighbour in neighbours {
@@ -317,7 +328,7 @@ impl State {
         Some((rank, self.links.get(&rank)?.clone()))
     }
 
-    fn check_for_lost_frame(&mut self) -> bool {
-        self.liveness.check_for_lost_frame(!self.abandoned && self.protocol.is_starved())
+    fn check_for_lost_frame(&mut self, progress: impl FnOnce() -> u64) -> bool {
+        self.liveness.check_for_lost_frame(!self.abandoned && self.protocol.is_starved(), progress)
     }
 }

@@ -9,14 +9,17 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::pool::{Buffer, Pool, TRAILER_ROOM};
-use super::wire::Frame;
+use super::progress::{Observed, Progress};
+use super::wire::{Frame, Header, Kind};
 use crate::Address;
 use crate::frame::{self, PREFIX_BYTES, Prefix};
 use crate::sockets::{Connection, Reader, Writer};
@@ -29,6 +32,7 @@ const FRAMES_PER_WRITE: usize = 16;
 
 pub(super) struct Link {
     pub peer: Address,
+    pub progress: Progress,
     queue: Mutex<Queue>,
     task: Arc<TaskWaker>,
 }
@@ -57,8 +61,14 @@ impl Wake for TaskWaker {
 }
 
 impl Link {
-    pub fn new(peer: Address) -> Arc<Self> {
-        Arc::new(Self { peer, queue: Mutex::default(), task: Arc::default() })
+    /// A link whose channels check on it at this `interval`.
+    pub fn new(peer: Address, interval: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            progress: Progress::new(interval),
+            queue: Mutex::default(),
+            task: Arc::default(),
+        })
     }
 
     /// Queues a frame, which fixes its order among the others. It leaves at the next [`flush`](Self::flush).
@@ -115,7 +125,11 @@ impl Link {
             self.queue.lock().writer = Some(FrameWriter { writer, frames: VecDeque::new(), written: 0 });
             self.flush();
             loop {
-                on_frame(read_frame(&mut reader, pool).await?);
+                let frame = self.read_frame(&mut reader, pool).await?;
+                match frame.header.kind {
+                    Kind::Receiving => self.progress.note(),
+                    _ => on_frame(frame),
+                }
             }
         };
         let write = async {
@@ -131,6 +145,29 @@ impl Link {
             tokio::select! { biased; ended = write => ended, ended = read => ended };
         cause
     }
+
+    async fn read_frame(&self, reader: &mut Reader, pool: &Arc<Pool>) -> io::Result<Frame> {
+        let prefix = Prefix::read(reader, MAX_FRAME_BYTES).await?;
+        let mut body = pool.take(prefix.len.saturating_sub(TRAILER_ROOM));
+        let began = Instant::now();
+        let note_if_slow = || {
+            if began.elapsed() >= self.progress.interval {
+                self.note_inbound_progress(pool);
+            }
+        };
+        prefix.read_body(&mut Observed(reader, note_if_slow), &mut body).await?;
+        Frame::decode(body)
+    }
+
+    /// Counts bytes that have come as [progress](super::progress), at both ends.
+    pub fn note_inbound_progress(&self, pool: &Arc<Pool>) {
+        self.progress.note();
+        if self.progress.should_tell() {
+            let header = Header { channel: 0, superstep: 0, number: 0, sender: 0, kind: Kind::Receiving };
+            self.push(Frame { header, payload: pool.adopt(Vec::new()) });
+            self.flush();
+        }
+    }
 }
 
 /// Closes the socket however the link's task ends, even by being dropped.
@@ -140,13 +177,6 @@ impl Drop for CloseOnDrop<'_> {
     fn drop(&mut self) {
         *self.0.queue.lock() = Queue { closed: true, ..Queue::default() };
     }
-}
-
-async fn read_frame(reader: &mut Reader, pool: &Arc<Pool>) -> io::Result<Frame> {
-    let prefix = Prefix::read(reader, MAX_FRAME_BYTES).await?;
-    let mut body = pool.take(prefix.len.saturating_sub(TRAILER_ROOM));
-    prefix.read_body(reader, &mut body).await?;
-    Frame::decode(body)
 }
 
 /// The writing half of the socket, and the encoded frames that it has not taken yet, each with its prefix.

@@ -9,6 +9,7 @@
 //! Start with `exchange`, which is what a pass sees, and then `protocol`, which follows one superstep. The protocol
 //! is made of `route` (which hops a batch takes), `hops`, `flow` and `unwritten` (bundles and credits), and `barrier`
 //! and `tree`. `wire` has the bytes of a frame, `pool` the buffers that hold them, and `threads` says who reads them.
+//! `liveness` and `progress` tell a dead link from a slow one.
 
 mod barrier;
 mod channel;
@@ -20,6 +21,7 @@ mod link;
 mod liveness;
 mod multiplexer;
 mod pool;
+mod progress;
 mod protocol;
 mod route;
 mod threads;

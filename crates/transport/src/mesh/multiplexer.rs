@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::channel::{Channel, Tombstone};
+use super::channel::{Channel, Peers, Tombstone};
 use super::link::Link;
+use super::liveness::CHECKS_PER_TIMEOUT;
 use super::pool::Pool;
 use super::threads::Threads;
 use super::wire::{Frame, Header, Kind};
@@ -62,9 +63,7 @@ impl Multiplexer {
 
     /// A channel that sends on this epoch's links. It receives nothing unless it is [opened](Self::open).
     pub fn channel(self: &Arc<Self>, id: u64, members: Arc<[Address]>, rank: usize) -> Arc<Channel> {
-        let multiplexer = self.clone();
-        let dial = Box::new(move |caller: &Address, peer: &Address| multiplexer.link(caller, peer));
-        Channel::new(id, members, rank, &self.config, self.pool.clone(), dial)
+        Channel::new(id, members, rank, &self.config, self.pool.clone(), self.clone())
     }
 
     /// Opens a channel, unless its id has been used.
@@ -104,30 +103,13 @@ impl Multiplexer {
         links.by_peer.values().flatten().for_each(|link| link.close(io::Error::other(SUPERSEDED)));
     }
 
-    /// The link to `peer`, dialled in the background if there is none.
-    fn link(self: &Arc<Self>, caller: &Address, peer: &Address) -> Arc<Link> {
-        let mut links = self.links.lock();
-        if let Some(link) = links.by_peer.get(peer).and_then(|links| links.first()) {
-            return link.clone();
-        }
-        let link = Link::new(peer.clone());
-        if links.admit(&link) {
-            let multiplexer = self.clone();
-            let link = link.clone();
-            let purpose = Purpose::Mesh { epoch: self.epoch, caller: caller.clone() };
-            let network = self.network.clone();
-            let peer = peer.clone();
-            let call = async move { network.call(&peer, &purpose).await };
-            self.threads
-                .next()
-                .spawn(async move { multiplexer.run(&link, multiplexer.threads.dial(call)).await });
-        }
-        link
+    fn new_link(&self, peer: Address) -> Arc<Link> {
+        Link::new(peer, self.network.silence_timeout.base / CHECKS_PER_TIMEOUT)
     }
 
     /// Runs a link that another node has dialled, until it fails.
     pub async fn accept(self: Arc<Self>, caller: Address, connection: Connection) {
-        let link = Link::new(caller);
+        let link = self.new_link(caller);
         if self.links.lock().admit(&link) {
             let threads = self.threads.clone();
             threads.serve(async move { self.run(&link, async { Ok(connection) }).await }).await;
@@ -173,16 +155,59 @@ impl Multiplexer {
                 header: Header { kind: Kind::Alive, sender: number as usize, ..frame.header },
                 ..frame
             },
-            (ChannelState::Early(early), _) => return early.push(frame),
+            (ChannelState::Early(early), _) => {
+                early.push(frame);
+                drop(channels);
+                return link.note_inbound_progress(&self.pool);
+            }
             (ChannelState::Open(channel), _) => {
                 let channel = channel.clone();
                 drop(channels);
+                if channel.is_held_up() && kind != Kind::Alive {
+                    link.note_inbound_progress(&self.pool);
+                }
                 return channel.handle_frame(frame);
             }
         };
         drop(channels);
+        // What a cancelled exchange has left in the queue holds the others up too, and there is no more of it than a window.
+        if matches!(kind, Kind::Bundle(_)) {
+            link.note_inbound_progress(&self.pool);
+        }
         link.push(reply);
         link.flush();
+    }
+}
+
+impl Peers for Multiplexer {
+    fn link(self: Arc<Self>, caller: &Address, peer: &Address) -> Arc<Link> {
+        let mut links = self.links.lock();
+        if let Some(link) = links.by_peer.get(peer).and_then(|links| links.first()) {
+            return link.clone();
+        }
+        let link = self.new_link(peer.clone());
+        if links.admit(&link) {
+            let multiplexer = self.clone();
+            let link = link.clone();
+            let purpose = Purpose::Mesh { epoch: self.epoch, caller: caller.clone() };
+            let network = self.network.clone();
+            let peer = peer.clone();
+            let call = async move { network.call(&peer, &purpose).await };
+            self.threads
+                .next()
+                .spawn(async move { multiplexer.run(&link, multiplexer.threads.dial(call)).await });
+        }
+        link
+    }
+
+    fn progress(&self, members: &[Address]) -> u64 {
+        let links = self.links.lock();
+        members
+            .iter()
+            .filter_map(|member| links.by_peer.get(member))
+            .flatten()
+            .map(|link| link.progress.count())
+            .sum()
     }
 }
 

@@ -45,10 +45,12 @@ pub(super) enum Kind {
     Left,
     /// The exchange is broken, for which rank `number` is blamed. The payload says why.
     Broke,
+    /// The link's other direction is making [progress](super::progress). It belongs to no channel.
+    Receiving,
 }
 
 /// A kind's byte on the wire is its index here.
-const KINDS: [Kind; 12] = [
+const KINDS: [Kind; 13] = [
     Kind::Bundle(Leg::ToHub),
     Kind::Bundle(Leg::ToRelay),
     Kind::Bundle(Leg::ToDestination),
@@ -61,6 +63,7 @@ const KINDS: [Kind; 12] = [
     Kind::Alive,
     Kind::Left,
     Kind::Broke,
+    Kind::Receiving,
 ];
 
 #[derive(Clone, Copy, Debug)]

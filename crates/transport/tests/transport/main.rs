@@ -4,3 +4,4 @@ mod calls;
 mod exchange;
 mod faults;
 mod simulated;
+mod slow_links;

@@ -1,0 +1,164 @@
+//! A link that carries data is never called silent, however long its queue is. One that is dead one way still is.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use phantom_transport::{
+    Address, Broken, Connection, Epoch, Exchange, Mesh, MeshConfig, Network, Port, Secret, Server, Sockets,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+const TIMEOUT: Duration = Duration::from_secs(8);
+const SLOW: Rate = Some(20_000);
+const FAST: Rate = Some(1_000_000_000);
+const SOCKET_BUFFER: usize = 4 << 20;
+const PACKET: usize = 1500;
+
+/// The bytes a second that a host sends, unless all of them are lost.
+type Rate = Option<u32>;
+
+/// One host's sockets.
+#[derive(Clone)]
+struct Host {
+    number: usize,
+    rates: Arc<Mutex<Vec<Rate>>>,
+    ports: Arc<Mutex<BTreeMap<usize, mpsc::UnboundedSender<Connection>>>>,
+}
+
+struct Callers(tokio::sync::Mutex<mpsc::UnboundedReceiver<Connection>>);
+
+impl Host {
+    /// The ends at which one direction of a connection is written and read.
+    fn wire_from(&self, sender: usize) -> (DuplexStream, DuplexStream) {
+        let (writer, mut queue) = duplex(SOCKET_BUFFER);
+        let (mut delivery, reader) = duplex(SOCKET_BUFFER);
+        let rates = self.rates.clone();
+        tokio::spawn(async move {
+            let mut packet = [0; PACKET];
+            while let Ok(bytes @ 1..) = queue.read(&mut packet).await {
+                let Some(rate) = rates.lock()[sender] else { return std::future::pending().await };
+                sleep(Duration::from_secs(bytes as u64) / rate).await;
+                _ = delivery.write_all(&packet[..bytes]).await;
+            }
+        });
+        (writer, reader)
+    }
+}
+
+impl Sockets for Host {
+    fn connect<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, io::Result<Connection>> {
+        let peer = address.host().parse().unwrap();
+        let (writer, far_reader) = self.wire_from(self.number);
+        let (far_writer, reader) = self.wire_from(peer);
+        _ = self.ports.lock()[&peer].send(Connection::new((far_reader, far_writer)));
+        Box::pin(async { Ok(Connection::new((reader, writer))) })
+    }
+
+    fn bind<'a>(&'a self, _: &'a Address) -> BoxFuture<'a, io::Result<(Box<dyn Port>, u16)>> {
+        let (port, callers) = mpsc::unbounded_channel();
+        self.ports.lock().insert(self.number, port);
+        Box::pin(async { Ok((Box::new(Callers(callers.into())) as _, 1)) })
+    }
+}
+
+impl Port for Callers {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Connection>> {
+        Box::pin(async { Ok(self.0.lock().await.recv().await.unwrap()) })
+    }
+}
+
+struct Cluster {
+    meshes: Vec<Mesh>,
+    members: Arc<[Address]>,
+    rates: Arc<Mutex<Vec<Rate>>>,
+}
+
+impl Cluster {
+    async fn new(rates: &[Rate]) -> Self {
+        let members = Arc::<[_]>::from_iter((0..rates.len()).map(|it| Address::new(&it.to_string(), 1)));
+        let first = Host { number: 0, rates: Arc::new(rates.to_vec().into()), ports: Arc::default() };
+        let mut meshes = Vec::new();
+        for (number, address) in members.iter().enumerate() {
+            let host = Host { number, ..first.clone() };
+            let network = Network::over(host, Secret::new("test")).with_silence_timeout(TIMEOUT);
+            let mesh = Mesh::new(network.clone(), MeshConfig::default());
+            tokio::spawn(Server::new().mesh(&mesh).serve(network.listen(address).await.unwrap()));
+            meshes.push(mesh);
+        }
+        Self { meshes, members, rates: first.rates }
+    }
+
+    fn open(&self, channel: u64, rank: usize) -> Exchange {
+        self.meshes[rank].exchange(Epoch(1), channel, self.members.clone(), rank)
+    }
+}
+
+/// One superstep, in which this member sends the other of two so many batches. Returns the bytes that it received.
+async fn trade(exchange: &Exchange, batches: usize, size: usize) -> Result<usize, Broken> {
+    (0..batches).for_each(|_| exchange.send(1 - exchange.rank(), vec![0; size]));
+    let mut received = 0;
+    exchange.barrier(Vec::new(), |_, _| {}, |batch| received += batch.len()).await?;
+    Ok(received)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_superstep_outlasts_the_timeout_on_a_slow_link() {
+    for (batches, size) in [(10, 100_000), (2000, 500)] {
+        for senders in [[1, 0], [0, 1], [1, 1]] {
+            let cluster = &Cluster::new(&[SLOW, SLOW]).await;
+            let began = Instant::now();
+            // Each leaves as soon as it may, so the last frames outlive their sender's exchange.
+            let member = async |rank| trade(&cluster.open(0, rank), senders[rank] * batches, size).await;
+            let received = tokio::try_join!(member(1), member(0)).unwrap();
+            assert_eq!(received, senders.map(|sends| sends * batches * size).into());
+            assert!(began.elapsed() > 5 * TIMEOUT);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_frame_may_take_longer_than_the_timeout() {
+    let cluster = &Cluster::new(&[SLOW, SLOW]).await;
+    let member = async |rank| cluster.open(0, rank).barrier(vec![0; 1_000_000], |_, _| {}, drop).await;
+    let (value, _) = tokio::try_join!(member(0), member(1)).unwrap();
+    assert_eq!(value.len(), 1_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exchange_waits_behind_the_queue_of_another() {
+    let cluster = &Cluster::new(&[SLOW, SLOW]).await;
+    let heavy = async |rank| trade(&cluster.open(0, rank), 10 * rank, 100_000).await;
+    let light = async |rank| {
+        sleep(Duration::from_secs(2)).await;
+        trade(&cluster.open(1, rank), 1, 1).await
+    };
+    assert_eq!(tokio::try_join!(heavy(0), heavy(1), light(0), light(1)).unwrap(), (1_000_000, 0, 1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_dies_one_way_is_found_in_time_while_the_other_way_is_busy() {
+    for (dead, rate) in [(0, SLOW), (1, SLOW), (0, FAST), (1, FAST)] {
+        let cluster = &Cluster::new(&[rate, rate]).await;
+        let member = async |rank| {
+            let exchange = cluster.open(0, rank);
+            while trade(&exchange, if rank == dead { 0 } else { 10 }, 100_000).await.is_ok() {}
+        };
+        let cut = async {
+            sleep(2 * TIMEOUT).await;
+            cluster.rates.lock()[dead] = None;
+            sleep(TIMEOUT * 13 / 10).await;
+        };
+        tokio::select! {
+            () = member(0) => {}
+            () = member(1) => {}
+            () = cut => panic!("nobody noticed that {dead} is not heard"),
+        }
+        assert_eq!(cluster.rates.lock()[dead], None, "the exchange broke before the cut");
+    }
+}
