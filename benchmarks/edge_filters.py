@@ -4,9 +4,11 @@
 
 DATA is a folder that `phantom generate --amounts` wrote. CLUSTER is the folder of a running cluster that has
 loaded it as `graph`, with `--edge-columns amount,ts`. Each window keeps half of the rows.
+Windows are a second later in each repeat, so that no weights are found in a cache.
 """
 
 import argparse
+import itertools
 import json
 import tempfile
 import time
@@ -19,25 +21,26 @@ from per_algorithm import Cluster
 Job = dict[str, Any]
 
 
-def with_windows(jobs: list[Job], distinct: int) -> list[Job]:
+def with_windows(jobs: list[Job], distinct: int, late: int) -> list[Job]:
     def window(number: int) -> str:
         start = datetime.fromisoformat("2026-03-01") + timedelta(minutes=number * 15 * 24 * 60 // distinct)
+        start += timedelta(seconds=late)
         return f"ts >= TIMESTAMP '{start}' AND ts < TIMESTAMP '{start + timedelta(days=15)}'"
 
     return [{**job, "edge_where": window(number % distinct)} for number, job in enumerate(jobs)]
 
 
-def batches(data: Path) -> dict[str, list[Job]]:
+def batches(data: Path, late: int = 0) -> dict[str, list[Job]]:
     night = [json.loads(line) for line in (data / "jobs.jsonl").read_text().splitlines()]
     ranks = [{"name": f"rank-{number}", "algorithm": "pagerank"} for number in range(16)]
     return {
         "rank": ranks[:1],
-        "rank-weighted": with_windows([{**ranks[0], "weight": "amount"}], 1),
-        "rank-1-window": with_windows(ranks[:1], 1),
-        "rank-16-windows": with_windows(ranks, 16),
+        "rank-weighted": with_windows([{**ranks[0], "weight": "amount"}], 1, late),
+        "rank-1-window": with_windows(ranks[:1], 1, late),
+        "rank-16-windows": with_windows(ranks, 16, late),
         "night": night,
-        "night-3-windows": with_windows(night, 3),
-        "night-200-windows": with_windows(night, 200),
+        "night-3-windows": with_windows(night, 3, late),
+        "night-200-windows": with_windows(night, 200, late),
     }
 
 
@@ -52,12 +55,12 @@ def main() -> None:
     cluster = Cluster(args.binary, args.cluster)
     chosen = {name: jobs for name, jobs in batches(args.data).items() if name.startswith(args.only)}
     with tempfile.TemporaryDirectory() as folder:
-        for name, jobs in chosen.items():
+        for late, name in itertools.product(range(args.repeats), chosen):
+            jobs = batches(args.data, late)[name]
             Path(folder, name).write_text("".join(json.dumps(job) + "\n" for job in jobs))
-        for name in [*chosen] * args.repeats:
             start = time.monotonic()
             spent, sent, _, passes, peak = cluster.measure(Path(folder, name))
-            times = f"{time.monotonic() - start:6.2f} s {spent:7.2f} core-s"
+            times = f"{time.monotonic() - start:7.3f} s {spent:7.2f} core-s"
             print(f"{name:18} {times} {sent:7.0f} MB {passes:4} passes {peak:6.0f} MiB", flush=True)
         for name in chosen if args.verify else []:
             out = Path(folder, "out")

@@ -26,6 +26,8 @@ from comparison.meter import loopback_bytes
 from placement import JOB, core_seconds, peak_mib
 
 SAMPLE_SECONDS = 0.01
+# By then a node has given back the pages that its load freed.
+IDLE_SECONDS = 4
 PHASE = re.compile(r"(\S+)Z DEBUG phantom_(?:ingest|node::load)\S*: (.*)")
 
 
@@ -101,6 +103,15 @@ def measure(options, binary, data, folder):
             print_phases(Path(folder, "logs", "node-0.log"), samples)
         peak = sum(map(peak_mib, processes))
         summary = f"peak {peak:.0f} MiB, stored {graph['bytes'] / 1e6:.0f} MB, placed {graph['by_community']}"
+        if graph.get("edge_column_bytes"):
+            summary += f", edge columns {graph['edge_column_bytes'] / graph['rows']:.2f} bytes a row"
+        if options.verify:
+            time.sleep(IDLE_SECONDS)
+            summary += f", {sum(map(resident_mib, processes)):.0f} MiB when idle"
+            results = Path(folder, "results")
+            run("submit", "g", options.verify, "--wait", "--out", results)
+            run("verify", options.verify, "--results", results, *input_flags(data), *options.flag)
+            summary += ", verified"
         if options.slots:
             jobs = Path(folder, "jobs.jsonl")
             jobs.write_text(json.dumps(JOB))
@@ -118,6 +129,7 @@ def main():
     parser.add_argument("data", nargs="+")
     parser.add_argument("--flag", action="append", default=[], help="is passed on to `phantom load`")
     parser.add_argument("--slots", action="store_true", help="count the message slots afterwards")
+    parser.add_argument("--verify", metavar="JOBS", help="run these afterwards, and check their answers")
     parser.add_argument("--binary", action="append", required=True)
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=8)

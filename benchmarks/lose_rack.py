@@ -86,4 +86,5 @@ def main() -> None:
             cluster.ask("down", "--dir", Path(folder, "cluster"))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -3,6 +3,7 @@
 
     benchmarks/nights.py --binary PATH [--edges 3e7] [--nights 2] [--compare-every 1] [-- LOAD FLAGS]
 
+One step of PageRank is verified after each load with `--like` or with a fault.
 Bytes are all that crossed the loopback interface, so give this a network namespace:
 
     unshare --net sh -c 'ip link set lo up && benchmarks/nights.py ...'
@@ -12,9 +13,13 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -28,15 +33,28 @@ DAYS = 30
 class Lake:
     """A table of payments by day, the accounts of the latest night, and a cluster that loads them."""
 
-    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+    def __init__(self, options: argparse.Namespace, folder: Path, binary: str) -> None:
         self.options = options
+        self.binary = binary
         self.folder = folder
-        self.cluster = folder / "cluster"
+        self.cluster = Path(tempfile.mkdtemp(dir=folder)) / "cluster"
 
     def run(self, *words: object) -> Any:
-        command = [self.options.binary, *map(str, words), "--json"]
+        command = [self.binary, *map(str, words), "--json"]
         environment = {**os.environ, "PHANTOM_CLUSTER": str(self.cluster)}
         return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE, check=True).stdout)
+
+    @contextmanager
+    def running(self) -> Iterator["Lake"]:
+        self.run("up", "--dir", self.cluster, "--nodes", self.options.nodes, "--threads", 1)
+        try:
+            yield self
+        finally:
+            self.run("down", "--dir", self.cluster)
+            shutil.rmtree(self.cluster)
+
+    def processes(self) -> list[Path]:
+        return [Path("/proc", str(node["pid"])) for node in self.run("status")["nodes"]]
 
     def advance_to(self, night: int) -> None:
         """Adds the days that the table lacks. A night's rows are in order of their days."""
@@ -61,32 +79,52 @@ class Lake:
         each = len(rows) // DAYS
         for day in range(DAYS):
             partition = self.folder / "payments" / f"day={night + day}"
-            if not partition.exists():
-                partition.mkdir(parents=True)
+            if self.options.all_new or not partition.exists():
+                partition.mkdir(parents=True, exist_ok=True)
                 part = rows.slice(day * each, each)
                 pyarrow.parquet.write_table(
                     part, partition / "0.parquet", row_group_size=1 << 17, use_dictionary=False
                 )
 
-    def load(self, name: str, night: int, *flags: str) -> None:
-        processes = [Path("/proc", str(node["pid"])) for node in self.run("status")["nodes"]]
+    def load(self, name: str, night: int, *flags: str, loss_after: float | None = None) -> float:
+        """Returns the load's seconds. A node that is killed after some is started again at the end."""
+        victim = self.run("status")["nodes"][0]
+        processes = self.processes()[bool(loss_after) :]
         tables = ["--edges", self.folder / "payments", "--vertices", self.folder / "night" / "vertices"]
+        tables += ["--edge-where", f"day >= {night}", *self.options.flags]
         before = sample(processes)
-        graph = self.run(
-            "load", name, *tables, "--edge-where", f"day >= {night}", *flags, *self.options.flags
-        )
+        if loss_after:
+            killer = threading.Timer(loss_after, os.kill, [victim["pid"], signal.SIGKILL])
+            killer.start()
+        graph = self.run("load", name, *tables, *flags)
         after = sample(processes)
+        if loss_after:
+            killer.join()
         jobs = self.folder / "job.jsonl"
         jobs.write_text('{"name": "ranks", "algorithm": "pagerank", "iterations": 1}')
-        batch = self.run("submit", name, jobs, "--wait", "--groups", 1)
+        out = self.folder / "results"
+        batch = self.run("submit", name, jobs, "--wait", "--groups", 1, "--out", out)
         report = self.run("report")
         slots = report["mirrors"] + report["phantoms"]
+        if flags or loss_after:
+            self.run("verify", jobs, "--results", out, *tables)
         self.run("rm", *(job["id"] for job in batch["jobs"]))
         print_row(
             f"{name}: stored {graph['bytes'] / 1e6:.1f} MB, {slots} slots, reused {graph['reused']}",
-            before,
-            after,
+            [before, after],
         )
+        if loss_after:
+            self.run("up", "--dir", self.cluster)
+        return float(graph["load_seconds"])
+
+    def load_plainly(self, night: int) -> None:
+        """Loads a night's files from one folder, as release 0.1 can."""
+        with tempfile.TemporaryDirectory(dir=self.folder) as window:
+            for day in range(night, night + DAYS):
+                os.link(self.folder / f"payments/day={day}/0.parquet", f"{window}/{day}.parquet")
+            before = sample(self.processes())
+            self.run("load", "plain", "--edges", window, "--vertices", self.folder / "night" / "vertices")
+            print_row(f"baseline-{night}", [before, sample(self.processes())])
 
     def print_state(self) -> None:
         time.sleep(1)
@@ -94,6 +132,18 @@ class Lake:
         resident = sum(int(status.read_text().split()[1]) for status in statuses) * os.sysconf("SC_PAGE_SIZE")
         disk = sum(file.stat().st_size for file in self.cluster.glob("**/data/*"))
         print(f"{'':32}disk {disk / 1e6:.1f} MB, resident {resident / 1e6:.0f} MB", flush=True)
+
+
+def compare(lake: Lake, night: int) -> None:
+    lake.print_state()
+    seconds = lake.load(f"fresh-{night}", night)
+    lake.run("rm", "--graph", f"fresh-{night}")
+    if lake.options.lose_at:
+        lake.load(f"loss-{night}", night, loss_after=lake.options.lose_at * seconds)
+        lake.run("rm", "--graph", f"loss-{night}")
+    if lake.options.baseline:
+        with Lake(lake.options, lake.folder, lake.options.baseline).running() as baseline:
+            baseline.load_plainly(night)
 
 
 def main() -> None:
@@ -104,23 +154,22 @@ def main() -> None:
     parser.add_argument("--compare-every", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--string-ids", action="store_true")
+    parser.add_argument("--all-new", action="store_true", help="write every day's file anew each night")
+    parser.add_argument("--baseline", help="another binary, which also loads each night that is compared")
+    parser.add_argument("--lose-at", type=float, help="also kill a node at this share of a fresh load's time")
     parser.add_argument("flags", nargs="*")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        lake = Lake(options, Path(folder))
-        lake.run("up", "--dir", lake.cluster, "--nodes", options.nodes, "--threads", 1)
-        try:
-            for night in range(options.nights):
-                lake.advance_to(night)
-                lake.load(f"night-{night}", night, "--like", f"night-{night - 1}")
-                if night > 0:
-                    lake.run("rm", "--graph", f"night-{night - 1}")
-                if night > 0 and night % options.compare_every == 0:
-                    lake.print_state()
-                    lake.load(f"fresh-{night}", night)
-                    lake.run("rm", "--graph", f"fresh-{night}")
-        finally:
-            lake.run("down", "--dir", lake.cluster)
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        Lake(options, Path(folder), options.binary).running() as lake,
+    ):
+        for night in range(options.nights):
+            lake.advance_to(night)
+            lake.load(f"night-{night}", night, "--like", f"night-{night - 1}")
+            if night > 0:
+                lake.run("rm", "--graph", f"night-{night - 1}")
+            if night > 0 and night % options.compare_every == 0:
+                compare(lake, night)
 
 
 if __name__ == "__main__":

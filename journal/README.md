@@ -122,6 +122,18 @@ One file for each decision: the problem, the options with their numbers, the cho
 - Earlier builds' figures, [on one host](earlier-benchmarks.md) and [on machines](earlier-scaling.md)
 - [Making the peers as fast as we could](peer-baselines.md)
 
+**Release 0.2**
+- [A year of payments](a-year-of-payments.md)
+- [The rules of recovery and scheduling, with every threshold](rules-in-detail.md)
+- [When a slow node is worth shunning](price-of-shunning.md)
+- [300 and 1,000 nodes on one host](many-nodes-on-one-host.md)
+- [Circles of imports, names with two meanings, and the coordinator's size](circles-and-names.md)
+- [Every change between 0.1.0 and 0.2.0](changes-before-0.2.md)
+- [A load that sends on all links at once](all-links-at-once.md)
+- [Where the batch spends its processor time](batch-profile.md)
+- [Fault tests of earlier builds](earlier-fault-tests.md)
+- [Every aim of release 0.2](aims.md)
+
 ## Bugs
 
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
@@ -130,11 +142,15 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A load may never end while machines keep restarting](bugs/faults-outpace-a-load.md)
 - [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
 - [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
-
-The README's other [known issues](../README.md#known-issues) are limits of a design, and have no file here: those of [the embedded catalogue](voters.md), of [Iceberg without its catalogue](the-lake.md),
-and of [files that Iceberg has adopted](bugs/export-breaks-delta-table.md).
+- [Without etcd, the catalogue is lost with the coordinator's disk](bugs/embedded-catalogue-has-one-disk.md)
+- [Half of the machines can vouch for an old copy of the embedded catalogue](bugs/half-vouch-for-old-embedded-catalogue.md)
+- [A dead Iceberg writer's rows load from the folder alone](bugs/uncommitted-iceberg-rows-load.md)
+- [An export replaces files that an Iceberg table has adopted](bugs/export-replaces-adopted-files.md)
+- [A pack that can no longer be recognised stays on the disk](bugs/twice-damaged-pack-stays.md)
 
 **Mended**
+- [A leader called results lost whose holders it kept waiting itself](bugs/waiting-nodes-called-down.md)
+- [A command could crash as it exited](bugs/client-crashes-at-exit.md)
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A load's scratch files could pass a quota that was near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)

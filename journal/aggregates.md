@@ -72,3 +72,34 @@ Leaving short text unhashed, and sorting by the key alone, together took it from
 
 Each new shard could ask every old shard's holder about its ids, as string keys are named. That is quadratic in the shards, and sends each id to every node.
 A hash join among the members of the pass sends each id once and each row twice, so that was built. Filters that read such a result then run where the pass does, and not where the properties are stored.
+
+## On a quiet host, at 1e8 rows
+
+`python -m benchmarks.money jobs` on 32 cores, in seconds, with the columns in the cache. DuckDB agreed with every answer. The build is 95934bc0, which is
+not in 0.2. For these jobs it differs only in how columns are compared.
+
+| | one node | DuckDB | 8 × 4 | one node, at 1e6 rows | DuckDB |
+|---|---|---|---|---|---|
+| `sum(amount)` | 0.33, 0.33 | 0.49 to 0.53 | 0.31, 0.29 | 0.029, 0.034 | 0.020 to 0.029 |
+| `sum(amount * other.risk)` in a window | 0.37, 0.38 | 0.56 to 0.61 | 0.38, 0.39 | 0.030, 0.028 | 0.020 to 0.031 |
+| three values of the rows that come in | 0.74, 0.73 | 0.92 to 0.96 | 0.69, 0.68 | 0.046, 0.042 | 0.029 to 0.038 |
+| `degree` with a weight | 0.96, 1.10 | 3.6 to 3.8 | 0.87, 0.87 | 0.058, 0.045 | 0.080 to 0.097 |
+
+With no cache, one node took 0.60, 0.79, 1.18 and 1.40. So over rows `aggregate` is 1.3 to 1.6 times as fast as DuckDB, and misses the aim of 2.
+
+## A summary by hashing, which is not in 0.2
+
+At 1.5e6 vertices in 495,000 groups, `summary` took 1.13 core-seconds and DuckDB 0.24. Its sorts were a quarter of the profile, and faulting in and freeing
+its lists and fields a fifth. The other design deals a node's vertices to 256 lists by a hash of their keys, and merges each list in a table that fits one core's
+cache. It has no leaders and no fields of totals, and a group travels once for each node.
+
+| core-seconds, on a busy host | by device | by country |
+|---|---|---|
+| leaders, as in 0.2 | 1.11 to 1.15 | 0.53 to 0.56 |
+| lists (ef5e4edd) | 0.34 to 0.44 | 0.20 to 0.25 |
+| members loaded ahead, and totals shown in order of index (5a6f2a1a) | 0.26 to 0.31 | 0.16 to 0.18 |
+
+It was a wrong guess that a tight loop would overlap the loads of keys by itself. They took 50 ns a vertex until they were prefetched.
+
+On the quiet host, at 5e6 vertices and three times in turn, 2c3c7b0a took 0.51 to 0.69 s, 95934bc0 0.15 to 0.17, and DuckDB 0.07 to 0.12. **Both miss the aim,**
+which is 0.04 s. There a job on 50,000 vertices already takes 0.03 s from submission to commit. The change is tested, but was finished too late for the release.

@@ -1,7 +1,7 @@
 # Auditing loads that go on without a silent machine
 
 After 481b9b3 the load, the choice of groups, betweenness and the probes were changed. An independent audit listed the promises afresh, read the changes, checked each
-test that had been changed, and ran real processes under faults. [fault-tolerance.md](../docs/fault-tolerance.md#the-audit-of-7e28879) has the commands and the counts.
+test that had been changed, and ran real processes under faults. [fault-tolerance.md](earlier-fault-tests.md#the-audit-of-7e28879) has the commands and the counts.
 The host was overloaded throughout.
 
 ## What the audit lacked

@@ -80,6 +80,47 @@ Sixty-one nights of 3e6 rows (`--edges 3e6 --nights 61 --compare-every 3`) all k
 | disk, MB | 31.2 | 31.5 | 31.6 | 31.6 | 31.6 | 31.6 |
 | resident, MB | 209 | 220 | 215 | 229 | 231 | 231 |
 
+## Merging in place of shuffling
+
+**This is 2be424c7, which is not in 0.2.** It passed its tests, and was left out only as too large a change so near the release. 0.2 carries rows as 2c3c7b0a does,
+where a day of thirty cost 0.52, 0.56, 0.58 and 0.62 of a fresh load's core-seconds, and half of its bytes.
+
+With edge columns and one day of 365 replaced, `--like` still cost three quarters of a fresh load, and its peak was a quarter higher. No function had 4% of the samples. But counted by caller, with the page faults and copies
+that each causes, 26% went to writing, bucketing, reading and sorting rows that were already in order and on the right node. They were also held twice, in their section and in their blocks.
+
+A kept placement keeps the order within a shard. So a carried row whose ends stay in their shards joins a sorted *run* of its block, and is merged with the others when that is packed (`blocks/runs.rs`).
+The order is checked row by row, so a new search needs no other path. Columns stay as they were stored until the shuffle, which frees each batch as it goes.
+
+3e7 rows on four nodes of one thread, in turn with the build before, on a busy host. Each cell has core-seconds, and then the peak in MiB. A fresh load took 14 to 16.5 and 880 with columns, and 12 to 14.6 and 730 without.
+
+| | a day of 365, with columns | a day of 30, without |
+|---|---|---|
+| 2c3c7b0a | 11.2, 11.7, 12.4; 1,090 | 7.3, 7.5, 7.6; 885 |
+| runs, stored columns and freed batches | 9.5; 776 | 7.4; 732 |
+| and no branch or needless look-up in carrying, voting and sifting | 9.4, 9.7; 784 | 6.8, 6.9; 752 |
+
+**The guess above, that merging would save a core-second without columns, was wrong.** By itself it saved only memory there, since the radix sort of bare edges costs no more than making and merging runs.
+At [2.3e8 rows](a-year-of-payments.md), where a block no longer fits a cache, the load fell from 121 core-seconds to 64 and 72.
+
+### At 1e8 rows on eight nodes
+
+bd0745c4, which has that change and is not in 0.2, on four busy cores, three nights each, with one step of PageRank verified after every load with `--like`. 1e9 rows were not measured.
+
+| `benchmarks/nights.py --edges 1e8 --nodes 8 --nights 4` | core-seconds | MB sent | the aims |
+|---|---|---|---|
+| afresh | 41.6, 51.0, 50.3 | 2,279, 2,272, 2,281 | |
+| one day of thirty replaced | 25.4, 23.7, 22.9 | 1,082, 1,097, 1,100 | |
+| as a share | 0.61, 0.46, 0.46 | 0.47, 0.48, 0.48 | 0.35 of both: missed |
+| 4da87425, by `--baseline` | 52.8, 48.5, 59.8 | 2,930, 2,947, 2,936 | |
+| `--all-new` | 33.5, 34.1, 35.1 | 1,545, 1,547, 1,546 | |
+| as a share | 0.63, 0.70, 0.59 | 0.53, 0.52, 0.53 | 0.45: missed. 0.6: met |
+
+Of the samples that are left for a day of thirty at 3e7 rows, the layout has 28%, writing the two copies 8%, the vote and the rounds 6% and making the runs 4%. With columns, compressing them again has 18%, the layout 16% and writing 10%.
+The second copy is 528 of the 1,100 MB. All of that comes of making a whole new snapshot and layout, so only a stored format in which nights share blocks would remove it.
+With every file new, `--like` spares only the search, which is now a fifth to a quarter of this build's fresh load (46.4, 42.0 and 46.6 core-seconds).
+
+The sixty-one nights of 3e6 rows were run again, each verified, and gave the slots and disk of the table above: 1.015 on night 33, and 1.046 at worst. From night 24 on, 225 to 239 MB were resident.
+
 ## Losing the leader
 
 A node dropped its saved edges with its session, so the next leader had every file read again: 2.09 readings in `test_load_outlives_leader.py`. It now keeps them for two minutes of the next term, and hands them
@@ -98,6 +139,8 @@ It was 1.76 at 80%, and the aim was 1.3. The last figure is of a load that had s
 shuffled again, and whatever was sent of the second copies is wasted too. Keeping the packed blocks would not help as things are, because the next attempt deals the shards out anew, and most would move.
 
 On 35787eba the load sends 619 MiB, and the same loss cost 1.46 at 60%, 1.43, 1.28 and 1.38 at 80%, and 1.47 at 90%. The aim is still missed, for that reason.
+
+On bd0745c4, which is not in 0.2, at 1e8 rows (`--lose-at 0.8`), it cost 1.32, 1.44 and 1.54, and each answer was verified. The 80% are of the load before, on a host whose pace varied by half, so the node died in different phases.
 
 With one of six machines restarted every half of a load's usual time, on four busy cores, one load had not ended after 11 restarts, and another ended after 4. Its log showed attempts that gave up all their
 splits, because a piece was missing a second after the machine had come back. Its return made a third copy, which repair was free to drop from under the attempt. Spare copies now stay until the attempt ends. Two loads then ended after 1 restart and after 5, and gave up nothing. The margin is thin, since an attempt still needs about half of the usual time.

@@ -124,3 +124,12 @@ The same check was made, by reading each change. Only the audit's tests of its r
 | `upgrades`: the fields of the catalogue | Further fixtures of the same versions count too | As strict only while each is made by the release that first had those versions. No test enforces that |
 | the dashboard without a coordinator; `quotas`; `aggregates`, `money` and `windows` | New markup, or shared helpers | As strict |
 | the refusal of equality deletes | They are applied now | Forced. Their rows are tested |
+
+## Since 2c3c7b0a
+
+| test | now |
+|---|---|
+| the audit's `done_means_on_two_machines` | **Still looser than at 8f6c7d99.** In `4934b183` the old rule was restored, and the leader again named a dead holder until its copies were rebuilt. The audits of racks and of power then held, once each. It was left out for the same reason as before: it tells users of two copies where there is one |
+| `store_keeps_forgetting` | It was strict already |
+| `more_groups_are_not_formed…` | It has 100 s again, and 110 s in place of 150. The answer at 100 s is eight groups, where it was two before `2e9e5f49` changed the forecast. So the old assertion is not back, but the turning point is held to within 10 s |
+| `traces_that_wait_for_their_searches…`, which is new | `109cd8cc` had no test. Four traces wait for searches that cannot start, and rows must still be picked meanwhile. It passes, but has not been seen to fail |

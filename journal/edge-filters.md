@@ -79,3 +79,27 @@ the edges were numbered, which has not been timed.
 - The night's profile is now flat. Each pass decodes its column again, and most number the edges again, at 19 ns each, because the node's cache is too small to keep the numbers.
 - Betweenness has no masks. Its lanes are sources, and change jobs from round to round. Sharing its passes is what would bring 200 windows under twice the plain night.
 - Masks take up to 8 bytes for each end of an edge and the numbers 4, beside a layout of 2.5.
+
+## All of it on a quiet host
+
+`benchmarks/edge_filters.py` on 32 cores, in seconds, with new windows in each repeat. Answers were not checked. The build is 95934bc0, whose quicker comparing and
+folding of rows (29ee4384) are not in 0.2. The first weighted run also fills the cache of columns and edge numbers.
+
+| | 1e8 rows, one node | 8 × 4 | 1e6 rows, one node | 8 × 4 |
+|---|---|---|---|---|
+| PageRank | 0.43, 0.40 | 0.58, 0.55 | 0.066 to 0.072 | 0.10 to 0.14 |
+| weighted, in one window | 1.43, 0.69 | 1.56, 1.10 | 0.14, 0.081, 0.096 | 0.12 to 0.15 |
+| in one window | 0.45, 0.44 | 0.54, 0.54 | 0.066 to 0.080 | 0.10 to 0.12 |
+| 16, in 16 windows | 1.97, 1.95 | 2.77, 2.75 | 0.11 to 0.12 | 0.20 to 0.24 |
+| the standard night | 5.7, 5.3 | 8.4, 8.2 | 0.38, 0.22, 0.25 | 0.59, 0.44, 0.48 |
+| with 3 windows | 7.9, 8.0 | 10.6, 10.8 | 0.50 to 0.55 | 0.56 to 0.58 |
+| with 200 windows | 13.4, 13.0 | 16.7 | 0.78 to 0.88 | 0.85 to 1.00 |
+
+**At 1e8 rows all three aims are missed.** The profiles are at 3e7 rows on one node.
+
+- **Weights take 1.7 and 2.0 times, for 1.5.** Gathering them from block order is 17% of the job, at 7 ns an entry, once for the degrees and once for the rows.
+  Sums of 64 bits take about a third longer than plain ones, and on 8 × 4 send 585 MB for 167. Narrow shares would have to carry weights.
+- **16 windows take 4.4 and 5.1 times one, for 4.** One window's plain rows have half the edges, and read 4 bytes for each. Sixteen have nearly all, read a
+  cache line for each, and spend a fifth of the job unpacking the lists in every step.
+- **200 windows take 2.4 and just over 2.0 times the night, for 2,** or 1.7 and 2.0 in core-seconds. Deriving 16 layouts for betweenness is about a fifth, clearing
+  pages 5%, and comparing times 4%. Comparing 64 rows in a loop of fixed length took that last only from 4.3% to 3.6%. Masks for betweenness were not built.

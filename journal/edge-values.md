@@ -34,7 +34,7 @@ earlier row to the child than the child's own time, and it would win the merge. 
 
 ## Figures
 
-`benchmarks/money.py`, on the payments graph of 1e7 rows, on one node of four threads. The host was three to four times oversubscribed, so these are
+`benchmarks/money`, on the payments graph of 1e7 rows, on one node of four threads. The host was three to four times oversubscribed, so these are
 core-seconds, from the best to the worst of eight runs. Phantom's include decoding the rows and storing the result. The peers' graphs were in memory.
 
 | | Phantom | peer |
@@ -58,3 +58,36 @@ The analysts' night of `generate --fraud`, at 1e6 rows in one group of four node
 
 **A wrong guess.** A job was taken to be able to fail on its input only if it had a filter or a measure. `leiden` with nothing but a bad weight has neither, so
 it ran on without values and stopped its nodes. The test of bad input found that.
+
+## At 1e8 rows
+
+`python -m benchmarks.money` on a quiet host of 32 cores, in seconds. But for the first row the build is 95934bc0, whose
+[quicker relaxing](triangles-and-distances.md) and [summary](aggregates.md) are not in 0.2.
+
+| | one node | 8 × 4 | peer | one node, at 1e6 rows | peer |
+|---|---|---|---|---|---|
+| `temporal_reach` at 2c3c7b0a, as in 0.2 | 1.38 to 1.50, and 2.0 to 2.4 with no cache | | DuckDB 5.7 to 6.2 | | |
+| `temporal_reach`, with new times | 0.70 to 0.84 | 0.96, 0.99 | the same | 0.05 | 0.29 to 0.31 |
+| of at most 3 rows | 0.28, 0.39 | 0.25, 0.31 | 0.17 to 0.24 | 0.035, 0.040 | 0.045 to 0.052 |
+| `cycles` up to 5 within a day | 20.8 | | | 0.69 to 0.73 | |
+| of rows above 500 | 0.70 | 0.68, 0.70 | | 0.09, 0.10 | |
+| `leiden` | 7.8 to 8.5 | did not end in the time left | | 0.17 to 0.19 | |
+
+DuckDB agreed with each `temporal_reach`. A short search loses to it, since it folds every row for the few that it reads.
+
+The other peers ran on four cores of a busy host, beside af17b978 or an earlier commit of its line.
+
+- Raphtory was stopped after 5 s at 1e6 rows, which Phantom searched in 0.04 to 0.08.
+- snapml and IBM's enumeration were stopped after 6.7 s on all of 1e6 rows, where `cycles` took 1.3 to 1.7. **On the rows above 500 IBM's is faster:** 0.02 against
+  0.10 to 0.15, and at 1e7 rows 0.19 against 0.43 to 0.52. It is given only those rows, and seeks cycles of any length.
+- NetworKit's ParallelLeiden took 113 s at 1e8 rows in one run, and `leiden` 14 to 15. Both reached a modularity of 0.5860. GVE-Leiden was not run at this size.
+
+The analysts' night on 8 × 4, in one run each. DuckDB checked four of its jobs.
+
+| rows | mirroring | seconds | jobs an hour | the nodes' peaks together | sent |
+|---|---|---|---|---|---|
+| 1e8 | `partial` | 99 | 7,300 | 11.0 GiB | 40 GB |
+| 1e6 | `partial` | 6.6 | 109,000 | 605 MiB | 860 MB |
+| 1e6 | `full` | 6.8 | 106,000 | 662 MiB | 879 MB |
+
+There was no time left for `full` at 1e8 rows.

@@ -64,3 +64,28 @@ moment if it is near, and are due there by the size of the sums. PageRank alread
 - **A load keeps little.** With a restart every 2.4 s it made no progress at all, and a restart of the leader begins it again.
 - **Every restart rebuilds the layout on all nodes,** which took 1.2 s, even if the same node is back at once.
 - **Loads do not use spot nodes.** A shard is built on a node that keeps it, and the loss of any member costs a load most of its work. So they would gain only while they stay.
+
+## On a quiet machine, at 3e8 edges
+
+`python3 -m benchmarks.faulty_night --edges 3e8 --memory 1280MiB --logs FOLDER` at e563d77f, on 32 cores. That is under a third of the long night, so fixed timeouts weigh more. Each night ran **once**.
+The first command reached a time limit during its night without checkpoints, and its output was lost. So the first five times are from the leader's log, from the load's start to the last pass's end, to a second.
+The benchmark goes on to a night only after it has verified the one before. The last three are the benchmark's own, of the batch alone.
+
+| night | seconds | ratio | aim | what the log shows |
+|---|---|---|---|---|
+| no fault | 53 | | | |
+| a machine falls silent | 88 | **1.66** | 1.15 | A new layout stood 2 s after the hedge. But a pass of 1 s then took 33 s, and three others waited as long |
+| a rack falls silent | 83 | **1.57** | 1.5 | Nothing started in the 6 s before the eviction. PageRank and betweenness had no checkpoint, and began again on three quarters of the cores |
+| a restart every 30 s | 66 | 1.25 | 2 | Only two restarts fit, and neither struck the load |
+| a rolling restart | 73 | 1.38 | 1.5 | All 17 processes were back in 6 s. No pass resumed from a checkpoint, and why was not found |
+| half the night on 8 nodes | 22.8 | | | |
+| joined by 8 spot nodes | 22.3 | **0.98** | 0.75 | They computed 3 s after joining. But the work that was left took 17 s on 16 nodes, and about 20 on 8 |
+| which then fall silent | 30.8 | **1.35** | 1.1 | PageRank was nearly done, and went back to the checkpoint of their arrival |
+
+The cost of checkpoints was not timed. The healthy night of half the size wrote under 5 MB of them.
+On four cores of a busy host, at 8e7 edges and 2c3c7b0a, a silent machine cost 1.11, a restart every 8 s 1.33, spot nodes 0.93 and their loss 1.39.
+
+**The worst miss is reproduced, and not mended.** On 16 nodes with 4e7 edges, one node was stopped just before the first jobs with filters were submitted. A pass that computed for 2.3 s and waited at barriers
+for 1.8 s took 15.7 s, and ended 10 s after the eviction. The likely cause is known only from reading. The reshaping of a column outlives the passes that a failure stops, and keeps the list of holders that it began with.
+`Replicas::first_answer` gives the silent one a second for every piece, and a node scatters only one or two sources at a time. The design to try is to ask a holder last once it has lost such a race.
+For lost spot nodes it is to save more often while a pass computes on any. Neither was built.

@@ -81,7 +81,7 @@ Three groups that do half of four groups' night make it 1.17 times as long.
 
 On the small graphs of a test the scheduler hardly ever splits or moves anything. So a leader can be made *restless*, and then does both at
 random. The simulation and the audit both run under one. The results are in
-[the evidence](../docs/fault-tolerance.md#pieces-and-moves).
+[the evidence](earlier-fault-tests.md#pieces-and-moves).
 
 The simulation's check was wrong in one place. With two machines and one bad disk a job may fail, and then so does any job that uses its result.
 The check excused only the first, and seeds 27 and 39 of `--uses` were the first to show it. It now also excuses a job that names such a

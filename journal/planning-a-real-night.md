@@ -96,3 +96,18 @@ Neither mend has run on real machines.
 The first load on 128 machines needed about 300 s. Twice in a row a link was found slow after 140 s, once for only 15 s, and each verdict made the load start again.
 A node is now shunned only when it has been slow for half of the unsaved work beyond 20 s, and at most a minute. These figures are a guess from that one log.
 A machine that stays slow now costs up to a minute more, and still makes a load start again.
+
+## What the real size's batch showed
+
+The first batch on 128 machines ended 39 jobs in 850 s. Its log had two faults of the scheduler that no modelled night had been checked for.
+
+**Three layouts were thrown away unused.** Each was of 126 nodes and took 34 to 62 s. A node came back meanwhile, and an idle layout that lacked any node was dropped at once. The next took 44 to 49 s, to win one part in 127.
+A layout that lacks at most an eighth of the ring, and would take over 5 s to replace, is now used. It is replaced only if the waiting work wins that time back, or if a job does not fit without the missing nodes. Both numbers are guesses.
+
+That alone did not pass its test. Forming was assumed to take about 8 s, since builds over the whole ring were never timed: the first may come from the load, in no time. Those that take longer than expected now count.
+
+**The ring was divided in mid-night,** as soon as one machine was held to one core. A group was taken to be as slow as its slowest member, so one group went from 357 s to 1,559, and two from 412 to 970.
+Leaving that machine out is far cheaper than either, and 77 s later it was shunned. Divisions are now weighed as if no node had fewer threads than the median.
+Waiting for the verdict would not have done, since that came 1.3 s after the division. No pass ended and no group was built in those 77 s, so in this run the division itself cost little or nothing.
+
+Neither mend has run on real machines.

@@ -1,7 +1,7 @@
 # Rehearsing the real size
 
 Phantom is meant for 3e9 vertices and 6e10 edges, and had never run above 5e9 edges. One attempt at that size costs most of what we can spend, so we rehearsed it three ways.
-**The real size has still not been run.**
+**No whole night has ended at the real size.** [The third attempt](#the-third-attempt) loaded the graph, and finished 39 of the 200 jobs.
 
 Each rehearsal is one run of `benchmarks/machines.py large`, on a [lifted graph](lifted-graph.md) with 20 edges a vertex, on virtual machines of 8 cores, 32 GiB and 24 GB of free disk.
 All had TLS, three members of etcd, `--slow-after 60` and `--lose-after 120`. A lost machine's processes are stopped, and never go on. The check ran beside the nodes.
@@ -125,6 +125,53 @@ What to change before a third attempt:
 
 Nothing of the batch has been seen at this size, nor has a machine been destroyed there.
 Both builds also had [a fault that could stop a pass](bugs/shrunken-window-stops-a-pass.md).
+
+### The third attempt
+
+**Now that a slow node is shunned only once that pays, does the night end rightly, and what waits?** No job has yet run on over 2^31 vertices, and fewer machines cannot hold the graph.
+Reading the code also found that all nodes sent their packed blocks to one node at a time, which no run had reached. The scheduler chooses its own groups this time.
+We stop if the load has not ended after ten minutes, or if the night stops making progress.
+
+**89b16733 loaded the graph in 499 s. We stopped it 852 s later, with 39 jobs done, all of them right.** The machines were held for 433 core-hours, where we had expected under 300.
+Nobody looked at the night from second 340 to 1,180, so it was stopped later than it should have been, and no machine was destroyed.
+
+| | |
+|---|---|
+| the graph | 2,999,996,728 vertices and 56,531,697,402 edges. One copy is 567 GB, with 64 bytes of padding |
+| checked | 17 of `kcore`, 16 of `bfs` and 6 of `betweenness`: 2.9e10 rows, with a largest relative error of 7.9e-8. No `pagerank` or `cc` ended |
+| jobs an hour, load included | 104, counting only those that ended |
+| the nodes' core-seconds | 295,800, or 5.2 µs an edge, where a lone machine takes 2.0 for a whole night. The load took 110,700 |
+| busy | 21%, or 29% with the tunnels and the check. Another 7% was stolen |
+| sent | 3,008 GB in the load and 2,652 after it, which is 47 and 24 MB/s a machine |
+| peak memory | 2,207 GB summed, and 18.8 on the largest node, of 25.8 allowed. The graph was 377 GB, and the kept results' state and buffers 440 and 2.6 |
+| the fullest disk | 18 GB |
+| checkpoints | 10, of 420 GB in all. They stopped a node's passes for 18 s, and the slowest took 43 s to store |
+| waits after the load, of jobs that started | 450 s in the median, and 468 at most |
+| `estimate` | a layout of 545 GB, 44% too high. A node's load of 11.0 GB, 30% too low |
+| the expected finish | second 947 at first, and about 2,100 when we stopped |
+
+| second | |
+|---|---|
+| 0 to 163 | Reading took 72 s, registering 85 and ranking 6 |
+| 163 to 331 | Placement |
+| 331 to 499 | Edges went to their blocks in 78 s, and were packed in 30. Seven verdicts on links came during the load, and none restarted it |
+| 499 to 539 | The last of those nodes was shunned as the load ended, when nothing seemed at stake. The layout that had been built beside the load was thus lost |
+| 539 to 794 | Three passes ran. PageRank saved its fifth superstep. One profiled machine was idle for 76% of that time |
+| 794 | One machine had just been confined to one core, which led the scheduler to divide the ring in two. The groups never formed, and no pass ended or started |
+| 871 | That machine was shunned, 79 s after it was slowed |
+| 966, 1,094 | A link was silent for 8 s. All passes stopped, and 8 s later a node left the ring, to return soon after |
+| 905, 1,036, 1,139 | A layout over 126 nodes was ready, after 34 to 62 s. It was dropped unused for one over 127, which took 44 to 49 s more |
+| 1,186 to 1,351 | Four passes ran |
+
+So of the 852 s after the load, passes ran on healthy machines for about 460. What we learnt:
+
+1. **Shunning only once it pays works,** and the load ends. Nothing overflowed, and memory and disk were enough.
+2. **We had mended one way of throwing work away, and there were others.** A silent link stops all passes, and a node that returned had a new layout dropped. The latter and the needless division are [mended](planning-a-real-night.md), but not yet on real machines. On sixteen machines a layout takes 15 s and such events are rare.
+3. **Every superstep goes at the pace of the worst link of the moment.** Most of the time some link measured 3 to 40 MB/s, against a median of about 170, and it was another one each minute.
+   That is our reading of the idle cores. Whether the fault lies in the shared hosts or in our own windows was not separated. Groups would confine it, but do not fit in 24 GiB.
+
+**A projection.** The summed peak of 2,207 GB would fit on ten machines of 256 GB, and on eleven with one to spare. At the tenth's 3.6 µs an edge, the night is 60 core-hours of computing, which eleven machines
+of 32 cores would do in about 20 minutes if half busy. So memory sets the least number of machines for a night of six hours, and time does not. `--mirroring full` was not run at this size or at the tenth.
 
 ## A year of payments, at a thousandth
 

@@ -32,3 +32,30 @@ That is 1.8 times the integers, and the aim was 1.4. Of the 12 seconds between t
 text in place of 0.5, which alone is 1.35 times. About 5 more are the dictionary's second miss, to compare the string. At this size a shard's
 table is under 2 MiB and has no huge page. Handing the dictionary slices in place of row numbers gained under a second. Not tried: UUIDs as
 16 bytes inside the cell, which would end the second miss for them.
+
+## Ids in 16 bytes, which are not in 0.2
+
+6ae6e19c holds a lower-case UUID as its 128 bits, and a string of up to 13 bytes as itself: in the tables' cells, on the wire and in scratch. Any other string keeps its second miss, and its cell grows from
+16 bytes to 24. What that costs such ids was not timed. **It came too late for the release.**
+
+4da87425 and 6ae6e19c took turns on a quiet machine, with 1e8 rows of payments on 8 nodes of 4 threads (`benchmarks/load.py DATA --nodes 8 --threads 4 --no-phases`).
+
+| | 4da87425, core-seconds | 6ae6e19c | MB sent | median peak, MiB |
+|---|---|---|---|---|
+| integers | 92.8, 91.0, 89.6 | 85.2, 83.6, 84.2 | 2,864 and 2,271 | 2,277 and 2,500 |
+| UUIDs | 297, 317, 304 | 129, 122, 126 | 10,136 and 3,018 | 2,447 and 2,850 |
+| wide vertices | 222, 191, 187 | 98.6, 96.0, 94.0 | 8,314 and 3,767 | 3,055 and 2,524 |
+
+So UUIDs cost 1.50 times the integers, where [705569b9](leaner-load.md#on-a-quiet-machine) had 1.85, and their peak is 16% above 4da87425's, not 67%. That would still miss 1.4.
+In other runs of 6ae6e19c, with `--verify`, six jobs on each input gave right answers.
+
+The profiles are from four cores of a busy host.
+
+- **UUIDs:** reading takes 51 core-seconds against 17, and registering, ranking and migrating 13.5 against 5. Of all samples, 14% are the tables' lookups, 7% Snappy, 5% copies and 4% the clearing of pages.
+- **Wide vertices** add 8 core-seconds to the reading. The rest of their load is that of the integers, of which a third is the search for a placement.
+- **An amount and a time** take 4.75 bytes a row on disk. The idle nodes then hold 853 MiB, against 865 without them.
+
+Our first tag was one byte, in the place of a UUID's version. But UUIDs made from hashes have any version, and one long id sends its whole batch the slow way. So the tag has three bytes.
+
+**The integers' peak is not mended.** We blamed the search's freed arrays, whose pages a spill buffer could not take. 6ae6e19c lets it, and trims the heap after the search. Migration then holds
+1,891 MiB in place of 2,158, but the peak stays. It comes as packing begins, while the rows are tied to their vertices. Of its 220 MiB above 4da87425's, 42 are there with next to no graph.

@@ -27,7 +27,7 @@ hop by hop has no bound at a hub, and cannot apply `where`. So `--path-to` runs 
 
 ## Figures
 
-`benchmarks/money.py`, on the payments graph of 1e7 rows over 30 days, on one node of four threads. Cycles are of up to 5 rows within a day. The host was
+`benchmarks/money`, on the payments graph of 1e7 rows over 30 days, on one node of four threads. Cycles are of up to 5 rows within a day. The host was
 three to four times oversubscribed, so these are core-seconds. Both versions found 28,107 sources.
 
 | | all rows | rows above 200, with members |

@@ -37,3 +37,39 @@ on four threads, on a graph in memory, with the best of four Δ and weights in w
 `triangles` is ahead. `scc` is 10 to 20 ms behind, with the submission and the commit. **`sssp` still misses, by 3.5 to 6 times in seconds.** The last two of its figures are a layout's first job, which also numbers the edges.
 Only about 40% of its time goes to the edges. The rest decodes the weights, sweeps the waiting vertices and stores the result. Weights that lie beside the lists, and
 are kept between jobs, are the next thing to try.
+
+## At 1e8 rows
+
+`python -m benchmarks.money jobs --gbbs DIR`, on payments, in seconds. GBBS could be run only on a busy host, on four cores, a minute or two after Phantom, so
+gaps under 1.5 times are ties. af17b978 has the changes below, which are not in 0.2. The reference agreed at 1e6 rows, and had not ended in the time allowed at 1e8.
+
+| | af17b978 | GBBS |
+|---|---|---|
+| `sssp` | 0.98, 0.90. With new weights 1.15, 0.99, and with no cache 2.3 | 1.58 to 1.79 |
+| `scc` | 0.19, 0.18 | 0.23 to 0.31 |
+| `triangles`, as in 0.2 | 3.2 to 3.8 | 23 to 26 |
+
+The `sssp` and `scc` of 0.2 were not timed beside GBBS at this size. At 1e6 rows af17b978 took 0.045, 0.04 and 0.12, and GBBS 0.021, 0.004 to 0.012 and 0.13 to 0.19. Submitting and committing take 0.03 of that.
+
+## Quicker relaxing, which is not in 0.2
+
+A profile of `sssp` at 3e7 rows had 32% in listing and testing edges, 12% in reaching rows, 9% in reading weights, 8% in merging, and about 17% in making the weights.
+
+| change | core-seconds at 3e7 rows, on a busy host |
+|---|---|
+| none | 1.76 to 1.98 |
+| A node keeps the last weights and times, unless a row is flawed (a6be3d71) | 1.14 to 1.47, for a job that wants the same as the last |
+| 64 edges are tested into a mask before any is listed, and offers are scattered 8,192 at a time (046a031e) | 1.10 to 1.28, which is within the noise. The waiting moved to the prefetches |
+| `temporal_reach` passes over the edges that cannot make an arrival earlier (af17b978) | From 2.6 to 4.1 down to 1.8 to 2.0 |
+| `scc` reads no key that the giant replaces (af17b978) | From 0.17 to 0.23 down to 0.13 to 0.14 |
+| Weights beside the lists | Not built. Gathering them costs a job more than the 9% that it would save |
+
+On a quiet host, with 1e8 rows on one node of 32 threads, three times in turn, in seconds:
+
+| | 2c3c7b0a | 95934bc0, which has those | the same with new values |
+|---|---|---|---|
+| `sssp` | 0.60 to 0.82 | 0.44 to 0.57 | 0.55 to 0.75 |
+| `temporal_reach` | 1.38 to 1.50 | 0.58 to 0.65 | 0.70 to 0.84 |
+| `scc` | 0.083 to 0.111 | 0.096 to 0.130 | |
+
+So `temporal_reach` gains, `sssp` does only when its weights are kept, and `scc` does not. The changes are tested, but were finished too late for the release.

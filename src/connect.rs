@@ -7,7 +7,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use phantom_client::{Address, Client};
+use phantom_client::{Client, ClusterAddress};
 
 use crate::files::read;
 use crate::local::Cluster;
@@ -32,13 +32,13 @@ impl Target {
         Ok(Client::new(self.address()?)?)
     }
 
-    pub fn address(&self) -> Result<Address> {
+    pub fn address(&self) -> Result<ClusterAddress> {
         let cluster = self.cluster.as_deref().context(
             "no cluster was named; pass --cluster or set PHANTOM_CLUSTER to a URL, or to the --dir of `phantom up`",
         )?;
         let mut address = if cluster.contains("://") {
             let urls = cluster.split(',').map(|url| url.trim().into()).collect();
-            Address { urls, ..Address::default() }
+            ClusterAddress { urls, ..ClusterAddress::default() }
         } else {
             let cluster = Cluster::open(Path::new(cluster))?;
             cluster.refuse_strangers()?;

@@ -137,12 +137,12 @@ KEEP_STALE_NAMES = [
         "crates/engine",
         "fn top(&self, mut $piece: Piece) -> Piece {",
         """$0 if $piece.rank() == self.rank {
-            $piece = Piece::new(self.rank, self.pieces.root($piece.root()));
+            $piece = Fragment::new(self.rank, self.fragments.root($piece.root()));
         }""",
     ),
     Edit(
         "crates/engine",
-        "let $root = self.pieces.root($piece.root()); $piece = self.parents",
+        "let $root = self.fragments.root($piece.root()); $piece = self.parents",
         "let $root = $piece.root(); $piece = self.parents",
     ),
 ]

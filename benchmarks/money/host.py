@@ -24,7 +24,7 @@ class Cost:
     mebibytes: float = 0
 
     def __str__(self) -> str:
-        return f"{self.seconds:.2f}/{self.core_seconds:.2f}"
+        return f"{self.seconds:.3g}/{self.core_seconds:.3g}"
 
 
 class Host:

@@ -1,10 +1,14 @@
-"""Single jobs beside their peers. The first run that is timed has `--no-sharing`, and so no cache."""
+"""Single jobs beside their peers. The first run that is timed has `--no-sharing`, and so no cache.
 
-import shutil
+Later ones find the weights or the times of the last in the cache, so searches are also timed with new ones.
+"""
+
+import re
 import time
+from argparse import Namespace
 from pathlib import Path
 
-from . import oracle, peers
+from . import graph_peers, oracle, peers
 from .host import Cost, Host, Job
 
 HALF = "ts >= TIMESTAMP '2026-03-08' AND ts < TIMESTAMP '2026-03-23'"
@@ -27,44 +31,69 @@ def questions(source: int) -> dict[str, Job]:
         "takings": {"algorithm": "aggregate", "direction": "in", "values": takings, "edge_where": HALF},
         "degree": {"algorithm": "degree", "weight": "amount"},
         "summary": {"algorithm": "summary", "by": "device", "values": {"n": "count(*)", "v": "avg(risk)"}},
+        "summary-by-country": {
+            "algorithm": "summary",
+            "by": "country",
+            "values": {"n": "count(*)", "v": "avg(risk)"},
+        },
         "reach": reach,
         "reach-in-3": reach | {"max_depth": 3},
         "rings-above-500": rings | {"edge_where": "amount > 500"},
         "rings": rings,
+        "sssp": {"algorithm": "sssp", "sources": [source], "weight": "amount"},
+        "scc": {"algorithm": "scc"},
+        "triangles": {"algorithm": "triangles"},
+        "leiden": {"algorithm": "leiden"},
     }
 
 
-def run(host: Host, rows: int, runs: int, only: str, with_peers: bool, ibm: Path | None) -> None:
+def run(host: Host, rows: int, options: Namespace) -> None:
     host.generate(rows)
-    host.run("load", "graph", *host.tables(host.data / "edges"))
+    tables = host.tables(host.data / "edges")
+    host.run("load", "graph", *tables)
     host.db.sql("CREATE TABLE payments AS FROM stored")
     [(source,)] = host.db.sql("SELECT src FROM payments ORDER BY ts, src LIMIT 1").fetchall()
+    unchecked = []
     for name, job in questions(source).items():
-        if not name.startswith(only):
+        if not re.match(options.only, name):
             continue
+        job = job | {"name": name}
+        algorithm = job["algorithm"]
         # DuckDB cannot list the paths among many rows.
-        is_checked = job["algorithm"] != "cycles" or ("edge_where" in job and rows <= 10**7)
-        slowest = beside_duckdb(host, job | {"name": name}, runs, is_checked)
-        if with_peers and job["algorithm"] in PATIENCE:
-            beside_others(host, job, max(5, slowest * PATIENCE[job["algorithm"]]), ibm)
+        has_few_paths = algorithm != "cycles" or ("edge_where" in job and rows <= 10**7)
+        is_checked = algorithm in oracle.SOLVERS and has_few_paths
+        unchecked += [] if is_checked else [job]
+        slowest = beside_duckdb(host, job, options.runs, is_checked)
+        if options.peers and algorithm in PATIENCE:
+            beside_others(host, job, max(5, slowest * PATIENCE[algorithm]), options.ibm)
+        if options.peers and algorithm == "leiden":
+            print("  NetworKit:", graph_peers.networkit(host, host.folder / "out" / name), flush=True)
+        if options.gbbs and algorithm in graph_peers.GBBS:
+            print("  GBBS:", graph_peers.gbbs(host, options.gbbs, job), flush=True)
+    if options.verify and unchecked:
+        host.run("verify", host.batch(unchecked), "--results", host.folder / "out", *tables)
+        print("The reference agrees with", *(job["name"] for job in unchecked))
 
 
 def beside_duckdb(host: Host, job: Job, runs: int, is_checked: bool) -> float:
+    def submit(job: Job, *flags: object) -> Cost:
+        return host.measure("submit", "graph", host.batch([job]), "--wait", "--groups=1", *flags)[1]
+
     ours, theirs = [], []
-    submit = ["submit", "graph", host.batch([job]), "--wait", "--groups=1"]
-    host.run(*submit, "--out", host.folder / "out")
+    submit(job, "--out", host.folder / "out")
     for flags in [["--no-sharing"]] + [[]] * runs:
-        ours.append(host.measure(*submit, *flags)[1])
+        ours.append(submit(job, *flags))
         if is_checked:
             began = time.monotonic()
             spent = time.process_time()
             oracle.SOLVERS[job["algorithm"]](host.db, job)
             theirs.append(Cost(time.monotonic() - began, time.process_time() - spent))
     print(job["name"], *ours, f"in {ours[-1].mebibytes:.0f} MiB", flush=True)
+    if job["algorithm"] in ("sssp", "temporal_reach"):
+        print("  new values:", *(submit(job | {"edge_where": f"{run} = {run}"}) for run in range(runs)))
     if is_checked:
         oracle.check(host.db, job, host.folder / "out" / job["name"])
         print("  DuckDB agrees:", *theirs, flush=True)
-    shutil.rmtree(host.folder / "out")
     return max(cost.seconds for cost in ours)
 
 

@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from . import oracle
+from . import analysts
 from .host import Host, Job
 
 JOBS_OF_AN_ANALYST = 5
@@ -27,23 +27,20 @@ def submit(host: Host, graph: str, *flags: object) -> Job:
     return dict(batch)
 
 
-def export_and_check(host: Host, batch: Job, tables: list[object], verified_analysts: int) -> None:
+def export_and_check(host: Host, batch: Job, tables: list[object], verified: range) -> None:
     out = host.folder / "export"
     _, cost = host.measure("export", "--batch", batch["id"], "--to", out)
     print(f"  export: {cost}, {megabytes(out):.0f} MB", flush=True)
 
     jobs = jobs_of(host)
-    checked = [
-        job for job in jobs[: 8 * JOBS_OF_AN_ANALYST] if job["name"].startswith(("origins", "takings"))
-    ]
-    for job in checked:
-        host.db.sql(f"CREATE OR REPLACE TABLE payments AS FROM stored WHERE {job['edge_where']}")
-        oracle.SOLVERS[job["algorithm"]](host.db, job)
-        oracle.check(host.db, job, out / job["name"])
-    verified = jobs[: verified_analysts * JOBS_OF_AN_ANALYST]
-    if verified:
-        host.run("verify", host.batch(verified), "--results", out, *tables)
-    print(f"  DuckDB agrees with {len(checked)} jobs, and the reference with {len(verified)}", flush=True)
+    checked = 0
+    for analyst in verified:
+        own = jobs[analyst * JOBS_OF_AN_ANALYST % len(jobs) :][:JOBS_OF_AN_ANALYST]
+        by_reference = analysts.check(host, own, out, tables)
+        checked += len(own)
+        print(
+            f"  {checked} answers agree; the reference gave {by_reference} of {own[0]['user']}'s", flush=True
+        )
     shutil.rmtree(out)
 
 
@@ -59,6 +56,6 @@ def run(host: Host, rows: int, runs: int, verified_analysts: int) -> None:
             host.run("load", mirroring, *tables, "--mirroring", mirroring)
             batch = submit(host, mirroring, "--groups=1")
             if number == 0:
-                export_and_check(host, batch, tables, verified_analysts)
+                export_and_check(host, batch, tables, range(verified_analysts))
             host.run("rm", *(job["id"] for job in batch["jobs"]))
             host.run("rm", "--graph", mirroring)

@@ -23,4 +23,4 @@ The first case, with 6e7 edges, ended in 1.6, 1.7 and 1.9. It also ended in the 
 
 **Not built.** Waiting for the machine to come back spends the very time that is short, and delays every real loss. Keeping packed shards would shorten the second stretch, but needs shards that stay with their nodes when the ring changes.
 
-**Test.** `a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its_search`. None is expected to fail for what is left.
+**Test.** `a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its_search`. For what is left, `tests/sandboxed/test_faults_outpace_a_load.py` is expected to fail.

@@ -8,7 +8,7 @@ same results, under that export's marker. Frozen before the marker, it later mar
 **Cause.** It went on with steps that it had planned before the freeze, and the storage could not refuse them. A table's names
 recurred whenever it was exported again.
 
-**Fix.** Downloads and exports now [publish in one way](../../docs/results.md#how-a-table-is-published). All that becomes visible,
+**Fix.** Downloads and exports now [publish in one way](../../docs/architecture.md#how-a-table-is-published). All that becomes visible,
 the marker too, is moved out of a hidden folder of the publisher's own, which the next publisher removes first. On a disk removals
 are moves into that folder. In S3 an export's names never recur. What remains is
 [a late removal in S3](late-removal-takes-marker.md).

@@ -38,3 +38,5 @@ A fall was then caught, at a load of 170, with the kernel's account of each thre
 thread ran for 20 ms and stood in a run queue for 16.5 s, and etcd answered within 30 ms throughout. So the leader was starved, and waited for nothing of its own. With 5,000 real jobs
 kept, all events of the state machine in the minute after a failure take 0.15 s together, and the longest 7 ms. Ticks, listings, hellos and the failure grow no faster than the results, and heartbeats not at all.
 Compaction beside the heartbeat was tried on a real etcd with 28,000 large jobs, in 155 MiB. History was compacted, and no leader fell.
+
+After 0c139a4a one more leader fell in the reproduction, again with no heavy event. The load was 50 to 120, and an audit shared its four cores, so that was no quiet host either.

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import CommitFailedException
@@ -115,6 +116,48 @@ def test_the_rows_of_a_writer_that_died_before_its_commit_are_not_loaded(near: L
     assert near.payers(f"{near.path}@{near.table().snapshots()[0].snapshot_id}") == [1]
     near.table().append(rows(3))
     near.check_loads(1, 2, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/uncommitted-iceberg-rows-load.md")
+def test_a_dead_writers_rows_are_not_loaded_from_the_folder_alone(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    lake = Lake(cluster, tmp_path, False)
+    with lake.failing() as table:
+        table.append(rows(666))
+    with contextlib.suppress(phantom.InvalidInput):
+        assert lake.payers(lake.path) == [1]
+
+
+def test_a_commit_leaves_no_trace_in_the_warehouse(cluster: phantom.Cluster, tmp_path: Path) -> None:
+    """If this fails, pyiceberg has begun to leave the evidence that the test above lacks."""
+    lake = Lake(cluster, tmp_path, False)
+
+    def changes() -> dict[Path, int]:
+        return {path: path.stat().st_ctime_ns for path in lake.warehouse.rglob("*")}
+
+    before = []
+    lake.interrupted(lambda: before.append(changes())).append(rows(2))
+    assert before == [changes()]
+    lake.check_loads(1, 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=FileNotFoundError, reason="journal/bugs/export-replaces-adopted-files.md"
+)
+def test_an_export_spares_files_that_a_table_elsewhere_has_adopted(near: Lake, tmp_path: Path) -> None:
+    def export() -> list[str]:
+        graph = near.cluster.load(uuid.uuid4().hex, near.path)
+        graph.submit([{"name": "degrees", "algorithm": "degree"}]).export(tmp_path / "out")
+        return [str(file) for file in (tmp_path / "out/degrees").glob("*.parquet")]
+
+    files = export()
+    adopter = near.catalog.create_table("bank.degrees", pq.read_schema(files[0]))
+    adopter.add_files(files)
+    near.table().append(rows(2))
+    with contextlib.suppress(phantom.InvalidInput):
+        export()
+    assert sorted(adopter.scan().to_arrow()["id"].to_pylist()) == [1, 1000]
 
 
 def test_a_table_of_pyiceberg_is_read_as_any_catalogue_has_committed_it(lake: Lake) -> None:

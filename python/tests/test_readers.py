@@ -20,9 +20,10 @@ EXPECTED = [
 
 
 @pytest.fixture(scope="module")
-def spark():
+def spark(tmp_path_factory):
     builder = SparkSession.builder.master("local[1]")
     settings = {"driver.host": "127.0.0.1", "ui.enabled": "false", "sql.session.timeZone": "UTC"}
+    settings["sql.warehouse.dir"] = str(tmp_path_factory.mktemp("warehouse"))
     session = builder.config(map={f"spark.{key}": value for key, value in settings.items()}).getOrCreate()
     yield session
     session.stop()

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use phantom_api::{Blob, ErrorKind, JobId, JobStatus, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Fetch, Resuming, label};
-use phantom_publish::output::{self, Origin};
+use phantom_publish::output::{self, TableOrigin};
 
 /// Parses the folder that a command writes to.
 pub fn destination(text: &str) -> Result<PathBuf> {
@@ -50,7 +50,7 @@ pub async fn on_own_thread<T: Send + 'static>(download: impl AsyncFnOnce() -> T 
 }
 
 /// Tells the tables of all other jobs from those of `job`. A copy of its own result may be the last one there is.
-pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<> {
+pub fn is_of_another(job: &JobStatus) -> impl Fn(&TableOrigin) -> bool + Send + use<> {
     let own = Some((job.id.0, job.submitted_at));
     move |origin| origin.job != own
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use phantom_api::JobStatus;
-use phantom_publish::output::{self, Origin, Shape};
+use phantom_publish::output::{self, Shape, TableOrigin};
 
 use super::download::in_folder;
 use crate::console::Console;
@@ -33,7 +33,7 @@ impl JobFolders<'_> {
     /// that cannot be moved stays until its job has ended.
     pub async fn set_aside<'n>(
         self,
-        tests: impl Iterator<Item = (&'n str, impl Fn(&Origin) -> bool + Send + 'static)>,
+        tests: impl Iterator<Item = (&'n str, impl Fn(&TableOrigin) -> bool + Send + 'static)>,
         console: &Console,
     ) -> Vec<&'n str> {
         let set_aside = async |(name, is_stale)| match in_folder(&self.0.join(name), move |folder| {
@@ -58,7 +58,7 @@ impl JobFolders<'_> {
         names: impl Iterator<Item = &str>,
         console: &Console,
     ) -> Result<T> {
-        let moved = self.set_aside(names.map(|name| (name, |_: &Origin| true)), console).await;
+        let moved = self.set_aside(names.map(|name| (name, |_: &TableOrigin| true)), console).await;
         accepted.await.inspect_err(|_| {
             for name in moved {
                 let aside = output::aside(&self.0.join(name).to_string_lossy());
@@ -86,7 +86,7 @@ impl JobFolders<'_> {
 }
 
 /// Tells the tables that `job` supersedes from its own, and from those of a later run that has overtaken it.
-pub fn is_superseded_by(job: &JobStatus) -> impl Fn(&Origin) -> bool + Copy + Send + use<> {
+pub fn is_superseded_by(job: &JobStatus) -> impl Fn(&TableOrigin) -> bool + Copy + Send + use<> {
     let own = (job.id.0, job.submitted_at);
     move |origin| origin.is_superseded_by(own)
 }

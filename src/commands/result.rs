@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
 use phantom_api::{BatchId, ErrorKind, JobId, JobStatus, MAX_ROWS, RowsRequest};
 use phantom_client::Client;
-use phantom_client::results::{Destination, Table, pick, top};
+use phantom_client::results::{Destination, ResultTable, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
 use phantom_format::jobs::check_name;
@@ -142,7 +142,7 @@ async fn find(client: &Client, meant: &str, batch: Option<BatchId>) -> phantom_a
 }
 
 /// The nodes pick the rows, unless they are leading rows that are too many or too wide for one answer.
-async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Result<Table> {
+async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Result<ResultTable> {
     let Some(count) = request.top else { return Ok(pick(client, id, request).await?) };
     if count <= MAX_ROWS {
         match pick(client, id, request).await {
@@ -160,7 +160,7 @@ pub fn iso_8601(micros: i64) -> String {
 }
 
 /// Prints rows as a table, or as a list of objects.
-pub fn print(rows: &Table, format_time: fn(i64) -> String, console: &Console) {
+pub fn print(rows: &ResultTable, format_time: fn(i64) -> String, console: &Console) {
     let as_json = |cell| match cell {
         (Value::Int(micros), Kind::Timestamp) => json!(format_time(micros)),
         cell => as_json(cell),

@@ -21,7 +21,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use phantom_api::ErrorKind;
 use phantom_catalogue::Catalogue;
-use phantom_client::{Address, Client};
+use phantom_client::{Client, ClusterAddress};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
@@ -106,9 +106,9 @@ impl Cluster {
     }
 
     /// How the operator reaches it.
-    pub fn address(&self) -> Result<Address> {
+    pub fn address(&self) -> Result<ClusterAddress> {
         let load = |name| credentials::load(&self.credentials(), name);
-        Ok(Address {
+        Ok(ClusterAddress {
             urls: self.plan.urls.clone(),
             token: Some(load(credentials::TOKEN)?),
             authority: Some(load(credentials::AUTHORITY)?.into()),

@@ -1,6 +1,7 @@
 //! Paths and rings with their payments, downloads through the coordinator, and what a result's footer names.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -70,6 +71,38 @@ fn each_step_has_the_rows_that_the_job_could_take() -> Result<()> {
     }
     assert_eq!(site.cluster.jobs()?.len(), 1 + jobs, "the search for the ring has been left behind");
     Ok(())
+}
+
+#[test]
+fn traces_that_wait_for_their_searches_keep_nobody_from_picking_rows() -> Result<()> {
+    let site = &site_with_payments()?;
+    let ring = run(site, json!({"algorithm": "cycles", "max_length": 3}))?;
+    let path = &format!("/v1/jobs/{ring}/trace?wait=60");
+    // The other machine can still be read, but no job starts on it alone.
+    site.cluster.status()?.nodes[0].signal("KILL")?;
+    thread::scope(|scope| {
+        // There are four turns in all, and two for each caller.
+        let callers = [&site.ann, &site.ann, &site.operator, &site.operator];
+        let traces = Vec::from_iter(callers.into_iter().enumerate().map(|(key, token)| {
+            let request = json!({"key": key.to_string(), "to": "a"}).to_string();
+            scope.spawn(move || site.send(Some(token), "POST", path, &request))
+        }));
+        let all_wait = || !traces.iter().any(|trace| trace.is_finished());
+        let searches = || anyhow::Ok(site.cluster.jobs()?.split_off(2));
+        while searches()?.len() < traces.len() && all_wait() {
+            thread::sleep(Duration::from_millis(50));
+        }
+        let rows = site.send(Some(&site.ann), "POST", &format!("/v1/jobs/{ring}/rows"), r#"{"top": 1}"#)?;
+        assert_eq!(rows.status, 200, "{rows:?}");
+        for search in searches()? {
+            site.cluster.command(&format!("cancel {}", search.id)).succeed()?;
+        }
+        for trace in traces {
+            let answer = trace.join().unwrap()?;
+            assert!(answer.body.contains("cancelled"), "the rows came only after this wait: {answer:?}");
+        }
+        Ok(())
+    })
 }
 
 #[test]

@@ -149,7 +149,9 @@ class Member:
         settings = flags(slice=f"{number}/{self.plan.slices}", tallies="/dev/stdout")
         verify = [self.args.binary, "verify-lifted", GRAPH, share, *self.plan.graph_flags(), *settings]
         environment = self.plan.client.environment
-        checker = self.start("checker", ["nice", *verify], stdout=subprocess.PIPE, env=environment)
+        # With `nice` alone, the kernel takes a checking core for a busy one when it wakes a node's thread.
+        when_idle = ["chrt", "--idle", "0"]
+        checker = self.start("checker", [*when_idle, *verify], stdout=subprocess.PIPE, env=environment)
         for line in checker.stdout:
             if line.startswith(b"{"):
                 self.tell("tally", **json.loads(line))

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_runtime::{Turn, Workers};
+use phantom_runtime::{ForkTurn, Workers};
 use phantom_transport::{Broken, Exchange, Merge, Received};
 use tokio::time::Instant;
 
@@ -198,7 +198,7 @@ impl<'a, T: Traffic, I: Fn() -> bool + Sync> Superstep<'a, T, I> {
     }
 
     /// One thread's part in a burst.
-    fn work(&self, burst: &Burst, turn: &Turn, scratch: &mut T::Scratch) {
+    fn work(&self, burst: &Burst, turn: &ForkTurn, scratch: &mut T::Scratch) {
         for handled in 1.. {
             let taken = burst.taken.lock().pop();
             if taken.is_none() && (burst.is_over.load(Relaxed) || turn.should_end()) {

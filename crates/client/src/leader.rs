@@ -16,7 +16,7 @@ use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, RequestBuilder, Url};
 use tokio::time::{Instant, sleep};
 
-use crate::{Address, fresh_key, http};
+use crate::{ClusterAddress, fresh_key, http};
 
 /// How long to look for a cluster that has never answered, whose address is probably wrong.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -78,7 +78,7 @@ impl Tries {
 }
 
 impl Coordinators {
-    pub fn new(http: reqwest::Client, address: Address) -> Result<Self> {
+    pub fn new(http: reqwest::Client, address: ClusterAddress) -> Result<Self> {
         for url in &address.urls {
             match Url::parse(url).as_ref().map(Url::scheme) {
                 Ok("https") if address.authority.is_none() => {

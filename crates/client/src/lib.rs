@@ -24,7 +24,7 @@ pub const SERVER_NAME: &str = "phantom";
 
 /// How to reach a cluster.
 #[derive(Clone, Default)]
-pub struct Address {
+pub struct ClusterAddress {
     /// Its coordinators' URLs.
     pub urls: Vec<String>,
     /// The caller's token.
@@ -42,7 +42,7 @@ pub struct Client {
 
 impl Client {
     /// Checks the address. Nothing is sent until the first call.
-    pub fn new(address: Address) -> Result<Self> {
+    pub fn new(address: ClusterAddress) -> Result<Self> {
         let http = http::client(address.authority.as_deref())?;
         Ok(Self {
             coordinators: leader::Coordinators::new(http.clone(), address)?.into(),

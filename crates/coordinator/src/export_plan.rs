@@ -14,7 +14,7 @@ use phantom_api::{
     MAX_QUOTED_BYTES, Provenance, Result,
 };
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
-use phantom_publish::staging::Folder;
+use phantom_publish::staging::TableFolder;
 use phantom_storage::Object;
 use serde_json::json;
 
@@ -80,7 +80,7 @@ pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry)
         let depth_in_root = in_root.map_or(0, |names| names.iter().count());
         let version = version.as_str()[..16].to_owned();
         let job = jobs.first().filter(|_| !request.join).map(|job| (job.id.0, job.submitted_at));
-        let folder = Folder { path, depth_in_root, version, shards, is_joined: request.join, job };
+        let folder = TableFolder { path, depth_in_root, version, shards, is_joined: request.join, job };
         let table = ExportTable { folder, label: label(&subject, jobs, request.join), results };
         plan_bytes += text_bytes(&table);
         if plan_bytes > MAX_EXPORT_PLAN_BYTES {

@@ -14,7 +14,7 @@ use phantom_delegate::tasks::{Abandon, Begin, CreateDestination, Discard, Finish
 use phantom_delegate::{Agent, Delegates, Task};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_publish::owners;
-use phantom_publish::staging::{self, Folder, Outcome, TurnId};
+use phantom_publish::staging::{self, Outcome, TableFolder, TurnId};
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
 use phantom_store::{Error, Outage};
@@ -144,7 +144,7 @@ impl Exporter {
     }
 
     /// Publishes the `chosen` tables. One that cannot be published does not leave the others stale.
-    async fn publish(&self, chosen: fn(&Folder) -> bool, attempt: u32) -> Result<Outcome> {
+    async fn publish(&self, chosen: fn(&TableFolder) -> bool, attempt: u32) -> Result<Outcome> {
         let folders =
             Vec::from_iter(self.plan.tables.iter().map(|table| &table.folder).filter(|it| chosen(it)));
         let mut outcomes = Vec::new();
@@ -162,13 +162,13 @@ impl Exporter {
         Ok(if outcomes.contains(&Outcome::Overtaken) { Outcome::Overtaken } else { Outcome::Done })
     }
 
-    async fn take_turns(&self, folders: &[&Folder], attempt: u32) -> Result<Vec<Called<Outcome>>> {
+    async fn take_turns(&self, folders: &[&TableFolder], attempt: u32) -> Result<Vec<Called<Outcome>>> {
         let begin = |folder| async move { self.delegates.run(&Begin(folder), |task| self.here(task)).await };
         let begun = join_all(Vec::from_iter(folders.iter().map(|&folder| begin(folder.clone())))).await;
         // Whoever is frozen after this proof has their turns ended by the next who publishes there.
         let leads = self.leadership.confirm().await;
         let is_deposed = leads.is_err();
-        let end = |folder: Folder, begun: Called<(Option<TurnId>, Agent)>| async move {
+        let end = |folder: TableFolder, begun: Called<(Option<TurnId>, Agent)>| async move {
             let (Some(turn), agent) = begun? else { return Ok(Outcome::Done) };
             match is_deposed {
                 true => self.call_once(&agent, Abandon(folder, turn)).await.map(|()| Outcome::Overtaken),
@@ -219,7 +219,7 @@ impl Exporter {
     }
 
     /// Stops at the first failure, once no call is under way. A coordinator that has been deposed touches no more.
-    async fn for_each_folder<T, F>(&self, call: impl Fn(Folder) -> F) -> Result<Vec<T>>
+    async fn for_each_folder<T, F>(&self, call: impl Fn(TableFolder) -> F) -> Result<Vec<T>>
     where
         F: Future<Output = Called<T>>,
     {

@@ -76,6 +76,9 @@ pub struct Leadership {
     has_answered: AtomicBool,
     /// What [`Cluster::check`] said of [`Access::Status`] after the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
+    /// Each node that has called shares it until it is let in or turned away. It is granted in order of arrival, so whoever takes
+    /// it alone comes after those nodes, and waits for no later ones.
+    pub greetings: tokio::sync::RwLock<()>,
     /// It is held while a tail is used, and is absent once it is too late for that.
     recalled: tokio::sync::Mutex<Option<Recalled>>,
     /// Bounds the memory that tails take.
@@ -169,6 +172,7 @@ impl Leadership {
             acknowledgement: Notify::new(),
             has_answered: AtomicBool::default(),
             not_lost: Mutex::new(Ok(())),
+            greetings: Default::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),
             workers: workers.clone(),
@@ -271,6 +275,8 @@ impl Leadership {
             self.confirm().await?;
             sleep(TICK / 10).await;
         }
+        // Nodes that only wait for the store are not down, and the answer must wait for the store anyway.
+        drop(self.greetings.write().await);
         let (outcome, stamp) = {
             let mut state = self.state.lock();
             let outcome = self.act_on(&mut state, |cluster| cluster.check(access).map(|()| request(cluster)));
@@ -409,7 +415,8 @@ impl Leadership {
 
     fn should_offer_lead(&self) -> bool {
         let cluster = &self.state.lock().cluster;
-        cluster.should_offer_lead()
+        // The nodes that it lacks may be among those that wait to be let in, and an offer would hold them up.
+        (cluster.should_offer_lead() && self.greetings.try_write().is_ok())
             || (cluster.keeps_losing_sessions()
                 && self.experience.lock().offers.try_make(self.failure_timeout * STRETCH))
     }

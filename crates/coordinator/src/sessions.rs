@@ -52,8 +52,10 @@ pub async fn serve(
     };
     let called_at = Instant::now();
     let Some(Ok(Report::Hello(mut hello))) = silence.bear(reports.receive()).await else { return };
+    let greeting = leadership.greetings.read().await;
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
     if leadership.confirm().await.is_err() {
+        drop(greeting);
         if let Hello::Node(hello) = *hello {
             leadership.recall(&hello, orders, reports).await;
         }
@@ -72,6 +74,7 @@ pub async fn serve(
     // The cluster judges a node's silence. This limit only frees a connection that is too full to be ended.
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };
     leadership.act(|cluster| cluster.hello(session, *hello));
+    drop(greeting);
     let listen = async {
         while let Some(Ok(report)) = silence.bear(reports.receive()).await {
             leadership.hear(session, report);

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use phantom_publish::owners;
-use phantom_publish::staging::{Folder, Outcome, TurnId};
+use phantom_publish::staging::{Outcome, TableFolder, TurnId};
 use phantom_store::{Error, Moves};
 use phantom_tables::{Input, Plan};
 use serde::de::DeserializeOwned;
@@ -128,12 +128,12 @@ impl Task for Claim {
     }
 }
 
-/// Defines a task that is one method of a [`Folder`].
+/// Defines a task that is one method of a [`TableFolder`].
 macro_rules! folder_task {
     ($task:ident, $method:ident($($number:tt: $argument:ty),*) -> $output:ty) => {
         #[doc = concat!("Calls [`Folder::", stringify!($method), "`].")]
         #[derive(Clone, Serialize, Deserialize)]
-        pub struct $task(pub Folder $(, pub $argument)*);
+        pub struct $task(pub TableFolder $(, pub $argument)*);
 
         impl Task for $task {
             const NAME: &str = stringify!($method);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use phantom_layout::{Layout, PeerSlots, Piece, Side};
+use phantom_layout::{Layout, ListPiece, PeerSlots, Side};
 
 use crate::interleave::interleave;
 use crate::wire::SLOTS_A_BATCH;
@@ -15,9 +15,9 @@ const ROWS: usize = 1 << 15;
 
 /// The pieces of each of a side's lists, for both sides.
 pub(crate) struct Plan {
-    pub neighbours: [Vec<Piece>; 2],
-    pub terminals_of: [Vec<Piece>; 2],
-    pub members: [Vec<Piece>; 2],
+    pub neighbours: [Vec<ListPiece>; 2],
+    pub terminals_of: [Vec<ListPiece>; 2],
+    pub members: [Vec<ListPiece>; 2],
     /// The peers' are [interleaved](interleave).
     pub spans: [Vec<Span>; 2],
     /// The [mark](Layout::marks) of each side's first terminal.
@@ -27,7 +27,7 @@ pub(crate) struct Plan {
 /// Some of a side's message slots to one peer: a run of mirrors, then a run of terminals.
 pub(crate) struct Span {
     pub peer: usize,
-    pub mirrors: Piece,
+    pub mirrors: ListPiece,
     pub terminals: Range<usize>,
 }
 

@@ -39,7 +39,7 @@ use phantom_tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids,
 
 use graph::Graph;
 pub use night::Night;
-pub use quotient::{Lift, Place};
+pub use quotient::{Lift, LiftedPlace};
 pub use variant::Variant;
 
 /// How edges are drawn.

@@ -17,7 +17,7 @@ pub struct Lift {
 
 /// Where a vertex of a lifted graph is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct LiftedPlace {
     /// Its vertex in the quotient.
     pub fibre: u64,
     /// Its number among the fibre's members.
@@ -49,12 +49,12 @@ impl Lift {
 
     /// The place of the vertex with this id, if there is one.
     #[inline]
-    pub fn locate(&self, id: i64) -> Option<Place> {
+    pub fn locate(&self, id: i64) -> Option<LiftedPlace> {
         let vertex = self.graph.vertex_with(id).filter(|&vertex| vertex < self.graph.vertices)?;
         let sheet = vertex / self.sheets.base_vertices;
         let level = level_of(sheet);
         let fibre = u64::from(level) * self.sheets.base_vertices + self.sheets.original_of(vertex);
-        Some(Place { fibre, member: sheet - sheets_below(level) })
+        Some(LiftedPlace { fibre, member: sheet - sheets_below(level) })
     }
 
     /// The voltage of two fibres that are joined, in either direction.

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use phantom_bsp::{Error, Frame, FrameReader, Greatest, Outbox, Reduce, Result, SpillBuffer};
+use phantom_bsp::{Error, Frame, FrameReader, Greatest, Outbox, Reduce, Result};
 use phantom_runtime::Pages;
 
 use crate::budget::Portion;
 use crate::edges::Edges;
 use crate::ids::{IdList, KeyOrder};
 use crate::loader::{Loader, Rounds};
+use crate::stretches::Stretches;
 use crate::vertices::VertexTables;
 
 /// In a list of changes, the value of a vertex that has none.
@@ -34,7 +35,7 @@ pub struct Ghosts {
     pub counts: Vec<usize>,
     /// By node and local shard, the vertices that are ghosts on that node. A frame has the place of its first ghost
     /// in the registration, and then the ghosts' numbers in their shard.
-    registered: Arc<SpillBuffer>,
+    registered: Arc<Stretches>,
     /// Several exchanges may share `registered`. This tells their lists apart.
     number: usize,
     /// Whether ghosts ascend, and each is listed as how many it skips after the one before it in its frame.
@@ -51,11 +52,13 @@ pub async fn register_sections(
     vertices: &VertexTables<'_>,
 ) -> Result<Vec<Ghosts>> {
     let shards = &loader.shards;
-    let registered = Arc::new(loader.budget.spill_buffer(Portion::Small));
+    let registered = Arc::new(Stretches::new(loader.budget.spill_buffer(Portion::Small)));
+    let stretches = edges.stretches();
     let send = |task: usize, outbox: &Outbox| {
-        let section = task / shards.count();
+        let section = task / shards.count() / stretches;
+        let stretch = task / shards.count() % stretches;
         let shard = shards.spread_over_nodes(task % shards.count());
-        edges.for_ghosts(section, shard, |first, lists| {
+        edges.for_ghosts(section, shard, stretch, |first, lists| {
             let header = (section, first, edges.is_sorted(section));
             shards.send(outbox, shard, |frame| frame.value(header).encoded(|out| out.extend(lists)))
         })
@@ -80,8 +83,8 @@ pub async fn register_sections(
             .put(list(loader, section, from, local), &Frame::new(first).numbers(numbers.iter().copied()))
     };
     let own_sections = edges.sections.len();
-    let Greatest(sections) =
-        rounds.exchange(own_sections * shards.count(), Greatest(own_sections as u64), send, receive).await?;
+    let tasks = own_sections * stretches * shards.count();
+    let Greatest(sections) = rounds.exchange(tasks, Greatest(own_sections as u64), send, receive).await?;
 
     let ghosts = |number: usize| {
         let counts = edges
@@ -108,22 +111,23 @@ impl Ghosts {
         contribution: T,
     ) -> Result<(Self, T)> {
         let shards = &loader.shards;
-        let registered = Arc::new(loader.budget.spill_buffer(Portion::Small));
-        let send = |turn, outbox: &Outbox| {
-            let shard = shards.spread_over_nodes(turn);
+        let registered = Arc::new(Stretches::new(loader.budget.spill_buffer(Portion::Small)));
+        let counts = Vec::from_iter((0..shards.count()).map(|shard| ghosts(shard).0.len()));
+        let send = |task: usize, outbox: &Outbox| {
+            let shard = shards.spread_over_nodes(task % shards.count());
+            let number = task / shards.count();
             let (ghosts, base) = ghosts(shard);
-            ghosts.chunks(GHOSTS_A_FRAME).enumerate().try_for_each(|(number, some)| {
-                let steps = Vec::from_iter(some.iter().zip(&some[1..]).map(|(ghost, next)| next - ghost - 1));
-                let write =
-                    |frame: Frame| frame.value(number * GHOSTS_A_FRAME).value(some[0] - base).skewed(&steps);
-                shards.send(outbox, shard, write)
-            })
+            let Some(some) = ghosts.chunks(GHOSTS_A_FRAME).nth(number) else { return Ok(()) };
+            let steps = Vec::from_iter(some.iter().zip(&some[1..]).map(|(ghost, next)| next - ghost - 1));
+            let write =
+                |frame: Frame| frame.value(number * GHOSTS_A_FRAME).value(some[0] - base).skewed(&steps);
+            shards.send(outbox, shard, write)
         };
         let receive = |from: usize, message: &mut FrameReader| {
             registered.put(list(loader, 0, from, shards.recipient(message)?), message.rest())
         };
-        let total = rounds.exchange(shards.count(), contribution, send, receive).await?;
-        let counts = (0..shards.count()).map(|shard| ghosts(shard).0.len()).collect();
+        let frames = counts.iter().max().map_or(0, |most| most.div_ceil(GHOSTS_A_FRAME));
+        let total = rounds.exchange(frames * shards.count(), contribution, send, receive).await?;
         Ok((Self { counts, registered, number: 0, has_steps: true }, total))
     }
 
@@ -171,11 +175,21 @@ impl Ghosts {
         ),
     ) -> Result<T> {
         // One task for each node would be too few for the threads of a small cluster, so each serves only some shards.
-        let tasks_a_node = (16 * loader.workers.threads()).div_ceil(loader.nodes).min(loader.local_shards());
+        let for_threads = (16 * loader.workers.threads()).div_ceil(loader.nodes);
+        let for_links = self.registered.count_if_joined(loader.local_shards());
+        let strides = for_threads.max(for_links).min(loader.local_shards());
         let send = |task: usize, outbox: &Outbox| {
             let node = (task + loader.rank + 1) % loader.nodes;
-            let local_shards = (task / loader.nodes..loader.local_shards()).step_by(tasks_a_node);
-            self.serve(loader, node, local_shards, values, &write, outbox)
+            let turn = task / loader.nodes;
+            let local_shards = (turn % strides..loader.local_shards()).step_by(strides);
+            self.serve(
+                loader,
+                node,
+                local_shards.map(|local| (local, turn / strides)),
+                values,
+                &write,
+                outbox,
+            )
         };
         let by_shard =
             Vec::from_iter(self.counts.iter().map(|&count| fetched.split_off_mut(..count).map(Mutex::new)));
@@ -188,15 +202,15 @@ impl Ghosts {
             }
             Ok(())
         };
-        rounds.exchange(loader.nodes * tasks_a_node, contribution, send, receive).await
+        rounds.exchange(loader.nodes * strides * self.registered.count(), contribution, send, receive).await
     }
 
-    /// Sends one node the values of its ghosts in some local shards.
+    /// Sends one node the values of its ghosts in some `stretches`, each of a local shard.
     fn serve(
         &self,
         loader: &Loader,
         node: usize,
-        local_shards: impl Iterator<Item = usize>,
+        stretches: impl Iterator<Item = (usize, usize)>,
         values: &[impl AsRef<[u32]> + Sync],
         write: impl Fn(Frame, &mut Vec<u32>) -> Frame,
         outbox: &Outbox,
@@ -204,10 +218,10 @@ impl Ghosts {
         let mut message = Frame::default();
         let mut numbers = Vec::new();
         let mut wanted = Vec::new();
-        for local in local_shards {
+        for (local, stretch) in stretches {
             let values = values[local].as_ref();
             let shard = loader.shards.local()[local];
-            self.registered.read(list(loader, self.number, node, local), |registration| {
+            self.registered.read(list(loader, self.number, node, local), stretch, |registration| {
                 let first: usize = registration.value()?;
                 wanted.clear();
                 if self.has_steps {

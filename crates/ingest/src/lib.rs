@@ -58,6 +58,7 @@ mod properties;
 mod reader;
 mod saved;
 mod source;
+mod stretches;
 mod string_ids;
 mod summary;
 mod values;

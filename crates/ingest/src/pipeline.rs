@@ -96,7 +96,7 @@ async fn store_topology(
     let tables = VertexTables::new(loader);
     let ghosts = ghosts::register_sections(loader, rounds, edges, &tables).await?;
     debug!("their ends are registered");
-    if !edges.are_worth_keeping(loader) {
+    if !edges.are_worth_keeping_until_placed(loader) {
         edges.forget_ghosts();
     }
     let read_ids = vertex_ids::read(loader, rounds, &tables);
@@ -106,7 +106,7 @@ async fn store_topology(
         None => None,
     };
     let (vertices, mut string_ids) = tables.rank(rounds).await?;
-    let mut graph = HashedGraph { vertices, edges, ghosts };
+    let graph = HashedGraph { vertices, edges, ghosts };
     debug!("the vertices are ranked");
 
     let mut placement = None;
@@ -131,6 +131,12 @@ async fn store_topology(
         migrated = migrate::migrate(loader, rounds, &graph.vertices, placement, string_ids.as_mut()).await?;
         debug!("the vertices have migrated");
     }
+
+    let HashedGraph { vertices, ghosts, .. } = graph;
+    if !edges.are_worth_keeping(loader) {
+        edges.forget_ghosts();
+    }
+    let mut graph = HashedGraph { vertices, edges, ghosts };
 
     let by_community = migrated.is_some();
     let (numbering, rows, (block_edges, inside)) = match migrated {

@@ -6,16 +6,22 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Sums};
-use phantom_format::columns::Column;
 use phantom_tables::Chunk;
 
 use crate::budget::Portion;
 use crate::claims;
+use crate::edges::batch_bytes;
 use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
-use crate::reader::{self, ChunkId, SplitReader};
+use crate::reader::{self, ChunkId, Chunks, SplitReader};
 use crate::source::{Columns, Table};
 use crate::vertices::VertexTables;
+
+/// A file's chunks are joined until they have so many ids for each shard, memory permitting. A message costs as much as dozens of ids.
+const IDS_A_SHARD: usize = 256;
+
+/// What a thread holds for each id of a chunk, beside its string.
+const BYTES_AN_ID: usize = 32;
 
 /// Requests that have yet to be answered.
 pub struct Requests {
@@ -120,9 +126,68 @@ fn by_hash_shard<T: Copy + Default>(
     Buckets::new(loader.shards.count(), &shards, items)
 }
 
+/// Some rows of the vertex table.
+struct Rows {
+    ids: IdList,
+    /// By word and row.
+    claims: Vec<Vec<u32>>,
+}
+
+/// The rows of one split, in joined chunks.
+struct JoinedChunks<'a> {
+    loader: &'a Loader,
+    split: usize,
+    chunks: Chunks,
+}
+
+impl<'a> JoinedChunks<'a> {
+    /// The ids come with the columns that several tables have.
+    fn open(loader: &'a Loader, split: usize) -> Self {
+        Self {
+            loader,
+            split,
+            chunks: reader::open(loader, split, Columns::With(&loader.source.join().shared)),
+        }
+    }
+
+    fn next_chunk(&mut self) -> Result<Option<Rows>> {
+        let Self { loader, split, .. } = *self;
+        match self.chunks.next().transpose()? {
+            None => Ok(None),
+            Some(Chunk::Vertices { ids, columns }) => {
+                let claims = claims::of_rows(loader, split, ids.len(), &columns);
+                Ok(Some(Rows { ids: IdList::of_split(loader, split, ids)?, claims }))
+            }
+            Some(_) => Err(loader.source.changed(split)),
+        }
+    }
+
+    fn next_rows(&mut self) -> Result<Option<Rows>> {
+        let loader = self.loader;
+        let Some(mut rows) = self.next_chunk()? else { return Ok(None) };
+        while rows.ids.len() < IDS_A_SHARD * loader.shards.count()
+            && 2 * (BYTES_AN_ID * rows.ids.len() + rows.ids.string_bytes()) < batch_bytes(loader)
+            && !loader.input.should_give_way()
+            && let Some(more) = self.next_chunk()?
+        {
+            rows.ids.append(more.ids);
+            rows.claims.iter_mut().zip(more.claims).for_each(|(word, more)| word.extend(more));
+        }
+        Ok(Some(rows))
+    }
+}
+
+impl Iterator for JoinedChunks<'_> {
+    type Item = Result<Rows>;
+
+    fn next(&mut self) -> Option<Result<Rows>> {
+        self.next_rows().transpose()
+    }
+}
+
 struct ReadIds<'a> {
     loader: &'a Loader,
-    reader: SplitReader,
+    reader: SplitReader<JoinedChunks<'a>>,
     vertices: &'a VertexTables<'a>,
     /// By local shard and ordinal.
     has_row: Vec<Mutex<Vec<bool>>>,
@@ -161,26 +226,14 @@ impl ReadIds<'_> {
         }
         Ok(None)
     }
-
-    /// The ids come with the columns that several tables have.
-    fn next_chunk(&self) -> Result<Option<(ChunkId, IdList, Vec<Column>)>> {
-        let shared = Columns::With(&self.loader.source.join().shared);
-        match self.reader.next(|split| reader::open(self.loader, split, shared))? {
-            None => Ok(None),
-            Some((chunk, Chunk::Vertices { ids, columns })) => {
-                Ok(Some((chunk, IdList::of_split(self.loader, chunk.split, ids)?, columns)))
-            }
-            Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
-        }
-    }
 }
 
 impl Round for ReadIds<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some((chunk, ids, shared)) = self.next_chunk()? else { return Ok(false) };
-        let claims = claims::of_rows(self.loader, chunk.split, ids.len(), &shared);
+        let next = self.reader.next(|split| JoinedChunks::open(self.loader, split))?;
+        let Some((chunk, Rows { ids, claims })) = next else { return Ok(false) };
         let keys = &ids.hash_keys;
         self.requests.keys.put(chunk.list(), &Frame::default().numbers(keys.iter().copied()))?;
         let by_shard = by_hash_shard(self.loader, keys, 0usize..);

@@ -1,7 +1,7 @@
 //! Reads the log of a Delta or an Iceberg table, which says what its columns are, and which files and rows count.
 //!
 //! Each format's own crate interprets the log, and `storage` gives it the bytes through `phantom_store`, so credentials, roots and
-//! outages are as for any input. Both come to the same [`Table`]. No data file is opened here, and every call blocks.
+//! outages are as for any input. Both come to the same [`LakeTable`]. No data file is opened here, and every call blocks.
 //!
 //! Whatever could change a table's rows and is not understood is an error.
 
@@ -23,11 +23,11 @@ pub use self::storage::{Storage, path_of};
 pub use self::vectors::{read_inline_vector, read_vector};
 
 /// One version of a table.
-pub struct Table {
+pub struct LakeTable {
     /// Delta's version, or the id of Iceberg's snapshot. An Iceberg table that has never had rows has none.
     pub version: Option<i64>,
     /// Its schema at that version.
-    pub columns: Vec<Column>,
+    pub columns: Vec<LakeColumn>,
     /// The Parquet files that have its rows.
     pub files: Vec<DataFile>,
     /// What its user should know of how the version was chosen.
@@ -35,7 +35,7 @@ pub struct Table {
 }
 
 /// One column of a table.
-pub struct Column {
+pub struct LakeColumn {
     /// What users call it.
     pub name: String,
     /// What it holds.
@@ -46,7 +46,7 @@ pub struct Column {
     pub stored_names: Vec<String>,
 }
 
-/// The type of a [`Column`].
+/// The type of a [`LakeColumn`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Type {
     /// Any that a kind holds as it is.
@@ -138,7 +138,7 @@ impl Log {
     }
 
     /// Reads one `version` of the table at `path`, or else the current one.
-    pub fn read(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Error> {
+    pub fn read(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<LakeTable, Error> {
         let path = path.trim_end_matches('/');
         let read = || match self {
             Self::Delta => delta::read(path, version, storage),

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_filter::Verdicts;
 use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::{
-    Order, Part, Piece, ResultColumn, Series, decode_column, decode_keys, read_column,
+    ChunkOrder, Part, Piece, ResultColumn, Series, decode_column, decode_keys, read_column,
 };
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
 use phantom_runtime::memory::with_room;
@@ -180,7 +180,7 @@ impl ShardColumns<'_> {
     /// All of one property, in index order.
     pub async fn whole_property(&self, field: usize) -> Result<Column, Fault> {
         let mut pieces = vec![self.piece(Piece::ORDER).await?];
-        for chunk in 0..Order::decode_lengths(&pieces[0])?.len() {
+        for chunk in 0..ChunkOrder::decode_lengths(&pieces[0])?.len() {
             pieces.push(self.piece(self.snapshot.chunk(chunk, field)).await?);
         }
         Ok(read_column(pieces)?)
@@ -204,7 +204,7 @@ impl ShardColumns<'_> {
     pub async fn property_of(
         &self,
         field: usize,
-        order: &Order,
+        order: &ChunkOrder,
         indices: &[u32],
         allowance: &mut Allowance,
     ) -> Result<Column, Fault> {
@@ -229,8 +229,8 @@ impl ShardColumns<'_> {
     }
 
     /// Where each vertex's properties are.
-    pub async fn order(&self) -> Result<Order, Fault> {
-        Ok(Order::decode(&self.piece(Piece::ORDER).await?)?)
+    pub async fn order(&self) -> Result<ChunkOrder, Fault> {
+        Ok(ChunkOrder::decode(&self.piece(Piece::ORDER).await?)?)
     }
 
     /// The indices of the vertices in each chunk. The last lists those that have no row in the vertex table.

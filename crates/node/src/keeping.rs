@@ -67,7 +67,7 @@ mod tests {
 
     use phantom_runtime::Workers;
     use phantom_storage::MemoryDisk;
-    use phantom_storage::disk::Fault;
+    use phantom_storage::disk::DiskFault;
 
     use super::*;
 
@@ -76,7 +76,7 @@ mod tests {
         let disk = MemoryDisk::default();
         let workers = Workers::inline();
         let store = Store::open(Arc::new(disk.clone()), workers.clone()).await.unwrap();
-        disk.set_fault(Some(Fault::Full));
+        disk.set_fault(Some(DiskFault::Full));
         let keeping = Keeping::default();
         let sessions = [ReportQueue::new(&workers), ReportQueue::new(&workers)];
         sessions

@@ -20,7 +20,7 @@ use phantom_ingest::{Error, Saved, Sink, Source, StoredProperties, Summary, Vert
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{
-    Allowance, Build, Event, Fault, Haste, HeldSplit, Like, Load, Peers, Route, Snapshot, Usage,
+    Allowance, Build, Event, Fault, Haste, HeldSplit, Like, Load, LoadUsage, Peers, Route, Snapshot,
 };
 use phantom_runtime::mounts::{MountTable, Reader};
 use phantom_storage::{Failure, Upload};
@@ -95,7 +95,7 @@ pub async fn load(
 /// Tells the leader what a user's load takes on this node, one of `nodes`. Ends only if that alone is too much.
 async fn report_usage(writer: Arc<ShardWriter>, nodes: usize) -> Fault {
     let Some(allowance) = writer.allowance else { return std::future::pending().await };
-    let mut reported = Usage::default();
+    let mut reported = LoadUsage::default();
     loop {
         tokio::time::sleep(USAGE_PERIOD).await;
         let usage = allowance.round_down(writer.usage(), nodes);
@@ -188,7 +188,7 @@ impl Attempt<'_> {
         let summary = stored.add_to(summary);
         if let Some(allowance) = order.allowance {
             let row_bytes: u64 = summary.shards.iter().map(|shard| shard.row_bytes).sum();
-            allowance.check(Usage {
+            allowance.check(LoadUsage {
                 bytes: stored_bytes(&summary) + row_bytes,
                 property_bytes: stored_bytes(&summary) - topology_bytes + row_bytes,
                 edges: summary.edges + summary.repeated_edges + summary.self_loops,
@@ -423,8 +423,8 @@ impl ShardWriter {
         }
     }
 
-    fn usage(&self) -> Usage {
-        Usage {
+    fn usage(&self) -> LoadUsage {
+        LoadUsage {
             bytes: self.bytes.load(Relaxed),
             property_bytes: self.property_bytes.load(Relaxed),
             edges: self.edges.load(Relaxed),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_publish::staging::Folder;
+use phantom_publish::staging::TableFolder;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
 use phantom_store::NewFile;
@@ -32,8 +32,8 @@ impl Destinations {
         Self { turns: workers.mount_turns() }
     }
 
-    /// Begins the file of one shard, as [`Folder::stage`] does.
-    pub async fn stage(&self, folder: &Folder, shard: u32, writer: u64) -> io::Result<Outlet> {
+    /// Begins the file of one shard, as [`TableFolder::stage`] does.
+    pub async fn stage(&self, folder: &TableFolder, shard: u32, writer: u64) -> io::Result<Outlet> {
         let caller = self.caller_of(folder.destination(), &MountTable::read());
         let folder = folder.clone();
         let own_caller = caller.clone();
@@ -44,7 +44,7 @@ impl Destinations {
     }
 
     /// The mount or bucket of a `folder`, if it has been silent for at least some `time`.
-    pub fn obstacle(&self, folder: &Folder, time: Duration) -> Option<String> {
+    pub fn obstacle(&self, folder: &TableFolder, time: Duration) -> Option<String> {
         let mut silent = self.turns.silent_for(time).into_iter();
         silent.find(|mount| *mount == MountTable::read().mount_of(folder.destination()))
     }

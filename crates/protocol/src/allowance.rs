@@ -1,6 +1,6 @@
 //! What a user's load may take, and what it has taken. Its files say only roughly how large it will be.
 //!
-//! Shards and splits may be skewed, so no node has a share of the allowance. Each reports its [`Usage`], and the leader
+//! Shards and splits may be skewed, so no node has a share of the allowance. Each reports its [`LoadUsage`], and the leader
 //! checks the sum.
 
 use std::ops::Add;
@@ -30,7 +30,7 @@ pub struct Allowance {
 
 /// What a load has taken, on one node or on several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
+pub struct LoadUsage {
     /// One copy of what it has stored.
     pub bytes: u64,
     /// The part of that which is properties or edge columns.
@@ -41,7 +41,7 @@ pub struct Usage {
     pub scratch_bytes: u64,
 }
 
-impl Add for Usage {
+impl Add for LoadUsage {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -56,7 +56,7 @@ impl Add for Usage {
 
 impl Allowance {
     /// Fails if a load has taken more than this.
-    pub fn check(&self, usage: Usage) -> Result<(), Fault> {
+    pub fn check(&self, usage: LoadUsage) -> Result<(), Fault> {
         let edge_bytes = usage.edges.saturating_mul(EDGE_BYTES);
         let limits = [
             ("load_bytes", usage.property_bytes.max(edge_bytes), self.load_bytes),
@@ -76,9 +76,9 @@ impl Allowance {
 
     /// Rounds down the usage of one of so many `nodes`, so that it seldom changes, and never in a load that is far from
     /// its allowance.
-    pub fn round_down(&self, usage: Usage, nodes: usize) -> Usage {
+    pub fn round_down(&self, usage: LoadUsage, nodes: usize) -> LoadUsage {
         let round = |taken: u64, limit: u64| taken - taken % (limit / PRECISION / nodes as u64).max(1);
-        Usage {
+        LoadUsage {
             bytes: round(usage.bytes, self.bytes),
             property_bytes: round(usage.property_bytes, self.load_bytes),
             edges: round(usage.edges, self.edge_bytes.min(self.load_bytes) / EDGE_BYTES),

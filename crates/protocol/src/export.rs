@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use phantom_publish::staging::Folder;
+use phantom_publish::staging::TableFolder;
 use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub struct ExportPlan {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ExportTable {
     /// Where they go.
-    pub folder: Folder,
+    pub folder: TableFolder,
     /// Says in each file's footer which question the table answers.
     pub label: String,
     /// The results whose columns follow `id`.

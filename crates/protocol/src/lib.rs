@@ -25,7 +25,7 @@ mod snapshot;
 mod splits;
 mod whereabouts;
 
-pub use allowance::{Allowance, Usage};
+pub use allowance::{Allowance, LoadUsage};
 pub use cut_blob::CutBlob;
 pub use edges::{EdgeQuery, PickEdges};
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};

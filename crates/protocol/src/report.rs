@@ -12,7 +12,7 @@ use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed, Usage, Vitals};
+use crate::{ClusterId, ExportFile, LaneSet, LoadUsage, Resource, RouteVersion, RunId, Speed, Vitals};
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,7 +155,7 @@ pub enum Event {
     /// The node's part in a load or an export waits for a mount that does not answer, or no longer does. It is repeated while one hangs.
     HeldUp(Option<SilentMount>),
     /// What a user's load has taken on this node, [rounded down](crate::Allowance::round_down).
-    Used(Usage),
+    Used(LoadUsage),
     /// A split that the node has read is fsynced at these nodes.
     SplitStored(crate::StoredSplit, Vec<Address>),
 }

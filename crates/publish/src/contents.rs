@@ -2,13 +2,13 @@
 
 use std::io;
 
-use super::origin::{Origin, Shape};
+use super::origin::{Shape, TableOrigin};
 use super::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, RESULT_FILE, STAGED_PREFIX, SUCCESS_FILE, surroundings, turn,
 };
 use crate::owners;
 use phantom_store::Error;
-use phantom_store::{Entry, Kind, Place};
+use phantom_store::{EntryKind, FolderEntry, Place};
 
 /// What follows the name of a file that is set aside. DuckDB looks into hidden folders, and would read `*.parquet` there.
 pub const ASIDE_SUFFIX: &str = ".phantom-aside";
@@ -37,7 +37,7 @@ pub struct Contents {
 pub struct OwnFile {
     pub name: String,
     /// Absent if the file is damaged, or half removed.
-    pub origin: Option<Origin>,
+    pub origin: Option<TableOrigin>,
 }
 
 impl OwnFile {
@@ -87,9 +87,9 @@ impl Contents {
         self.visible.iter().map(|file| file.name.clone()).collect()
     }
 
-    fn sort(place: &Place, entries: &[Entry], version: Option<&str>) -> io::Result<Self> {
-        let origin = |entry: &Entry| match is_table_name(&entry.name) {
-            true => Origin::of(place, entry),
+    fn sort(place: &Place, entries: &[FolderEntry], version: Option<&str>) -> io::Result<Self> {
+        let origin = |entry: &FolderEntry| match is_table_name(&entry.name) {
+            true => TableOrigin::of(place, entry),
             false => Ok(None),
         };
         let mut contents = Self::default();
@@ -100,15 +100,15 @@ impl Contents {
             let has_version = exported_part(&name).is_some_and(|(named, _)| Some(named) == version);
             let is_buried = is_download(&name) && turn::is_tombstone(place, entry)?;
             match entry.kind {
-                Kind::File if origin.is_some() || has_version || is_buried => {
+                EntryKind::File if origin.is_some() || has_version || is_buried => {
                     contents.visible.push(OwnFile { name, origin })
                 }
-                Kind::File if is_staged(&name) => contents.staged.push(name),
-                Kind::File if is_draft(&name) => {
+                EntryKind::File if is_staged(&name) => contents.staged.push(name),
+                EntryKind::File if is_draft(&name) => {
                     // A download locks its draft for as long as it runs.
                     contents.drafts.extend((!place.store().is_locked(&place.reach(&name))).then_some(name));
                 }
-                Kind::Folder if turn::is_turn(&name) => contents.has_turns = true,
+                EntryKind::Folder if turn::is_turn(&name) => contents.has_turns = true,
                 _ if name == SUCCESS_FILE => marker = Some(entry),
                 _ if name.starts_with(owners::MARK_PREFIX) => {}
                 _ => others.push(entry),
@@ -118,7 +118,7 @@ impl Contents {
         if let Some(marker) = marker {
             // A marker that stands alone was left when someone moved the result away.
             let marks_ours = !contents.visible.is_empty() || others.is_empty();
-            let is_empty = marker.kind == Kind::File && marker.len == 0;
+            let is_empty = marker.kind == EntryKind::File && marker.len == 0;
             contents.is_marker_buried = marks_ours && turn::is_tombstone(place, marker)?;
             contents.has_marker = (marks_ours && is_empty) || contents.is_marker_buried;
             if !contents.has_marker {

@@ -22,7 +22,7 @@ use std::io;
 
 use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
 use logs::refuse_logged_table;
-pub use origin::{Origin, Shape};
+pub use origin::{Shape, TableOrigin};
 pub use phantom_tables::LABEL_KEY;
 use surroundings::{refuse_enclosing_table, refuse_partitions};
 pub use turn::{ATTEMPTS, Outcome, TurnId, pause_before};

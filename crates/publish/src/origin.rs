@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use phantom_store::Error;
 use phantom_store::file::{File, Handle};
-use phantom_store::{Entry, Kind, Outage, Place};
+use phantom_store::{EntryKind, FolderEntry, Outage, Place};
 
 /// A Parquet file ends with the length of its footer, and then one of these.
 const MAGIC: [&[u8]; 2] = [b"PAR1", b"PARE"];
@@ -16,7 +16,7 @@ const LARGEST_FOOTER: u64 = 100 << 20;
 
 /// What a file's label says of its table.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Origin {
+pub struct TableOrigin {
     /// How the table was made.
     pub shape: Shape,
     /// The job's id and its time of submission, if the table is one job's and the label has both.
@@ -52,7 +52,7 @@ impl Shape {
     }
 }
 
-impl Origin {
+impl TableOrigin {
     /// Whether the job with this id and time of submission supersedes the table. It does not if that is its own, or is of a later
     /// run that has overtaken it. A clock may be wrong, and another cluster may give lower ids, so a run is later only if both say so.
     pub fn is_superseded_by(&self, job: (u64, u64)) -> bool {
@@ -77,7 +77,7 @@ impl Origin {
     }
 
     /// The origin of a file, if Phantom wrote it as a result. A file that cannot be read is an error, and proves nothing.
-    pub(super) fn of(place: &Place, entry: &Entry) -> io::Result<Option<Self>> {
+    pub(super) fn of(place: &Place, entry: &FolderEntry) -> io::Result<Option<Self>> {
         let Some(length) = footer_length(place, entry)? else { return Ok(None) };
         let Some(start) = entry.len.checked_sub(length + TAIL_BYTES).filter(|_| length <= LARGEST_FOOTER)
         else {
@@ -102,7 +102,7 @@ fn is_named_after(job: &Value, columns: &[String]) -> bool {
 }
 
 /// Whether a file ends as Parquet does, whatever its name.
-pub(super) fn is_parquet(place: &Place, entry: &Entry) -> io::Result<bool> {
+pub(super) fn is_parquet(place: &Place, entry: &FolderEntry) -> io::Result<bool> {
     Ok(footer_length(place, entry)?.is_some())
 }
 
@@ -117,8 +117,8 @@ pub(super) fn is_parquet_at(place: &Place, name: &str) -> io::Result<bool> {
     find().or_else(|error| if Outage::behind(&error).is_some() { Err(error) } else { Ok(false) })
 }
 
-fn footer_length(place: &Place, entry: &Entry) -> io::Result<Option<u64>> {
-    if entry.kind != Kind::File || entry.len < TAIL_BYTES {
+fn footer_length(place: &Place, entry: &FolderEntry) -> io::Result<Option<u64>> {
+    if entry.kind != EntryKind::File || entry.len < TAIL_BYTES {
         return Ok(None);
     }
     let tail = place.read(entry, entry.len - TAIL_BYTES..entry.len)?;

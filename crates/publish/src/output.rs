@@ -13,7 +13,9 @@ use rustix::io::Errno;
 use crate::{
     ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Source, Turn, cannot_write, contested,
 };
-pub use crate::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape};
+pub use crate::{
+    DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, RESULT_FILE, SUCCESS_FILE, Shape, TableOrigin,
+};
 use phantom_store::{Error, Mode, Moves, Outage, Place};
 
 /// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
@@ -67,7 +69,7 @@ pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
 pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
     let place = Place::at(folder);
     change(&place, |_, contents| {
-        contents.admit(&place, Origin::from_label(label, &[]).shape)?;
+        contents.admit(&place, TableOrigin::from_label(label, &[]).shape)?;
         let name = draft
             .file_name()
             .filter(|_| drafts_folder(folder).is_some())
@@ -87,7 +89,7 @@ pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
 /// Removes the download or export of one job from `folder`, if it `is_stale`. The folder need not exist.
 ///
 /// It then fails if the folder holds another table, which a download could not replace.
-pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+pub fn withdraw(folder: &str, is_stale: impl Fn(&TableOrigin) -> bool) -> Result<(), Error> {
     let place = Place::at(folder);
     let decide = |contents: &Contents| {
         let stays = |file: &OwnFile| file.is_joined() || file.origin.as_ref().is_some_and(|it| !is_stale(it));
@@ -130,11 +132,11 @@ fn own_aside(folder: &str) -> Result<Option<Place>, Error> {
 
 /// Moves the whole table of one job out of its readers' sight, if it `is_stale`, and says whether there was one. It is
 /// whole in at least one of the two places throughout.
-pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<bool, Error> {
+pub fn set_aside(folder: &str, is_stale: impl Fn(&TableOrigin) -> bool) -> Result<bool, Error> {
     let place = Place::at(folder);
     let contents = survey(&place)?;
     let origins = Vec::from_iter(contents.visible.iter().filter_map(|file| file.origin.as_ref()));
-    let may_go = |origin: &&Origin| origin.shape != Shape::Joined && is_stale(origin);
+    let may_go = |origin: &&TableOrigin| origin.shape != Shape::Joined && is_stale(origin);
     if !contents.has_marker || origins.is_empty() || !origins.iter().all(may_go) {
         return Ok(false);
     }
@@ -147,12 +149,12 @@ pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<boo
 }
 
 /// Removes the table that was set aside from `folder`, if it `is_stale`.
-pub fn forget_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+pub fn forget_aside(folder: &str, is_stale: impl Fn(&TableOrigin) -> bool) -> Result<(), Error> {
     own_aside(folder)?.map_or(Ok(()), |aside| withdraw_with_folder(&aside.path, is_stale))
 }
 
 /// As [`withdraw`], and removes the folder too if that leaves it empty.
-pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&TableOrigin) -> bool) -> Result<(), Error> {
     // Another command may remove the folder meanwhile, and a second look then finds nothing to do.
     withdraw(folder, &is_stale).or_else(|_| withdraw(folder, &is_stale))?;
     // This fails, as it should, if the folder holds anything.

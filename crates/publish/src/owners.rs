@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 
 use crate::cannot_write;
-use phantom_store::{Error, Kind, Mode, Place};
+use phantom_store::{EntryKind, Error, Mode, Place};
 
 pub(super) const MARK_PREFIX: &str = ".owner-";
 
@@ -30,7 +30,7 @@ pub fn claim(folder: &str, user: &str, may_take: bool) -> Result<bool, Error> {
         let place = root.create_child(name, Mode::Private)?;
         let is_marked = || {
             io::Result::Ok(
-                place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File),
+                place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == EntryKind::File),
             )
         };
         if may_take && place.entries()?.is_empty() {

@@ -1,7 +1,7 @@
 //! A table that many nodes write into one folder, on a shared disk or in S3, with a file for each shard.
 //!
-//! Nodes only [stage](Folder::stage) files, under hidden names that readers skip. Once all are there, the leader
-//! [publishes](Folder::begin_publishing) them. So an earlier table stays whole until its successor is, and a node that wakes
+//! Nodes only [stage](TableFolder::stage) files, under hidden names that readers skip. Once all are there, the leader
+//! [publishes](TableFolder::begin_publishing) them. So an earlier table stays whole until its successor is, and a node that wakes
 //! from a long pause can add nothing that a reader would see.
 //!
 //! Every name carries the table's *version*, a hash of all that decides its rows. A file of that version is therefore
@@ -18,7 +18,7 @@ use phantom_store::{Error, Mode, NewFile, Place};
 
 /// Where a table goes, and which table it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Folder {
+pub struct TableFolder {
     /// An absolute path or an `s3://` prefix, with no slash at its end.
     pub path: String,
     /// How many of the path's last names lie in an export root. No link is followed at these, nor ever at the last.
@@ -33,7 +33,7 @@ pub struct Folder {
     pub job: Option<(u64, u64)>,
 }
 
-impl Folder {
+impl TableFolder {
     /// The folder that the export was asked to write to.
     pub fn destination(&self) -> &str {
         self.path.rsplit_once('/').filter(|_| !self.is_joined).map_or(&self.path, |(parent, _)| parent)
@@ -98,7 +98,7 @@ impl Folder {
     /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
     ///
     /// A file that is missing is an error only once the export `has_staged_twice`. Before that, a download may have removed
-    /// one that was in place when the folder was [prepared](Folder::prepare).
+    /// one that was in place when the folder was [prepared](TableFolder::prepare).
     pub fn finish_publishing(&self, turn: TurnId, has_staged_twice: bool) -> Result<Outcome, Error> {
         let Some(turn) = self.resume(turn)? else { return Ok(Outcome::Overtaken) };
         let mut lacks_a_file = false;

@@ -9,9 +9,9 @@ use std::path::Path;
 use phantom_format::jobs::WORK_FOLDERS;
 
 use super::contents::is_table_name;
-use super::origin::{Origin, is_parquet};
+use super::origin::{TableOrigin, is_parquet};
 use super::{SUCCESS_FILE, cannot_write};
-use phantom_store::{Entry, Kind, Place, if_there};
+use phantom_store::{EntryKind, FolderEntry, Place, if_there};
 use phantom_store::{Error, Outage};
 
 /// A folder with more entries than this below it, or with deeper ones, is refused unread.
@@ -22,24 +22,29 @@ const FOREIGN: &str = "this is not from an earlier download or export to this fo
                        part of the table; move it, or choose another folder";
 
 /// The first sign of a table among `entries` of `place`, which are not Phantom's, or anywhere below them.
-pub(super) fn find_other_table(place: &Place, entries: &[&Entry]) -> io::Result<Option<Error>> {
+pub(super) fn find_other_table(place: &Place, entries: &[&FolderEntry]) -> io::Result<Option<Error>> {
     search(place, entries, 0, &mut MOST_ENTRIES.clone())
 }
 
-fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -> io::Result<Option<Error>> {
+fn search(
+    place: &Place,
+    entries: &[&FolderEntry],
+    depth: usize,
+    budget: &mut usize,
+) -> io::Result<Option<Error>> {
     if entries.len() > *budget || depth > DEEPEST {
         let reason = "this holds too much to tell whether a table is in it; choose another folder";
         return Ok(Some(Error::at(&place.path, reason)));
     }
     *budget -= entries.len();
-    let refusal = |entry: &Entry| Ok(Some(Error::at(place.show(&entry.name), FOREIGN)));
+    let refusal = |entry: &FolderEntry| Ok(Some(Error::at(place.show(&entry.name), FOREIGN)));
     if let Some(entry) = entries.iter().find(|entry| is_named_like_a_table(entry)) {
         return refusal(entry);
     }
     let visible = Vec::from_iter(entries.iter().filter(|entry| !entry.name.starts_with(['.', '_'])));
-    let may_be_rows = |entry: &&&Entry| match entry.kind {
+    let may_be_rows = |entry: &&&FolderEntry| match entry.kind {
         // A link is not followed, so nothing shows where it leads.
-        Kind::Other => Ok(Path::new(&place.reach(&entry.name)).is_dir()),
+        EntryKind::Other => Ok(Path::new(&place.reach(&entry.name)).is_dir()),
         _ => match is_parquet(place, entry) {
             // Whoever reads the table may have wider rights, but a private note is far more likely.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
@@ -49,7 +54,7 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
     if let Some(found) = place.for_each(&visible, may_be_rows)?.iter().position(|&it| it) {
         return refusal(visible[found]);
     }
-    for folder in visible.iter().filter(|entry| entry.kind == Kind::Folder) {
+    for folder in visible.iter().filter(|entry| entry.kind == EntryKind::Folder) {
         let below = match place.child(&folder.name) {
             // The root of a file system has `lost+found`, which only its operator may open.
             Err(error)
@@ -70,15 +75,15 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
     Ok(None)
 }
 
-fn is_named_like_a_table(entry: &Entry) -> bool {
+fn is_named_like_a_table(entry: &FolderEntry) -> bool {
     let name = entry.name.as_str();
     name == SUCCESS_FILE
         || WORK_FOLDERS.contains(&name)
         || (name.ends_with(".parquet") && !name.starts_with('.'))
 }
 
-fn is_partition(entry: &Entry) -> bool {
-    entry.kind == Kind::Folder && entry.name.contains('=')
+fn is_partition(entry: &FolderEntry) -> bool {
+    entry.kind == EntryKind::Folder && entry.name.contains('=')
 }
 
 /// Fails if `place` is itself a table, so that no folder in it may hold another. Parquet files alone do not make it one,
@@ -88,8 +93,8 @@ pub fn refuse_enclosing_table(place: &Place) -> Result<(), Error> {
         return Ok(());
     }
     let entries = as_far_as_known(place, place.entries())?;
-    let is_rows = |entry: &&Entry| {
-        entry.kind == Kind::File && entry.name != SUCCESS_FILE && is_named_like_a_table(entry)
+    let is_rows = |entry: &&FolderEntry| {
+        entry.kind == EntryKind::File && entry.name != SUCCESS_FILE && is_named_like_a_table(entry)
     };
     entries.iter().find(is_rows).map_or(Ok(()), |entry| Err(enclosed(place, entry)))
 }
@@ -125,7 +130,7 @@ fn as_far_as_known<T: Default>(place: &Place, outcome: io::Result<T>) -> Result<
 const SAMPLED_PARTITIONS: usize = 3;
 
 /// Whether a folder with a name like `day=1` holds rows that Phantom did not write, or has a partition that does.
-fn has_foreign_rows(place: &Place, partition: &Entry, depth: usize) -> Result<bool, Error> {
+fn has_foreign_rows(place: &Place, partition: &FolderEntry, depth: usize) -> Result<bool, Error> {
     let Ok(below) = place.child(&partition.name) else { return Ok(false) };
     let entries = as_far_as_known(&below, below.entries())?;
     for entry in entries.iter().filter(|entry| !entry.name.starts_with(['.', '_'])) {
@@ -133,14 +138,14 @@ fn has_foreign_rows(place: &Place, partition: &Entry, depth: usize) -> Result<bo
             return Ok(depth < DEEPEST && has_foreign_rows(&below, entry, depth + 1)?);
         }
         if as_far_as_known(&below, is_parquet(&below, entry))? {
-            let lacks_label = || Origin::of(&below, entry).map(|origin| origin.is_none());
+            let lacks_label = || TableOrigin::of(&below, entry).map(|origin| origin.is_none());
             return Ok(!is_table_name(&entry.name) || as_far_as_known(&below, lacks_label())?);
         }
     }
     Ok(false)
 }
 
-fn enclosed(place: &Place, entry: &Entry) -> Error {
+fn enclosed(place: &Place, entry: &FolderEntry) -> Error {
     let reason = format!(
         "this folder is a table, as `{}` shows, and a result inside it would be read as part of that; \
          choose another folder",

@@ -9,9 +9,9 @@ use phantom_format::columns::{Column, Field, Kind};
 use rustix::io::Errno;
 use serde_json::json;
 
-use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, SUCCESS_FILE};
+use super::{ASIDE_SUFFIX, LABEL_KEY, Outcome, SUCCESS_FILE, TableOrigin};
 use crate::output;
-use crate::staging::Folder;
+use crate::staging::TableFolder;
 use phantom_store::{Error, Mode, Moves, Place};
 use phantom_tables::ParquetWriter;
 
@@ -48,9 +48,9 @@ enum Act {
 }
 
 impl Act {
-    fn folder(self, path: &str) -> Folder {
+    fn folder(self, path: &str) -> TableFolder {
         let (job, shards) = if let Self::Export(job) = self { (job, SHARDS) } else { (0, 0) };
-        Folder {
+        TableFolder {
             path: path.into(),
             depth_in_root: 0,
             version: format!("{job:016x}"),
@@ -103,7 +103,7 @@ impl Act {
     }
 }
 
-fn publish(folder: &Folder, has_staged_twice: bool) -> Result<Outcome, Error> {
+fn publish(folder: &TableFolder, has_staged_twice: bool) -> Result<Outcome, Error> {
     folder.finish_publishing(folder.begin_publishing().unwrap().unwrap(), has_staged_twice)
 }
 
@@ -113,7 +113,7 @@ fn seen(path: &str) -> (bool, Vec<u64>) {
     let entries = place.entries().unwrap();
     let files =
         entries.iter().filter(|entry| entry.name.trim_end_matches(ASIDE_SUFFIX).ends_with(".parquet"));
-    let jobs = files.map(|entry| Origin::of(&place, entry).unwrap().unwrap().job.unwrap().0).collect();
+    let jobs = files.map(|entry| TableOrigin::of(&place, entry).unwrap().unwrap().job.unwrap().0).collect();
     (place.has(SUCCESS_FILE).unwrap(), jobs)
 }
 
@@ -328,7 +328,7 @@ fn a_table_that_is_set_aside_may_be_removed_by_two_commands_at_once() {
     Act::Download(1).complete(&path);
     assert!(output::set_aside(&path, |_| true).unwrap());
     let has_raced = std::cell::Cell::new(false);
-    let race = |_: &Origin| {
+    let race = |_: &TableOrigin| {
         if !has_raced.replace(true) {
             output::forget_aside(&path, |_| true).unwrap();
         }
@@ -404,7 +404,7 @@ fn nothing_is_changed_at_or_below_the_root_of_a_table_that_names_its_files() {
                 Act::Export(2).stage(path);
                 put(&format!("{root}/{log}"), bytes);
                 for later in [Act::Export(2), Act::ExportFailed] {
-                    let folder = Folder { job: Some((2, 0)), ..later.folder(path) };
+                    let folder = TableFolder { job: Some((2, 0)), ..later.folder(path) };
                     let error = publish(&folder, false).unwrap_err();
                     assert!(error.to_string().contains("names its own files"), "{error}");
                 }
@@ -413,7 +413,9 @@ fn nothing_is_changed_at_or_below_the_root_of_a_table_that_names_its_files() {
                 assert_only(path, adopted, &format!("{log} in {root}, above {below}"));
 
                 let fresh = &format!("{path}/day=2");
-                Folder { is_joined: true, ..Act::Export(2).folder(fresh) }.create_destination().unwrap_err();
+                TableFolder { is_joined: true, ..Act::Export(2).folder(fresh) }
+                    .create_destination()
+                    .unwrap_err();
                 output::check(fresh, output::Shape::Downloaded).unwrap_err();
                 output::create_parent(fresh).unwrap_err();
                 assert!(Place::at(path).entries().unwrap().iter().all(|entry| entry.name != "day=2"));
@@ -453,7 +455,7 @@ fn a_link_that_is_planted_in_an_export_root_leads_no_call_out_of_it() {
     let root = tempfile::tempdir().unwrap();
     let at = |name: &str| format!("{}/{name}", root.path().display());
     assert_eq!(Act::Download(1).run(&at("private/near")), Outcome::Done);
-    let folder = Folder { depth_in_root: 2, ..Act::Export(2).folder(&at("root/team/near")) };
+    let folder = TableFolder { depth_in_root: 2, ..Act::Export(2).folder(&at("root/team/near")) };
     Act::Export(2).stage(&folder.path);
     let late = folder.begin_publishing().unwrap().unwrap();
     let base = root.path().to_owned();
@@ -466,7 +468,7 @@ fn a_link_that_is_planted_in_an_export_root_leads_no_call_out_of_it() {
     assert_eq!(publish(&folder, false), Ok(Outcome::Done));
     assert!(folder.finish_publishing(late, false).is_err());
     assert!(folder.create_destination().is_err() && folder.prepare().is_err() && folder.stage(0, 0).is_err());
-    assert!(Folder { shards: 0, ..folder }.begin_publishing().is_err());
+    assert!(TableFolder { shards: 0, ..folder }.begin_publishing().is_err());
     assert_only(&at("private/near"), Act::Download(1), "outside the root");
     assert_only(&at("root/moved/near"), Act::Export(2), "inside it");
 }
@@ -474,7 +476,7 @@ fn a_link_that_is_planted_in_an_export_root_leads_no_call_out_of_it() {
 #[test]
 fn the_labels_of_earlier_builds_tell_a_joined_table_from_a_plain_one() {
     let shape = |label: serde_json::Value, column: &str| {
-        Origin::from_label(&label.to_string(), &["id".into(), column.into()]).shape
+        TableOrigin::from_label(&label.to_string(), &["id".into(), column.into()]).shape
     };
     let rank = json!({"job": 1, "name": "rank", "spec": {"algorithm": "pagerank"}});
     let dense = json!({"job": 2, "name": "dense", "spec": {"algorithm": "kcore", "k": 3}});
@@ -531,7 +533,7 @@ fn the_export_of_a_job_that_has_since_failed_spares_its_own_table() {
         on_both(|path| {
             earlier.complete(path);
             for (job, left) in [((5, 0), earlier), ((5, 1), Act::ExportFailed)] {
-                let folder = Folder { job: Some(job), ..Act::ExportFailed.folder(path) };
+                let folder = TableFolder { job: Some(job), ..Act::ExportFailed.folder(path) };
                 assert_eq!(publish(&folder, false).unwrap(), Outcome::Done);
                 assert_only(path, left, &format!("after the failure of {job:?}"));
             }

@@ -6,7 +6,7 @@
 //! Waking a thread takes microseconds, so the caller wakes only a few, and each that joins wakes a few more. Short work
 //! thus disturbs few threads, and the caller of long work soon joins in.
 //!
-//! Forks that are open at once share the helpers evenly, as far as their work [gives way](Turn::should_end). A short
+//! Forks that are open at once share the helpers evenly, as far as their work [gives way](ForkTurn::should_end). A short
 //! fork of one pass is thus helped within a task's time, however long another pass's fork lasts.
 
 use std::cell::Cell;
@@ -20,7 +20,7 @@ use crate::memory::OutOfMemory;
 use crate::memory::stop::{self, StopSignal};
 use crate::sleepers::Sleepers;
 
-type Work = &'static (dyn Fn(&Turn) + Sync);
+type Work = &'static (dyn Fn(&ForkTurn) + Sync);
 
 /// How many helpers each thread wakes.
 const FAN_OUT: usize = 4;
@@ -62,13 +62,13 @@ struct Fork {
 
 /// One thread's run of a fork's work.
 #[derive(Default)]
-pub struct Turn<'a> {
+pub struct ForkTurn<'a> {
     /// The caller has none, because it stays until all the work is done.
     has_too_many: Option<&'a AtomicBool>,
     has_given_way: Cell<bool>,
 }
 
-impl Turn<'_> {
+impl ForkTurn<'_> {
     /// Whether this thread is wanted by another fork. If so the run must return, and leave the rest to the others.
     #[inline]
     pub fn should_end(&self) -> bool {
@@ -109,10 +109,10 @@ impl Pool {
     }
 
     /// Runs `work` here, and on up to `helpers` at once of the pool's first `reach` threads.
-    pub fn run(&self, helpers: usize, reach: usize, work: &(dyn Fn(&Turn) + Sync)) {
+    pub fn run(&self, helpers: usize, reach: usize, work: &(dyn Fn(&ForkTurn) + Sync)) {
         // SAFETY: helpers use the reference only under the read lock, and the loan takes it back under the write lock
         // before this function returns or unwinds.
-        let lent = unsafe { std::mem::transmute::<&(dyn Fn(&Turn) + Sync), Work>(work) };
+        let lent = unsafe { std::mem::transmute::<&(dyn Fn(&ForkTurn) + Sync), Work>(work) };
         let fork = Arc::new(Fork {
             work: RwLock::new(Some(lent)),
             has_too_many: AtomicBool::new(false),
@@ -131,7 +131,7 @@ impl Pool {
             unwoken: helpers,
         });
         wake_helpers(board, index);
-        work(&Turn::default());
+        work(&ForkTurn::default());
         drop(loan);
         if let Some(&error) = fork.failure.get() {
             stop::raise(error);
@@ -214,7 +214,7 @@ impl Fork {
     fn take_turn(&self) -> bool {
         let Some(lent) = self.work.try_read() else { return false };
         let Some(work) = *lent else { return false };
-        let turn = Turn { has_too_many: Some(&self.has_too_many), has_given_way: Cell::new(false) };
+        let turn = ForkTurn { has_too_many: Some(&self.has_too_many), has_given_way: Cell::new(false) };
         // The failure is recorded under the lock, so that the caller cannot miss it.
         if let Err(error) = stop::catching(self.signal.clone(), || work(&turn)) {
             self.failure.get_or_init(|| error);

@@ -20,7 +20,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
 use crate::drivers::{Drivers, ExtraThread};
-use crate::fork::{Pool, Turn};
+use crate::fork::{ForkTurn, Pool};
 use crate::memory::stop::{self, StopSignal};
 use crate::memory::{self, OutOfMemory, Precedence};
 use crate::mounts::Mounts;
@@ -127,13 +127,13 @@ impl Workers {
         self.fork_in_turns(copies, |_| work());
     }
 
-    /// As [`fork`](Self::fork), for long work that asks between its tasks whether its turn [should end](Turn::should_end).
+    /// As [`fork`](Self::fork), for long work that asks between its tasks whether its turn [should end](ForkTurn::should_end).
     /// A helper that has left may come back, so there can be more runs than `copies`, though never at once.
-    pub fn fork_in_turns(&self, copies: usize, work: impl Fn(&Turn) + Sync) {
+    pub fn fork_in_turns(&self, copies: usize, work: impl Fn(&ForkTurn) + Sync) {
         stop::safe_point();
         match (&self.pool, copies.min(self.threads)) {
             (Some(pool), copies @ 2..) => pool.run(copies - 1, self.threads - 1, &work),
-            _ => work(&Turn::default()),
+            _ => work(&ForkTurn::default()),
         }
     }
 

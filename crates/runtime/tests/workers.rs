@@ -26,7 +26,7 @@ fn a_short_fork_gets_its_share_of_the_helpers_while_a_long_one_runs_and_gives_th
     let workers = Workers::new(7);
     let running = AtomicUsize::new(0);
     let is_over = AtomicBool::new(false);
-    let endless = |turn: &phantom_runtime::Turn| {
+    let endless = |turn: &phantom_runtime::ForkTurn| {
         running.fetch_add(1, SeqCst);
         while !is_over.load(SeqCst) && !turn.should_end() {
             thread::yield_now();

@@ -13,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use phantom_transport::{ConnectionLimit, Eviction, Place, party_at};
+use phantom_transport::{ConnectionLimit, ConnectionPlace, Eviction, party_at};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
@@ -99,8 +99,8 @@ pub(crate) struct Connection {
 
 /// The limit that a connection counts against.
 enum Standing {
-    Stranger(Place<Option<IpAddr>>),
-    User(Place<String>),
+    Stranger(ConnectionPlace<Option<IpAddr>>),
+    User(ConnectionPlace<String>),
     Closed,
 }
 

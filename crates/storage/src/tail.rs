@@ -254,7 +254,7 @@ fn split_notes(mut rest: &[u8]) -> impl Iterator<Item = &[u8]> {
 mod tests {
     use super::*;
     use crate::MemoryDisk;
-    use crate::disk::Fault;
+    use crate::disk::DiskFault;
 
     fn note(number: u8) -> Bytes {
         vec![number; FILE_BYTES as usize / 2].into()
@@ -269,7 +269,7 @@ mod tests {
     fn the_notes_survive_a_power_loss_at_any_step() {
         for steps in 0..30 {
             let disk = MemoryDisk::default();
-            disk.set_fault(Some(Fault::StopAfter(steps)));
+            disk.set_fault(Some(DiskFault::StopAfter(steps)));
             let mut tail = Tail::default();
             let kept = (0..7).take_while(|&number| tail.append(&disk, &[note(number)]).is_ok()).count() as u8;
             let disk = disk.after_power_loss(steps);
@@ -288,7 +288,7 @@ mod tests {
         (0..66).for_each(|number| tail.append(&full, &[note(number)]).unwrap());
         for steps in 0..8 {
             let disk = full.after_power_loss(0);
-            disk.set_fault(Some(Fault::StopAfter(steps)));
+            disk.set_fault(Some(DiskFault::StopAfter(steps)));
             Tail::default().append(&disk, &["unanswered".into()]).ok();
             let disk = disk.after_power_loss(steps);
             let mut tail = Tail::default();
@@ -305,9 +305,9 @@ mod tests {
         let disk = MemoryDisk::default();
         Tail::default().append(&disk, &["first".into(), "second".into()]).unwrap();
         let mut tail = Tail::default();
-        disk.set_fault(Some(Fault::WrongReads(0)));
+        disk.set_fault(Some(DiskFault::WrongReads(0)));
         assert!(tail.read(&disk, 0).is_err() && tail.append(&disk, &["refused".into()]).is_err());
-        disk.set_fault(Some(Fault::WrongCache));
+        disk.set_fault(Some(DiskFault::WrongCache));
         tail.append(&disk, &["last".into()]).unwrap();
         assert_eq!(all_notes(&tail, &disk), ["first", "second", "last"]);
     }
@@ -320,7 +320,7 @@ mod tests {
         assert_eq!(disk.list().unwrap(), [FILE, "tail.0"], "a sound file is not set aside");
         let file = disk.open(FILE).unwrap();
         file.write_at(file.size().unwrap(), b"torn").unwrap();
-        disk.set_fault(Some(Fault::NearlyFull(0)));
+        disk.set_fault(Some(DiskFault::NearlyFull(0)));
         let mut tail = Tail::default();
         tail.append(&disk, &["last".into()]).unwrap();
         assert!(all_notes(&tail, &disk).into_iter().eq(notes.into_iter().chain(["last".into()])));
@@ -365,7 +365,7 @@ mod tests {
     fn a_base_that_is_given_up_is_known_to_be_lacking_until_the_next() {
         let disk = MemoryDisk::default();
         let mut tail = Tail::default();
-        disk.set_fault(Some(Fault::Full));
+        disk.set_fault(Some(DiskFault::Full));
         tail.keep(&disk, base("a")).unwrap();
         assert!(tail.lacks_base());
         disk.set_fault(None);
@@ -379,7 +379,7 @@ mod tests {
         let mut tail = Tail::default();
         (0..4).for_each(|number| tail.append(&disk, &[note(number)]).unwrap());
         tail.keep(&disk, base("a")).unwrap();
-        disk.set_fault(Some(Fault::NearlyFull(BASE_SHARE * 3 * FILE_BYTES)));
+        disk.set_fault(Some(DiskFault::NearlyFull(BASE_SHARE * 3 * FILE_BYTES)));
         for number in 4..14 {
             tail.append(&disk, &[note(number)]).unwrap();
             let notes = all_notes(&tail, &disk);
@@ -395,7 +395,7 @@ mod tests {
         let disk = MemoryDisk::default();
         let mut tail = Tail::default();
         tail.keep(&disk, base("a")).unwrap();
-        disk.set_fault(Some(Fault::NearlyFull(BASE_SHARE * 2 * HEADER_BYTES as u64)));
+        disk.set_fault(Some(DiskFault::NearlyFull(BASE_SHARE * 2 * HEADER_BYTES as u64)));
         tail.keep(&disk, base("b")).unwrap();
         assert!(tail.lacks_base() && all_notes(&tail, &disk) == ["a2", "a1", "a0"]);
         assert_eq!(disk.list().unwrap(), [base_name(0)]);
@@ -408,7 +408,7 @@ mod tests {
             let mut tail = Tail::default();
             tail.keep(&disk, base("a")).unwrap();
             (0..3 * (seed % 2)).for_each(|number| tail.append(&disk, &[note(number as u8)]).unwrap());
-            disk.set_fault(Some(Fault::StopAfter(steps)));
+            disk.set_fault(Some(DiskFault::StopAfter(steps)));
             tail.keep(&disk, base("b")).unwrap();
             let found = &all_notes(&Tail::default(), &disk.after_power_loss(seed))[..3];
             assert!(

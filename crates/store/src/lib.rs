@@ -27,7 +27,7 @@ pub use disk::Walk;
 pub use error::{Cause, Error, if_there};
 pub use outage::Outage;
 pub use parallel::{at_once, start_no_threads};
-pub use place::{Entry, Kind, Place};
+pub use place::{EntryKind, FolderEntry, Place};
 
 /// The store that `path` lies in.
 pub fn of(path: &str) -> &'static dyn Store {
@@ -61,7 +61,7 @@ pub trait Store: Sync {
     fn narrow<'n>(&self, folder: &str, names: &[&'n str]) -> io::Result<Vec<&'n str>>;
 
     /// What is directly in `folder`, with no link followed. There is nothing in one that is missing.
-    fn entries(&self, folder: &str) -> io::Result<Vec<Entry>>;
+    fn entries(&self, folder: &str) -> io::Result<Vec<FolderEntry>>;
 
     /// Whether there is a file at `path`, or on a disk anything.
     fn has(&self, path: &str) -> io::Result<bool>;

@@ -22,18 +22,18 @@ pub struct Place {
 
 /// Something directly in a folder.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Entry {
+pub struct FolderEntry {
     /// Its last name.
     pub name: String,
     /// What it is.
-    pub kind: Kind,
+    pub kind: EntryKind,
     /// A file's size, and otherwise 0.
     pub len: u64,
 }
 
-/// What an [`Entry`] is.
+/// What an [`FolderEntry`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
+pub enum EntryKind {
     /// A file or an object.
     File,
     /// A folder or a prefix.
@@ -98,7 +98,7 @@ impl Place {
     }
 
     /// What is directly in the folder, in order of name. There is nothing in one that is missing.
-    pub fn entries(&self) -> io::Result<Vec<Entry>> {
+    pub fn entries(&self) -> io::Result<Vec<FolderEntry>> {
         let mut entries = self.store().entries(&self.reach(""))?;
         entries.sort();
         Ok(entries)
@@ -110,7 +110,7 @@ impl Place {
     }
 
     /// As [`Store::peek`].
-    pub fn read(&self, entry: &Entry, range: Range<u64>) -> io::Result<Bytes> {
+    pub fn read(&self, entry: &FolderEntry, range: Range<u64>) -> io::Result<Bytes> {
         self.store().peek(&self.reach(&entry.name), entry.len, range)
     }
 

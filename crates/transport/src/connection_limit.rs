@@ -1,7 +1,7 @@
 //! A limit on open connections that nobody can use to lock others out.
 //!
 //! Refusing new connections at the limit would hand the port to whoever fills it first. So a new connection
-//! always gets a [`Place`], and at the limit another is evicted for it: the oldest of whichever *party* holds
+//! always gets a [`ConnectionPlace`], and at the limit another is evicted for it: the oldest of whichever *party* holds
 //! the most. A party is an IP address for connections that have not authenticated, and a user for those that have.
 //!
 //! A thousand honest peers may dial in the same instant, and they must not evict each other in the middle of
@@ -68,7 +68,7 @@ impl Eviction {
 }
 
 /// One connection's place under a limit, which is given up when this is dropped.
-pub struct Place<P: Ord> {
+pub struct ConnectionPlace<P: Ord> {
     limit: Arc<Shared<P>>,
     party: P,
     ticket: u64,
@@ -110,7 +110,7 @@ impl<P: Ord + Clone> ConnectionLimit<P> {
     }
 
     /// Gives a connection a place, first evicting another and waiting for it to close if there is none.
-    pub async fn admit(&self, party: P, eviction: &Eviction) -> Place<P> {
+    pub async fn admit(&self, party: P, eviction: &Eviction) -> ConnectionPlace<P> {
         loop {
             // This is created before the state is read, so that no place is freed unnoticed in between.
             let place_freed = self.0.place_freed.notified();
@@ -118,7 +118,7 @@ impl<P: Ord + Clone> ConnectionLimit<P> {
                 let mut state = self.0.state.lock();
                 if state.holding + state.closing < self.0.capacity {
                     let ticket = state.insert(party.clone(), eviction.clone());
-                    return Place { limit: self.0.clone(), party, ticket };
+                    return ConnectionPlace { limit: self.0.clone(), party, ticket };
                 }
                 state.evict_one()
             };
@@ -179,7 +179,7 @@ impl<P: Ord + Clone> State<P> {
     }
 }
 
-impl<P: Ord + Clone> Place<P> {
+impl<P: Ord + Clone> ConnectionPlace<P> {
     /// Gives the place up because its connection has authenticated, which lengthens the grace period.
     pub fn authenticated(self) {
         let mut state = self.limit.state.lock();
@@ -195,7 +195,7 @@ impl<P: Ord + Clone> Place<P> {
     }
 }
 
-impl<P: Ord> Drop for Place<P> {
+impl<P: Ord> Drop for ConnectionPlace<P> {
     fn drop(&mut self) {
         let mut state = self.limit.state.lock();
         if state.remove(&self.party, self.ticket).is_none() {

@@ -31,7 +31,7 @@ mod traffic;
 mod turns;
 
 pub use address::Address;
-pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
+pub use connection_limit::{ConnectionLimit, ConnectionPlace, Eviction, party_at};
 pub use handshake::Secret;
 pub use mesh::{
     Broken, Epoch, Exchange, ExchangeStats, MAX_BATCH, Merge, Mesh, MeshConfig, Received, Routing, loopback,

@@ -1,7 +1,7 @@
 //! Answering a process's port for other members.
 //!
 //! Each connection gets a task, which authenticates it and then hands it to whatever serves its purpose: the
-//! handlers of calls, the handler of sessions, or the mesh. Until then it goes by [`Turns`].
+//! handlers of calls, the handler of sessions, or the mesh. Until then it goes by [`Pacer`].
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,7 +21,7 @@ use crate::network::{Opening, Purpose};
 use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
-use crate::turns::Turns;
+use crate::turns::Pacer;
 use crate::{
     Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at,
     session,
@@ -104,7 +104,7 @@ impl Server {
         let patience = listener.network.silence_timeout.base;
         let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers, patience);
         let mut connections = JoinSet::new();
-        let (turns, grant_turns) = Turns::new();
+        let (turns, grant_turns) = Pacer::new();
         connections.spawn(grant_turns);
         let free_accepts = Arc::new(Semaphore::new(0));
         loop {

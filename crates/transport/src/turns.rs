@@ -14,11 +14,11 @@ use tokio::time::Instant;
 /// A thread that is busy with other tasks still grants one step for each such time, so that members can connect to it.
 const LONGEST_BETWEEN_STEPS: Duration = Duration::from_millis(1);
 
-/// The line of those who wait to take a step. It is as long as there are callers of [`Turns::take`].
+/// The line of those who wait to take a step. It is as long as there are callers of [`Pacer::take`].
 #[derive(Clone)]
-pub(crate) struct Turns(mpsc::UnboundedSender<oneshot::Sender<()>>);
+pub(crate) struct Pacer(mpsc::UnboundedSender<oneshot::Sender<()>>);
 
-impl Turns {
+impl Pacer {
     /// The future grants the turns, for as long as anybody can ask for one.
     pub fn new() -> (Self, impl Future<Output = ()>) {
         let (turns, mut line) = mpsc::unbounded_channel::<oneshot::Sender<()>>();

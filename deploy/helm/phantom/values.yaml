@@ -1,5 +1,5 @@
 # Build it from the repository's Dockerfile, and push it where the cluster can pull it.
-image: phantom:0.1.0
+image: phantom:0.2.0
 imagePullSecrets: []
 
 # The Secret that holds the five files of `phantom credentials`. See docs/kubernetes.md.

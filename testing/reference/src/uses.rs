@@ -13,7 +13,7 @@ use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use phantom_format::jobs::{Id, Job, Target};
+use phantom_format::jobs::{Id, Job, JobReference};
 
 use crate::results::{files_in, ids};
 use crate::value::MICROSECONDS_PER_DAY;
@@ -29,8 +29,8 @@ impl Used {
         let mut used = Self::default();
         for (alias, target) in &job.uses {
             let folder = match target {
-                Target::Name(name) => &batch.join(name),
-                Target::Id(id) => earlier
+                JobReference::Name(name) => &batch.join(name),
+                JobReference::Id(id) => earlier
                     .get(id)
                     .with_context(|| format!("it uses job {id}; download that, and give --used {id}=DIR"))?,
             };

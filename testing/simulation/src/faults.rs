@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use phantom_storage::MemoryDisk;
-use phantom_storage::disk::Fault as DiskFault;
+use phantom_storage::disk::DiskFault;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tracing::info;

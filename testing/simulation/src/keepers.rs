@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use phantom_api::{ErrorKind, Service, Submission};
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::json;
@@ -31,8 +31,8 @@ enum Trouble {
 fn afflict(world: &mut World, node: HostId, trouble: Trouble) {
     info!(at = ?world.now(), node, ?trouble, "TROUBLE");
     match trouble {
-        Trouble::NearlyFull => _ = world.disks[node].set_fault(Some(Fault::NearlyFull(1000))),
-        Trouble::Full => _ = world.disks[node].set_fault(Some(Fault::Full)),
+        Trouble::NearlyFull => _ = world.disks[node].set_fault(Some(DiskFault::NearlyFull(1000))),
+        Trouble::Full => _ = world.disks[node].set_fault(Some(DiskFault::Full)),
         Trouble::Hung => _ = world.disk_gates[node].forget_permits(1),
         Trouble::Killed => world.kill(node),
     }

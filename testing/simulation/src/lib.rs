@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - `scenario`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -20,6 +20,7 @@ mod client;
 mod cramped;
 mod faults;
 mod garbage;
+mod greetings;
 mod history;
 mod host;
 mod keepers;
@@ -44,6 +45,7 @@ mod workload;
 mod world;
 
 pub use cramped::{cramped_storm, loss_when_cramped};
+pub use greetings::nodes_return_before_the_store;
 pub use history::{
     accepts_a_batch_that_no_node_has, bases_are_cut_short, cluster_goes_on_without_a_restore,
     failover_beside_a_hung_keeper, keeper_names_a_write_that_it_cannot_give, keepers_have_other_tails,

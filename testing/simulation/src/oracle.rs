@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{JobId, Manifest};
 use phantom_format::graph::{Part, decode_keys};
-use phantom_format::jobs::{Id, Job, Target};
+use phantom_format::jobs::{Id, Job, JobReference};
 use phantom_protocol::parse_blob_name;
 use phantom_reference::{Answer, Cell, Graph, Used, solve_using};
 use phantom_runtime::Workers;
@@ -78,7 +78,7 @@ impl Oracle {
     fn solve(&self, job: &Job) -> Result<Answer<'_>> {
         let mut used = Used::default();
         for (alias, target) in &job.uses {
-            let Target::Name(name) = target else { bail!("the workload uses jobs only by name") };
+            let JobReference::Name(name) = target else { bail!("the workload uses jobs only by name") };
             used.add_answer(alias, &self.solve(&self.usable[name])?);
         }
         solve_using(&self.graph, job, &used)

@@ -9,9 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use phantom_format::jobs::{Job, Target};
+use phantom_format::jobs::{Job, JobReference};
 use phantom_generate::{Model, Spec};
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -242,7 +242,7 @@ fn crash_on(
     let mut workload = Workload::begin(client, reshape(Spec::new(Model::Rmat, 1000)), "partial", jobs)?;
     match crash {
         Crash::Node(node, step) => {
-            _ = workload.client.world.disks[node].set_fault(Some(Fault::StopAfter(step)))
+            _ = workload.client.world.disks[node].set_fault(Some(DiskFault::StopAfter(step)))
         }
         Crash::Leader(step) => workload.client.world.backend.lock().steps_left = Some(step),
     }
@@ -395,7 +395,7 @@ fn restless_pools(spec: &Spec) -> Result<Pools> {
 fn with_those_used(mut batch: Vec<Job>, pools: &Pools) -> Vec<Job> {
     loop {
         let is_missing = |job: &&Job| {
-            let target = Target::Name(job.name.clone());
+            let target = JobReference::Name(job.name.clone());
             batch.iter().any(|other| other.uses.values().any(|used| *used == target))
                 && batch.iter().all(|other| other.name != job.name)
         };

@@ -13,7 +13,7 @@ use phantom_api::ProcessState;
 use phantom_format::jobs::Job;
 use phantom_generate::{Model, Spec};
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{Disk, MemoryDisk, Store};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
@@ -261,13 +261,13 @@ impl SickDisks {
 
     fn sicken(&mut self, world: &mut World, node: HostId) {
         match self.sickness {
-            Sickness::ReadOnly => _ = world.disks[node].set_fault(Some(Fault::ReadOnly)),
+            Sickness::ReadOnly => _ = world.disks[node].set_fault(Some(DiskFault::ReadOnly)),
             Sickness::RottenTables => {
                 rot_tables(&world.disks[node]).expect("the disk is sound so far");
-                world.disks[node].set_fault(Some(Fault::ReadOnly));
+                world.disks[node].set_fault(Some(DiskFault::ReadOnly));
             }
-            Sickness::Absent => _ = world.disks[node].set_fault(Some(Fault::Absent)),
-            Sickness::Unreadable => _ = world.disks[node].set_fault(Some(Fault::FailedRead)),
+            Sickness::Absent => _ = world.disks[node].set_fault(Some(DiskFault::Absent)),
+            Sickness::Unreadable => _ = world.disks[node].set_fault(Some(DiskFault::FailedRead)),
             Sickness::Hung => _ = world.disk_gates[node].forget_permits(1),
             Sickness::Late => {
                 world.cut_power(node);
@@ -306,7 +306,7 @@ impl Adversary for SickDisks {
             {
                 world.disks[self.nodes.clone()]
                     .iter()
-                    .for_each(|disk| _ = disk.set_fault(Some(Fault::Covered)));
+                    .for_each(|disk| _ = disk.set_fault(Some(DiskFault::Covered)));
             }
             (Course::RecoversAt(end), _) if now < end => {}
             (Course::RecoversAt(_) | Course::Over, Some(_)) => {
@@ -342,7 +342,7 @@ pub(crate) struct SickStorm {
     /// When each bout that has begun ends, and its disk.
     sick: Vec<(Duration, HostId)>,
     /// The faults so far, other than hangs. The oracle makes allowance for no other.
-    faults: Vec<Fault>,
+    faults: Vec<DiskFault>,
 }
 
 impl SickStorm {
@@ -372,7 +372,8 @@ impl Adversary for SickStorm {
             world.start(node);
         }
         for (_, length, node) in self.planned.extract_if(.., |(start, ..)| *start <= now) {
-            let faults = [None, Some(Fault::ReadOnly), Some(Fault::Absent), Some(Fault::FailedRead)];
+            let faults =
+                [None, Some(DiskFault::ReadOnly), Some(DiskFault::Absent), Some(DiskFault::FailedRead)];
             let fault = pick(&mut world.random, faults);
             info!(at = ?now, node, ?fault, ?length, "SICK DISK");
             match fault {
@@ -389,7 +390,7 @@ impl Adversary for SickStorm {
     }
 
     fn damaged_machine(&self) -> Option<usize> {
-        let has_hidden_copies = self.faults.iter().any(|&fault| fault != Fault::ReadOnly);
+        let has_hidden_copies = self.faults.iter().any(|&fault| fault != DiskFault::ReadOnly);
         self.storm.damaged_machine().or(has_hidden_copies.then_some(self.machine))
     }
 

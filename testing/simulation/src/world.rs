@@ -14,7 +14,7 @@ use phantom_coordinator::Coordinator;
 use phantom_node::Node;
 use phantom_runtime::Workers;
 use phantom_storage::MemoryDisk;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_transport::{Listener, Routing, Secret};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -188,7 +188,7 @@ impl World {
         self.network.lock().stop(host, true);
         let disk = self.disks.get(host);
         // Dropping the process runs destructors that a real kill would not, so the disk refuses their changes.
-        let fault = disk.and_then(|disk| disk.set_fault(Some(Fault::StopAfter(0))));
+        let fault = disk.and_then(|disk| disk.set_fault(Some(DiskFault::StopAfter(0))));
         self.processes[host] = None;
         disk.map(|disk| disk.set_fault(fault));
     }

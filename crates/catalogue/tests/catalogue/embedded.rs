@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use phantom_catalogue::store::Swap;
 use phantom_catalogue::{Embedded, Error, Store};
-use phantom_storage::disk::{Fault, File};
+use phantom_storage::disk::{DiskFault, File};
 use phantom_storage::{Disk, MemoryDisk};
 
 const COPIES: [&str; 2] = ["first.journal", "second.journal"];
@@ -63,7 +63,7 @@ fn read(disk: &MemoryDisk, name: &str) -> Vec<u8> {
 async fn a_power_loss_at_any_step_keeps_every_acknowledged_swap_in_each_copy() {
     for steps in 0.. {
         let disk = MemoryDisk::default();
-        disk.set_fault(Some(Fault::StopAfter(steps)));
+        disk.set_fault(Some(DiskFault::StopAfter(steps)));
         let mut acknowledged = 0;
         if let Ok(store) = open(&disk) {
             while acknowledged < 5 && write(&store, acknowledged).await.is_ok() {
@@ -138,14 +138,14 @@ async fn on_a_full_disk_a_power_loss_at_any_step_keeps_every_acknowledged_swap()
     for steps in 0..40 {
         let disk = blank.after_power_loss(0);
         let store = open(&disk).unwrap();
-        disk.set_fault(Some(Fault::StopAfter(steps)));
+        disk.set_fault(Some(DiskFault::StopAfter(steps)));
         let mut acknowledged = 0;
         while acknowledged < 2 && write(&store, acknowledged).await.is_ok() {
             acknowledged += 1;
         }
         for luck in 0..10 {
             let survivor = disk.after_power_loss(luck);
-            survivor.set_fault(Some(Fault::Full));
+            survivor.set_fault(Some(DiskFault::Full));
             let store = open(&survivor).unwrap();
             let found = swaps_in(&store).await;
             assert!(found == acknowledged || found == acknowledged + 1, "after {steps} steps");
@@ -194,7 +194,7 @@ async fn a_copy_in_a_newer_format_is_refused_and_left_alone() {
 
 #[tokio::test]
 async fn a_swap_that_failed_is_not_served_and_can_be_made_again() {
-    for fault in [Fault::Full, Fault::FailedSync] {
+    for fault in [DiskFault::Full, DiskFault::FailedSync] {
         let disk = MemoryDisk::default();
         let store = open(&disk).unwrap();
         for count in 0..5 {
@@ -211,7 +211,7 @@ async fn a_swap_that_failed_is_not_served_and_can_be_made_again() {
 #[tokio::test]
 async fn a_disk_that_cannot_be_read_is_not_taken_for_a_blank_one() {
     let disk = disk_with(2).await;
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     assert!(open(&disk).is_err());
     disk.set_fault(None);
     assert_eq!(swaps_in(&open(&disk).unwrap()).await, 2);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_catalogue::{Catalogue, Change, Contents, Embedded, Leader};
-use phantom_storage::disk::{Fault, File};
+use phantom_storage::disk::{DiskFault, File};
 use phantom_storage::{Disk, MemoryDisk};
 use tokio::runtime::Builder;
 use tokio::time::timeout;
@@ -124,7 +124,7 @@ async fn a_power_loss_at_any_step_in_that_room_keeps_every_acknowledged_removal(
         original.sync().unwrap();
         for steps in 0.. {
             let disk = original.after_power_loss(0);
-            disk.set_fault(Some(Fault::StopAfter(steps)));
+            disk.set_fault(Some(DiskFault::StopAfter(steps)));
             let mut left = JOBS;
             let remove = async {
                 let small = Small(disk.clone(), disk.used() + free);
@@ -154,9 +154,9 @@ async fn removals_go_on_after_a_write_has_failed_on_a_full_disk() {
     let disk = disk_with_jobs(RESERVE).await;
     let catalogue = open(disk.clone(), RESERVE);
     let (leader, _) = lead(&catalogue).await;
-    disk.set_fault(Some(Fault::FailedSync));
+    disk.set_fault(Some(DiskFault::FailedSync));
     assert!(leader.write(vec![Change::Delete("0".into())]).await.is_err());
-    disk.set_fault(Some(Fault::Full));
+    disk.set_fault(Some(DiskFault::Full));
     let (leader, _) = lead(&catalogue).await;
     leader.write(vec![Change::Delete("0".into()), Change::Delete("1".into())]).await.unwrap();
     assert_eq!(lead(&open(disk.after_power_loss(0), RESERVE)).await.1.len(), JOBS - 2);
@@ -212,7 +212,7 @@ async fn a_journal_with_no_room_for_its_lost_copy_takes_removals_and_makes_the_c
 
 /// Opens the journal on a disk with no byte left, removes a job, and stops after so many steps. Says whether it got to the end.
 fn remove_one(disk: &MemoryDisk, job: usize, steps: u64) -> bool {
-    disk.set_fault(Some(Fault::StopAfter(steps)));
+    disk.set_fault(Some(DiskFault::StopAfter(steps)));
     let remove = async {
         let store = Embedded::with_reserve(Arc::new(Small(disk.clone(), disk.used())), RESERVE).ok()?;
         let (leader, _) = Catalogue::new(store).campaign("leader", Duration::ZERO).await;

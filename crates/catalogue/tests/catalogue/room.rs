@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use phantom_catalogue::store::{Space, Swap};
 use phantom_catalogue::{Catalogue, Change, Embedded, Error, Memory, Store};
 use phantom_storage::MemoryDisk;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 
 const QUOTA: u64 = 16 << 20;
 const JOB_BYTES: usize = 64 << 10;
@@ -92,7 +92,7 @@ async fn on_a_full_disk_leaders_take_over_and_remove_whatever_larger_writes_have
     };
     let (leader, _) = lead().await;
     leader.write((0..100).flat_map(|number| put(number, 100)).collect()).await.unwrap();
-    disk.set_fault(Some(Fault::Full));
+    disk.set_fault(Some(DiskFault::Full));
     assert!(leader.write(put(100, 4 << 20)).await.is_err());
 
     for first in [0, 50] {

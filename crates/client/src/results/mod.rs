@@ -29,7 +29,7 @@ pub use label::label;
 pub use picked::{pick, pick_edges};
 pub use resume::Resuming;
 pub use source::Fetch;
-pub use table::Table;
+pub use table::ResultTable;
 pub use top::top;
 
 use file::ResultFile;
@@ -73,7 +73,7 @@ async fn for_all_rows(
     manifest: &Manifest,
     with: &[String],
     fetch: &impl Fetch,
-    mut visit: impl AsyncFnMut(Table) -> Result<()>,
+    mut visit: impl AsyncFnMut(ResultTable) -> Result<()>,
 ) -> Result<()> {
     let mut rows = 0;
     for_each_table(manifest, with, fetch, async |table| {
@@ -90,7 +90,7 @@ pub async fn for_each_table<E: From<Error>>(
     manifest: &Manifest,
     with: &[String],
     fetch: &impl Fetch,
-    mut visit: impl AsyncFnMut(Table) -> Result<(), E>,
+    mut visit: impl AsyncFnMut(ResultTable) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut lookup = IdLookup::new(manifest, fetch);
     let mut shards = stream::iter(0..manifest.parts.len())
@@ -105,7 +105,7 @@ pub async fn for_each_table<E: From<Error>>(
 
     while let Some((ids, values, properties)) = shards.try_next().await? {
         let columns = [ids].into_iter().chain(lookup.show(values).await?).chain(properties).collect();
-        visit(Table::new(manifest, with, columns)?).await?;
+        visit(ResultTable::new(manifest, with, columns)?).await?;
     }
     Ok(())
 }

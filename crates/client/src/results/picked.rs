@@ -4,11 +4,11 @@ use phantom_api::{EdgesRequest, ErrorKind, JobId, Result, RowsColumn, RowsReques
 use phantom_format::columns::{Column, Field};
 
 use super::source::damaged;
-use super::table::Table;
+use super::table::ResultTable;
 use crate::Client;
 
 /// The rows that `request` asks for. A path that the cluster answers in stretches is followed to its source.
-pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<Table> {
+pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<ResultTable> {
     if let Some(source) = &request.path_to
         && client.job(id).await?.algorithm == "cycles"
     {
@@ -27,7 +27,7 @@ pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<T
 }
 
 /// All the rows of a snapshot that `request` asks for, however many pages they take.
-pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) -> Result<Table> {
+pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) -> Result<ResultTable> {
     let mut request = request.clone();
     let mut pages = Vec::new();
     loop {
@@ -40,8 +40,8 @@ pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) ->
     }
 }
 
-fn join(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
-    let mut table = Table { fields: Vec::new(), columns: Vec::new() };
+fn join(stretches: &[Vec<RowsColumn>]) -> Result<ResultTable> {
+    let mut table = ResultTable { fields: Vec::new(), columns: Vec::new() };
     for (position, first) in stretches[0].iter().enumerate() {
         let kind = first.kind.parse().map_err(damaged)?;
         let pieces = stretches.iter().map(|columns| Column::from_json(kind, &columns.get(position)?.values));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use phantom_api::{Blob, ManifestPart, Result};
 use phantom_format::columns::{Column, Value};
-use phantom_format::graph::{Order, Part, ResultColumn, decode_column};
+use phantom_format::graph::{ChunkOrder, Part, ResultColumn, decode_column};
 
 use super::source::{Fetch, damaged};
 
@@ -57,7 +57,7 @@ pub async fn properties(part: &ManifestPart, indices: &[u32], fetch: &impl Fetch
 async fn property(blobs: &[Blob], indices: &[u32], fetch: &impl Fetch) -> Result<Column> {
     let mismatch = || damaged("a column does not match its order");
     let (order, blobs) = blobs.split_first().ok_or_else(mismatch)?;
-    let order = Order::decode(&fetch.fetch(order).await?).map_err(damaged)?;
+    let order = ChunkOrder::decode(&fetch.fetch(order).await?).map_err(damaged)?;
     let locations: Vec<_> = indices.iter().map(|&index| order.locate(index as usize)).collect();
 
     let mut last_rows = BTreeMap::new();

@@ -10,14 +10,14 @@ use super::source::damaged;
 
 /// Rows in memory.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Table {
+pub struct ResultTable {
     /// `id`, the job's own columns, and then the properties that were asked for.
     pub fields: Vec<Field>,
     /// One for each field.
     pub columns: Vec<Column>,
 }
 
-impl Table {
+impl ResultTable {
     /// Writes `result.parquet`, whole or not at all, and then `_SUCCESS`.
     pub async fn save(self, destination: Destination<'_>) -> Result<()> {
         ResultFile::create(destination, &self.fields)?.append(self.columns).await?.commit().await

@@ -13,7 +13,7 @@ use phantom_format::graph::{ResultColumn, Standing};
 use super::ids::IdLookup;
 use super::shard::{self, ShardRows};
 use super::source::{Fetch, SHARDS_AHEAD, damaged};
-use super::table::Table;
+use super::table::ResultTable;
 
 /// A row that is among the best so far. The least is the best.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +57,12 @@ impl Number {
 ///
 /// `with` names the property columns that `manifest` was asked for. Only the chunks of them that hold a
 /// leading row are fetched.
-pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count: usize) -> Result<Table> {
+pub async fn top(
+    manifest: &Manifest,
+    with: &[String],
+    fetch: &impl Fetch,
+    count: usize,
+) -> Result<ResultTable> {
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|shard| async move {
             ShardRows::fetch(&manifest.parts[shard], fetch).await.map(|rows| (shard, rows))
@@ -94,7 +99,7 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
     let mut columns = vec![lookup.ids(Column::ints(best.iter().map(|row| row.key).collect())).await?];
     columns.extend(lookup.show(values).await?);
     columns.extend(properties(manifest, fetch, &best).await?);
-    Table::new(manifest, with, columns)
+    ResultTable::new(manifest, with, columns)
 }
 
 /// Fetches the properties of the `best` rows shard by shard, and puts them back in those rows' order.

@@ -8,7 +8,7 @@ use phantom_api::{
     Batch, Blob, CHECKSUM_HEADER, DOUBT_HEADER, ErrorKind, ExportRequest, JobId, JobState, MOMENT_HEADER,
     Status, Submission,
 };
-use phantom_client::{Address, Client};
+use phantom_client::{Client, ClusterAddress};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -94,8 +94,11 @@ async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Optio
 }
 
 fn client(urls: &[&String]) -> Client {
-    Client::new(Address { urls: urls.iter().map(|&url| url.clone()).collect(), ..Address::default() })
-        .unwrap()
+    Client::new(ClusterAddress {
+        urls: urls.iter().map(|&url| url.clone()).collect(),
+        ..ClusterAddress::default()
+    })
+    .unwrap()
 }
 
 fn healthy() -> Act {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use phantom_api::{Blob, ErrorKind, Manifest, ManifestPart, Result};
 use phantom_client::results::{Fetch, Resuming, download, top};
 use phantom_format::columns::{Column, Kind, Value};
-use phantom_format::graph::{Order, Part, Values, build_shards, encode_keys};
+use phantom_format::graph::{ChunkOrder, Part, Values, build_shards, encode_keys};
 use phantom_tables::{Chunk, Input};
 
 const VERTICES: i64 = 200;
@@ -53,7 +53,7 @@ fn result(
             columns: vec![values(&present).into()],
         };
         let described = keys.iter().filter(|&&key| key < 190);
-        let order = Order::new(&vec![1; described.clone().count()], (0..keys.len() as u32).collect());
+        let order = ChunkOrder::new(&vec![1; described.clone().count()], (0..keys.len() as u32).collect());
         let mut double = vec![blobs.put(format!("order-{shard}"), order.encode())];
         double.extend(
             described.map(|key| blobs.put(format!("chunk-{key}"), Column::ints(vec![key * 2]).encode())),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use phantom_algorithms::Registry;
 use phantom_api::{JobId, Submission};
-use phantom_format::jobs::{Job, MAX_USES, Target};
+use phantom_format::jobs::{Job, JobReference, MAX_USES};
 
 use crate::job_line::JobLine;
 use crate::tables::records::Use;
@@ -69,14 +69,14 @@ impl<'a> Resolver<'a> {
     }
 
     pub fn resolve(&self, job: &Job) -> Result<Vec<PlannedUse>, String> {
-        let resolve = |(alias, target): (&String, &Target)| {
+        let resolve = |(alias, target): (&String, &JobReference)| {
             let (job, columns, name) = match target {
-                Target::Name(name) => {
+                JobReference::Name(name) => {
                     let missing = || format!("`uses`: this batch has no job named {name:?}");
                     let (position, columns) = self.in_batch.get(name.as_str()).ok_or_else(missing)?;
                     (UsedJob::InBatch(*position), columns, format!("{name:?}"))
                 }
-                &Target::Id(id) => {
+                &JobReference::Id(id) => {
                     let missing = || format!("`uses`: there is no job {id} whose result you may read");
                     let columns = self.earlier.get(&JobId(id)).ok_or_else(missing)?;
                     (UsedJob::Earlier(JobId(id)), columns, id.to_string())
@@ -94,7 +94,7 @@ pub fn refuse_circles(parsed: &[Result<Job, String>]) -> Result<(), String> {
     fn names_used_by(job: &Job) -> impl Iterator<Item = &str> {
         job.uses
             .values()
-            .filter_map(|target| if let Target::Name(name) = target { Some(&**name) } else { None })
+            .filter_map(|target| if let JobReference::Name(name) = target { Some(&**name) } else { None })
     }
     let mut unvisited: BTreeMap<_, _> =
         parsed.iter().flatten().map(|job| (job.name.as_str(), names_used_by(job))).collect();

@@ -1,15 +1,21 @@
 //! Working without slow nodes, and with them when the work does not fit otherwise.
 
+use std::time::Duration;
+
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 use tracing::warn;
 
-use super::Cluster;
-use crate::ids::LoadKey;
+use super::{Cluster, REVIEW};
+use crate::ids::{LoadKey, NodeId};
+use crate::membership::Stake;
 use crate::runs::{Group, Work};
+use crate::scheduler::{Measurements, Shape};
 
 /// A batch whose jobs times its snapshot's edges come to this many is worth measuring every machine for.
 const HEAVY_BATCH: u64 = 1_000_000_000;
+/// Work that a change of the ring has stopped runs again within this time.
+const RESTART: Duration = Duration::from_secs(10);
 
 /// Work that does not fit without the slow nodes.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -56,20 +62,46 @@ impl Cluster {
         self.recall_slow_nodes(work);
     }
 
-    /// Lets slow nodes be shunned again once the work that needed them has ended, and the sooner the less unsaved work
-    /// there is. The caller updates the ring.
+    /// Lets slow nodes be shunned again once the work that needed them has ended, and decides which are worth it.
+    /// The caller updates the ring.
     pub(super) fn release_slow_nodes(&mut self) {
         self.needing_slow_nodes.retain(|need| match need {
             Need::Job(id) => self.tables.jobs.is_open(*id),
             Need::Load(key) => self.loads.get(key).is_some(),
         });
         self.members.set_needs_slow_nodes(!self.needing_slow_nodes.is_empty());
-        let unsaved_since = self.runs.attempts().filter_map(|attempt| match attempt.work {
-            Work::Load(_) | Work::Layout(_) => Some(attempt.started_at),
-            Work::Pass(id) => Some(attempt.started_at.max(self.passes.get(id)?.saved_at)),
-            Work::Sum(_) | Work::Export(_) => None,
-        });
+        let is_idle = self.runs.attempts().next().is_none() && self.members.ring_age() > RESTART;
+        self.members.forget_forfeits(if is_idle { Duration::MAX } else { REVIEW });
+        let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
+        let stakes = slow.map(|&node| (node, self.stake_in(node))).collect();
+        self.members.weigh_shunning(&stakes);
+    }
+
+    fn stake_in(&self, node: NodeId) -> Stake {
         let now = self.cx.now();
-        self.members.note_unsaved_work(now - unsaved_since.min().unwrap_or(now));
+        let mut stake = Stake::default();
+        let mut passes = Vec::new();
+        for attempt in self.runs.attempts() {
+            let age = now - attempt.started_at;
+            let is_member = attempt.group.overlaps(&[node]);
+            match attempt.work {
+                Work::Load(_) if is_member || attempt.replicas.iter().flatten().any(|&it| it == node) => {
+                    stake.unsaved = stake.unsaved.max(age);
+                }
+                Work::Layout(_) if is_member => stake.unsaved = stake.unsaved.max(age),
+                Work::Pass(id) if is_member => {
+                    let Some(pass) = self.passes.get(id) else { continue };
+                    passes.push(age.min(now - pass.saved_at));
+                    let shape = Shape::of(self.view(), pass.record.snapshot, attempt.group.nodes());
+                    let seconds = Measurements::default().seconds_to_form(shape);
+                    stake.rebuilding = stake.rebuilding.max(Duration::from_secs_f64(seconds));
+                }
+                _ => continue,
+            }
+            stake.runs.insert(attempt.run);
+        }
+        // Passes share the node's time, so each has had only its part of it.
+        stake.unsaved = stake.unsaved.max(passes.iter().sum::<Duration>() / passes.len().max(1) as u32);
+        stake
     }
 }

@@ -342,7 +342,9 @@ impl History {
         if self.is_shared {
             self.quorum.begin_step(wanted)
         } else {
-            self.quorum.replace(wanted)
+            self.quorum.replace(wanted);
+            // Without these votes, each of a thousand changes would have the stamp sent to a thousand nodes again.
+            self.turnout.stamps().for_each(|(node, stamp)| self.quorum.hear(node, stamp, now));
         }
         true
     }

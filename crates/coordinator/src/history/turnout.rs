@@ -124,6 +124,11 @@ impl Turnout {
         self.nodes.get(name).is_some_and(|node| node.stamp.is_some())
     }
 
+    /// The latest stamp that each node has written down since it joined.
+    pub fn stamps(&self) -> impl Iterator<Item = (&str, RunId)> {
+        self.nodes.iter().filter_map(|(name, node)| Some((name.as_str(), node.stamp?)))
+    }
+
     /// The nodes that may vote, in order of name.
     pub fn eligible(&self) -> Vec<Voter> {
         self.eligible_where(|_| true)

@@ -39,6 +39,7 @@ use self::node::INTERRUPTIONS;
 pub use self::outages::DISK_REST;
 pub use self::ring::RingChange;
 pub use self::roster::Roster;
+pub use self::slow::Stake;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;

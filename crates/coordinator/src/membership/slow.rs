@@ -1,12 +1,16 @@
 //! What follows from [`health`](super::health)'s verdicts: which slow nodes are *shunned*, that is, left out of the ring.
 //!
 //! A shunned node stays up and keeps its copies. It gets no work and no new copy, and is asked last for a blob.
+//!
+//! Shunning throws work away, and nobody knows for how long a node will stay slow. So it is borne until the time that it has
+//! cost passes the price of shunning it: the work to be done again, and all the time that shunning has thrown away before.
+//! That time at least doubles whenever the same work is stopped again, so all work ends however verdicts come and go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_protocol::{Order, Resource, Speed, Vitals};
+use phantom_protocol::{Order, Resource, RunId, Speed, Vitals};
 use phantom_transport::Address;
 use tracing::{info, warn};
 
@@ -17,10 +21,21 @@ use crate::ids::{NodeId, SessionId};
 
 /// At most one node in this many is shunned.
 const ONE_IN: usize = 3;
-/// So little unsaved work is given up at once.
+/// So much of the price is paid without waiting.
 const LITTLE_WORK: Duration = Duration::from_secs(20);
-/// A node that has been slow for so long is unlikely to recover soon.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
+/// Of so many seconds that pass, one that was thrown away is forgotten, so that a cluster which is never idle still shuns.
+const SECONDS_TO_FORGET_ONE: u32 = 10;
+
+/// What shunning one node would undo.
+#[derive(Default)]
+pub struct Stake {
+    /// The attempts that would be stopped.
+    pub runs: BTreeSet<RunId>,
+    /// For how long they have worked without saving.
+    pub unsaved: Duration,
+    /// How long it takes to build their layouts again.
+    pub rebuilding: Duration,
+}
 
 impl Membership {
     pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
@@ -80,10 +95,32 @@ impl Membership {
         has_changed
     }
 
-    /// Takes in how much work shunning a node would throw away. Among a hundred machines some are often slow for a moment,
-    /// so long work would never end if each of them made it start again.
-    pub fn note_unsaved_work(&mut self, work: Duration) {
-        self.patience_with_slow_nodes = (work.saturating_sub(LITTLE_WORK) / 2).min(LONGEST_PATIENCE);
+    /// Decides which slow nodes are worth shunning. There are `stakes` for those in the ring.
+    pub fn weigh_shunning(&mut self, stakes: &BTreeMap<NodeId, Stake>) {
+        let mut doomed = BTreeSet::<RunId>::new();
+        for (&node, stake) in stakes {
+            let lost = self.health.toll(node).map_or(Duration::ZERO, |toll| toll.lost);
+            // What was spent in waiting need not be spent again.
+            let price = stake.unsaved.saturating_sub(lost) + stake.rebuilding + self.patience_with_slow_nodes;
+            if lost + LITTLE_WORK >= price {
+                doomed.extend(&stake.runs);
+            }
+        }
+        let nothing = Stake::default();
+        for (node, toll) in self.health.tolls_mut() {
+            // It costs nothing more to shun a node whose work is stopped anyway.
+            let stake = stakes.get(&node).unwrap_or(&nothing);
+            toll.forfeit = stake.runs.is_subset(&doomed).then(|| stake.unsaved + stake.rebuilding);
+            if stake.runs.is_empty() {
+                toll.lost = Duration::ZERO;
+            }
+        }
+    }
+
+    /// Forgets some of the time that shunning has thrown away, as so much more has `passed`.
+    pub fn forget_forfeits(&mut self, passed: Duration) {
+        let forgotten = passed / SECONDS_TO_FORGET_ONE;
+        self.patience_with_slow_nodes = self.patience_with_slow_nodes.saturating_sub(forgotten);
     }
 
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
@@ -117,9 +154,7 @@ impl Membership {
         let mut slow: Vec<_> =
             sound.iter().filter_map(|&id| Some((id, self.roster.get(id)?.slow()?))).collect();
         slow.retain(|&(id, _)| {
-            let session = self.roster.get(id).and_then(|node| node.session.as_ref());
-            session
-                .is_some_and(|it| it.is_shunned || self.now >= it.slow_since + self.patience_with_slow_nodes)
+            self.roster.is_shunned(id) || self.health.toll(id).is_some_and(|toll| toll.forfeit.is_some())
         });
         // Those that are shunned already come first, so that two slow nodes do not take turns.
         slow.sort_by_key(|&(id, finding)| {
@@ -139,11 +174,22 @@ impl Membership {
     /// Says whether these differ from the nodes that were shunned before.
     pub(super) fn mark_shunned(&mut self, shunned: &BTreeSet<NodeId>) -> bool {
         let mut has_changed = false;
+        let mut forfeit = Duration::ZERO;
         for (id, node) in self.roster.iter_mut() {
-            let Some(session) = &mut node.session else { continue };
-            has_changed |= session.is_shunned != shunned.contains(&id);
-            session.is_shunned = shunned.contains(&id);
+            let is_shunned = shunned.contains(&id);
+            let Some(session) = node.session.as_mut().filter(|it| it.is_shunned != is_shunned) else {
+                continue;
+            };
+            has_changed = true;
+            session.is_shunned = is_shunned;
+            let slow_for = self.now - session.slow_since;
+            if let Some(toll) = self.health.toll(id).filter(|_| is_shunned) {
+                let undone = toll.forfeit.unwrap_or_default();
+                warn!(node = node.name(), ?slow_for, lost = ?toll.lost, ?undone, "a slow node is shunned");
+                forfeit = forfeit.max(undone);
+            }
         }
+        self.patience_with_slow_nodes += forfeit;
         has_changed
     }
 }

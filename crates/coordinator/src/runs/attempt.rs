@@ -10,7 +10,7 @@ use std::time::Duration;
 use phantom_api::JobId;
 use phantom_ingest::Summary;
 use phantom_protocol::{
-    Allowance, Event, ExportFile, Fault, PassReport, RouteVersion, RunId, SilentMount, Usage,
+    Allowance, Event, ExportFile, Fault, LoadUsage, PassReport, RouteVersion, RunId, SilentMount,
 };
 use phantom_storage::Object;
 
@@ -95,7 +95,7 @@ pub struct LoadProgress {
     pub summary: Option<Summary>,
     /// What a user's load may take, and what each member has said that it takes.
     allowance: Option<Allowance>,
-    usage: BTreeMap<NodeId, Usage>,
+    usage: BTreeMap<NodeId, LoadUsage>,
 }
 
 impl LoadProgress {
@@ -285,7 +285,7 @@ impl Attempt {
             }
             (Progress::Load(load), Event::Used(usage)) => {
                 load.usage.insert(node, usage);
-                let total = load.usage.values().fold(Usage::default(), |total, &usage| total + usage);
+                let total = load.usage.values().fold(LoadUsage::default(), |total, &usage| total + usage);
                 return load.allowance?.check(total).err().map(Milestone::Failed);
             }
             (Progress::Load(load), Event::HeldUp(mount)) => {

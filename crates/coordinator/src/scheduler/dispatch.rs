@@ -12,7 +12,7 @@ use phantom_algorithms::Copies;
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 
-use super::decision::{Candidate, Decision, Obstacle, Verdict, Wait};
+use super::decision::{Candidate, Decision, Lack, Obstacle, Verdict, Wait};
 use super::forecast::{ENDLESS, Forecasts};
 use super::lanes::Room;
 use super::measurements::Shape;
@@ -73,7 +73,7 @@ impl<'a> Dispatcher<'a> {
             }
         }
         match self.place(pass.jobs().next().expect("a pass has a job"))? {
-            Place::Ring(layout) => self.resume_on(layout, pass),
+            Place::Ring(layout) => self.resume_on(layout, pass).map_err(|it| self.or_regrow(layout, it)),
             Place::Groups
                 if self.offers().all(|(offer, _)| offer.backlog > self.outlook().next_formed_in) =>
             {
@@ -98,7 +98,9 @@ impl<'a> Dispatcher<'a> {
             {
                 Err(Obstacle::Width(vec![job.id]).into())
             }
-            Place::Ring(layout) => self.form_on(layout, job, self.share_of(layout, &job.job.algorithm)),
+            Place::Ring(layout) => self
+                .form_on(layout, job, self.share_of(layout, &job.job.algorithm))
+                .map_err(|it| self.or_regrow(layout, it)),
             Place::Groups => self.form_in_a_group(job),
         }
     }
@@ -229,7 +231,8 @@ impl<'a> Dispatcher<'a> {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         if !plan.has_groups() {
-            let layout = layouts::whole(view, snapshot)?;
+            let nearly_whole = layouts::nearly_whole(view, snapshot, &plan.measured);
+            let layout = nearly_whole.map_or_else(|| layouts::whole(view, snapshot), Ok)?;
             return self.step_to_new_nodes(layout, job).map_or(Ok(Place::Ring(layout)), Err);
         }
         let ring = layouts::over_ring(view, snapshot);
@@ -260,6 +263,15 @@ impl<'a> Dispatcher<'a> {
             }
             Verdict::Wait(obstacle) => obstacle.need().is_some() && may_drain(),
         })
+    }
+
+    /// Work that needs the nodes which a layout lacks waits until no pass runs. The layout must then go.
+    fn or_regrow(&self, layout: &Layout, verdict: Verdict) -> Verdict {
+        let Verdict::Wait(obstacle) = &verdict else { return verdict };
+        let is_spent = obstacle.need().is_some_and(|need| need.lack == Lack::Solitude)
+            && layouts::is_outgrown(self.view, layout)
+            && !self.view.runs.is_in_use(layout.id);
+        if is_spent { Decision::DropLayout(layout.id).into() } else { verdict }
     }
 
     fn outlook(&self) -> &'a Outlook {

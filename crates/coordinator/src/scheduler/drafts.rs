@@ -8,7 +8,7 @@ use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
 use super::measurements::{Measurements, Shape, Time};
-use super::queue::{Piece, Queue, Queued};
+use super::queue::{JobPieceId, Queue, Queued};
 use super::slots::USUAL_OVERLAP;
 use crate::effort::{Demand, Effort};
 use crate::runs::{Attempt, PassProgress};
@@ -57,7 +57,7 @@ impl<'a> Draft<'a> {
 /// Which queued jobs would share a pass. Finding that out takes milliseconds, so it is kept while they leave the queue.
 #[derive(Default)]
 pub struct Packing {
-    passes: Vec<Vec<Piece>>,
+    passes: Vec<Vec<JobPieceId>>,
 }
 
 impl Packing {
@@ -90,7 +90,7 @@ impl Packing {
     }
 
     /// The pieces that would share a pass with this one, which is among them.
-    pub fn pass_of(&self, piece: Piece) -> &[Piece] {
+    pub fn pass_of(&self, piece: JobPieceId) -> &[JobPieceId] {
         self.passes.iter().find(|pass| pass.contains(&piece)).map_or(&[], Vec::as_slice)
     }
 

@@ -129,8 +129,14 @@ impl Scales<'_> {
         let left = view.computing_passes().map(|(pass, attempt)| {
             let theirs = attempt.group.nodes();
             let shared = theirs.iter().filter(|node| nodes.contains(node)).count();
-            let seconds =
-                || drafts::seconds_left(pass, attempt, Shape::of(view, snapshot, theirs), self.measured);
+            let seconds = || {
+                drafts::seconds_left(
+                    pass,
+                    attempt,
+                    Shape::of(view, snapshot, theirs).without_stragglers(view),
+                    self.measured,
+                )
+            };
             if shared == 0 || pass.record.snapshot != snapshot {
                 0.0
             } else {
@@ -150,7 +156,8 @@ impl Scales<'_> {
 
     fn weigh(&self, nodes: &[NodeId], budget: u64) -> Option<Weight> {
         let Divider { view, snapshot, constraints } = self.divider;
-        let shape = Shape::of(view, snapshot, nodes);
+        // Groups would confine a slow node to one of them, but leaving it out costs less.
+        let shape = Shape::of(view, snapshot, nodes).without_stragglers(view);
         let estimate = sizing::layout(&view.tables.snapshots[snapshot].graph, nodes.len());
         let census = shape.census;
         let room = budget.saturating_sub(estimate.census.bytes).max(1);

@@ -9,6 +9,7 @@ use phantom_protocol::RunId;
 use phantom_protocol::memory::mebibytes;
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
+use super::measurements::{Measurements, Shape};
 use crate::ids::{LayoutId, NodeId};
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -16,6 +17,10 @@ use crate::{placement, sizing};
 
 /// How many snapshots keep layouts that no pass uses, when memory is not what limits them.
 const IDLE_SNAPSHOTS: usize = 2;
+
+/// A layout that would take so many seconds to replace is not dropped for want of one node in so many.
+const SECONDS_WORTH_SAVING: f64 = 5.0;
+const MISSING_ONE_IN: usize = 8;
 
 /// Fails unless a snapshot can be read, and outputs can be stored.
 pub fn check_storage(view: View, snapshot: RunId) -> Result<(), Verdict> {
@@ -46,6 +51,20 @@ pub fn whole(view: View<'_>, snapshot: RunId) -> Result<&Layout, Verdict> {
 /// The snapshot's latest layout over the whole ring. An earlier one stands while passes run on it, if nodes have joined.
 pub fn over_ring(view: View<'_>, snapshot: RunId) -> Option<&Layout> {
     view.runs.layouts_of(snapshot).filter(|layout| layout.group.spans_ring()).last()
+}
+
+/// The snapshot's layout over the ring, if it lacks only a few of the ring's nodes and would be slow to replace. Among many
+/// machines one often comes back while a layout is being built.
+pub fn nearly_whole<'a>(view: View<'a>, snapshot: RunId, measured: &Measurements) -> Option<&'a Layout> {
+    let ring = view.members.ring().nodes();
+    let layout = over_ring(view, snapshot).filter(|layout| is_outgrown(view, layout))?;
+    let missing = Vec::from_iter(ring.iter().filter(|&&node| !layout.group.overlaps(&[node])));
+    // A slow node comes back only for work that has run out of memory without it.
+    let will_do = missing.len() * MISSING_ONE_IN <= ring.len()
+        && !missing.iter().any(|&&node| view.members.roster().is_slow(node))
+        && !view.runs.builds_of(snapshot).any(|attempt| attempt.group.spans_ring())
+        && measured.seconds_to_form(Shape::of(view, snapshot, ring)) > SECONDS_WORTH_SAVING;
+    will_do.then_some(layout)
 }
 
 /// The next step towards a layout that takes in the nodes which have joined, beside one that is still in use.

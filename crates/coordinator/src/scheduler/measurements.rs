@@ -71,6 +71,15 @@ impl Shape {
         }
     }
 
+    /// The same, if no member had fewer threads than most of the ring's nodes.
+    pub fn without_stragglers(self, view: View) -> Self {
+        let ring = view.members.ring().nodes();
+        let mut threads = Vec::from_iter(ring.iter().map(|&node| view.members.roster().threads(node)));
+        threads.sort_unstable();
+        let usual = threads.get(ring.len().saturating_sub(1) / 2).copied().unwrap_or(1);
+        Self { threads: self.threads.max(usual as f64), ..self }
+    }
+
     fn edges_a_thread(self) -> f64 {
         ((self.census.edges + self.census.vertices).max(1) as f64 + EDGES_A_SLOT * self.slots())
             / self.threads

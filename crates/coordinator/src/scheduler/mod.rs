@@ -61,7 +61,7 @@ use self::deadlines::Deadlines;
 use self::decision::Candidate;
 pub use self::decision::{Decision, Grant, NewPass};
 use self::forecast::Forecasts;
-use self::measurements::Shape;
+pub use self::measurements::{Measurements, Shape};
 use self::order::Search;
 use self::outlook::Outlook;
 use self::plan::{Plan, Plans};
@@ -121,9 +121,12 @@ impl Scheduler {
         let shape = |snapshot| Shape::of(view, snapshot, attempt.group.nodes());
         let seconds = (view.cx.now() - attempt.started_at).as_secs_f64();
         match (&attempt.work, attempt.pass()) {
-            // One over the whole ring may have been taken from the load, in no time.
-            (&Work::Layout(snapshot), _) if !attempt.group.spans_ring() => {
-                self.plans.measurements(snapshot).note_build(shape(snapshot), seconds);
+            (&Work::Layout(snapshot), _) => {
+                let (shape, measured) = (shape(snapshot), self.plans.measurements(snapshot));
+                // One over the whole ring may have been taken from the load, in no time.
+                if !attempt.group.spans_ring() || seconds > measured.seconds_to_form(shape) {
+                    measured.note_build(shape, seconds);
+                }
             }
             (_, Some((id, progress))) if !progress.is_express && progress.resumed_from.is_none() => {
                 let record = &view.passes[id].record;

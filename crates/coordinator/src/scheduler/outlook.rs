@@ -9,7 +9,7 @@ use super::drafts::{self, Draft};
 use super::measurements::Shape;
 use super::plan::Plan;
 use super::portions::LEAST_SECONDS;
-use super::queue::{Piece, Queue};
+use super::queue::{JobPieceId, Queue};
 use super::slots::USUAL_OVERLAP;
 use crate::ids::{LayoutId, NodeId};
 use crate::view::View;
@@ -34,7 +34,7 @@ pub struct Waiting {
     /// How many passes of its algorithm are running in each group, rounded down.
     pub alike_running: usize,
     pub seconds: f64,
-    pub first: Piece,
+    pub first: JobPieceId,
 }
 
 pub struct Outlook {

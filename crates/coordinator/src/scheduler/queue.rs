@@ -24,7 +24,7 @@ const TOGETHER: u64 = 30_000;
 pub type User = Option<String>;
 
 /// A job, or a share of its sources if it has been split.
-pub type Piece = (JobId, Share);
+pub type JobPieceId = (JobId, Share);
 
 /// A piece of a job, with all that the scheduler needs to know of it.
 pub struct Queued {
@@ -39,7 +39,7 @@ pub struct Queued {
 }
 
 impl Queued {
-    pub fn piece(&self) -> Piece {
+    pub fn piece(&self) -> JobPieceId {
         (self.id, self.job.share)
     }
 }
@@ -48,7 +48,7 @@ impl Queued {
 pub struct Queue {
     by_user: BTreeMap<User, UserQueue>,
     /// The expresses, which are in their users' queues too.
-    expresses: BTreeMap<Piece, User>,
+    expresses: BTreeMap<JobPieceId, User>,
     /// How many pieces each snapshot has in all the queues.
     lengths: BTreeMap<RunId, usize>,
     turns: u64,
@@ -56,7 +56,7 @@ pub struct Queue {
 
 #[derive(Default)]
 pub struct UserQueue {
-    jobs: BTreeMap<Piece, Queued>,
+    jobs: BTreeMap<JobPieceId, Queued>,
     /// When the user last had the first job of a pass, counted in turns.
     last_turn: u64,
 }
@@ -91,7 +91,7 @@ impl Queue {
         pieces.map(|(_, queued)| queued).next().filter(|queued| queued.id == record.id)
     }
 
-    pub fn piece(&self, view: View, piece: Piece) -> Option<&Queued> {
+    pub fn piece(&self, view: View, piece: JobPieceId) -> Option<&Queued> {
         self.by_user.get(&view.tables.jobs.job(piece.0).ok()?.line.user)?.jobs.get(&piece)
     }
 

@@ -14,7 +14,7 @@ use phantom_storage::Object;
 use super::quotas::Quotas;
 use super::records::{ActivityRecord, BatchRecord, End, JobRecord, Record, ReportRecord};
 use super::set_aside::SetAside;
-use super::split::{Piece, Split};
+use super::split::{JobPiece, JobPieces};
 use super::timelines::{self, Keepers, Subject};
 use crate::context::Context;
 use crate::fingerprint::Fingerprint;
@@ -247,7 +247,9 @@ impl Jobs {
 
     /// Replaces one share of a job that is bound to the `used` results by so many smaller ones.
     pub fn split(&mut self, id: JobId, share: Share, ways: u32, used: Vec<UsedResult>, cx: &mut Context) {
-        self.change(id, cx, |job| job.split.get_or_insert_with(|| Split::whole(used)).divide(share, ways));
+        self.change(id, cx, |job| {
+            job.split.get_or_insert_with(|| JobPieces::whole(used)).divide(share, ways)
+        });
     }
 
     pub fn finish_piece(
@@ -391,7 +393,7 @@ fn subjects_of(job: &JobRecord) -> impl Iterator<Item = Subject> {
     job.runs().into_iter().map(Subject::Pass).chain([Subject::Batch(job.batch)])
 }
 
-fn split_of(job: &mut JobRecord) -> &mut Split {
+fn split_of(job: &mut JobRecord) -> &mut JobPieces {
     job.split.as_mut().expect("the job has pieces")
 }
 
@@ -400,7 +402,7 @@ type Progress = (u64, Option<u64>);
 
 fn set_progress(job: &mut JobRecord, share: Share, change: impl FnOnce(Progress) -> Progress) {
     let (superstep, checkpoint) = match job.split.as_mut().map(|split| split.unfinished_mut(share)) {
-        Some(Piece { superstep, checkpointed_superstep, .. }) => (superstep, checkpointed_superstep),
+        Some(JobPiece { superstep, checkpointed_superstep, .. }) => (superstep, checkpointed_superstep),
         None => (&mut job.superstep, &mut job.checkpointed_superstep),
     };
     (*superstep, *checkpoint) = change((*superstep, *checkpoint));
@@ -409,7 +411,7 @@ fn set_progress(job: &mut JobRecord, share: Share, change: impl FnOnce(Progress)
 
 /// Gives a split job the progress of its least advanced piece. Once all have ended it keeps that of the last.
 fn show_least_advanced(job: &mut JobRecord) {
-    let unfinished = || job.split.iter().flat_map(Split::unfinished);
+    let unfinished = || job.split.iter().flat_map(JobPieces::unfinished);
     if let Some(superstep) = unfinished().map(|piece| piece.superstep).min() {
         job.checkpointed_superstep = unfinished().map(|piece| piece.checkpointed_superstep).min().flatten();
         job.superstep = superstep;

@@ -19,7 +19,7 @@ use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::split::Split;
+use super::split::JobPieces;
 use crate::fingerprint::Fingerprint;
 use crate::ids::PassId;
 use crate::job_line::JobLine;
@@ -343,7 +343,7 @@ pub struct JobRecord {
     pub uses: Vec<Use>,
     /// Its pieces, if its sources have been divided. Its progress is then that of the least advanced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub split: Option<Split>,
+    pub split: Option<JobPieces>,
     /// How many of its restarts the scheduler chose, to run it elsewhere.
     #[serde(default)]
     pub moves: u32,
@@ -412,7 +412,7 @@ impl JobRecord {
 
     /// The outputs of its pieces, which it keeps until it ends.
     pub fn terms(&self) -> impl Iterator<Item = Object> {
-        self.split.iter().filter(|_| self.end.is_none()).flat_map(Split::outputs)
+        self.split.iter().filter(|_| self.end.is_none()).flat_map(JobPieces::outputs)
     }
 
     /// Its result, or what it has of it so far.
@@ -430,7 +430,7 @@ impl JobRecord {
 
     /// Its answer, and those of its pieces. A sampled source is in only one of them.
     pub fn answers(&self) -> impl Iterator<Item = &Answer> {
-        let pieces = self.split.iter().flat_map(Split::pieces).filter_map(|piece| piece.output.as_ref());
+        let pieces = self.split.iter().flat_map(JobPieces::pieces).filter_map(|piece| piece.output.as_ref());
         pieces.map(|(_, answer)| answer).chain(self.output().map(|(_, answer)| answer))
     }
 

@@ -13,15 +13,15 @@ use serde::{Deserialize, Serialize};
 pub const MOST_PIECES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-pub struct Split {
+pub struct JobPieces {
     /// The results that the job's filters were bound to. Pieces that read different ones could not be added up.
     pub used: Vec<UsedResult>,
-    pieces: Vec<Piece>,
+    pieces: Vec<JobPiece>,
 }
 
 /// One share of a job's sources.
 #[derive(Serialize, Deserialize)]
-pub struct Piece {
+pub struct JobPiece {
     pub share: Share,
     pub has_started: bool,
     pub superstep: u64,
@@ -30,24 +30,24 @@ pub struct Piece {
     pub output: Option<(Object, Answer)>,
 }
 
-impl Piece {
+impl JobPiece {
     fn new(share: Share) -> Self {
         Self { share, has_started: false, superstep: 0, checkpointed_superstep: None, output: None }
     }
 }
 
-impl Split {
+impl JobPieces {
     /// One piece with all the sources.
     pub fn whole(used: Vec<UsedResult>) -> Self {
-        Self { used, pieces: vec![Piece::new(Share::WHOLE)] }
+        Self { used, pieces: vec![JobPiece::new(Share::WHOLE)] }
     }
 
-    pub fn pieces(&self) -> &[Piece] {
+    pub fn pieces(&self) -> &[JobPiece] {
         &self.pieces
     }
 
     /// The pieces that have no output.
-    pub fn unfinished(&self) -> impl Iterator<Item = &Piece> {
+    pub fn unfinished(&self) -> impl Iterator<Item = &JobPiece> {
         self.pieces.iter().filter(|piece| piece.output.is_none())
     }
 
@@ -57,7 +57,7 @@ impl Split {
     }
 
     /// The piece with this share, which must have no output yet.
-    pub fn unfinished_mut(&mut self, share: Share) -> &mut Piece {
+    pub fn unfinished_mut(&mut self, share: Share) -> &mut JobPiece {
         let position = self.position_of_unfinished(share);
         &mut self.pieces[position]
     }
@@ -67,7 +67,7 @@ impl Split {
         let position = self.position_of_unfinished(share);
         let smaller = share.split(ways);
         assert!(!smaller.is_empty() && self.pieces.len() + smaller.len() <= MOST_PIECES + 1);
-        self.pieces.splice(position..=position, smaller.into_iter().map(Piece::new));
+        self.pieces.splice(position..=position, smaller.into_iter().map(JobPiece::new));
     }
 
     /// Has the pieces with these outputs computed again.

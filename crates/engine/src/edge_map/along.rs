@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use phantom_format::groups::GROUP;
 use phantom_format::pass::Copies;
-use phantom_layout::{Beside, Cursor, EdgeValues, Entry, Lists, Piece};
+use phantom_layout::{Beside, Cursor, EdgeValues, Entry, ListPiece, Lists};
 use phantom_runtime::prefetch;
 
 use super::push::weigh;
@@ -40,7 +40,7 @@ pub(crate) struct Along<'a, U, F> {
 /// Lists with a row for each proxy from the `first` on, and the numbers beside them.
 struct Numbered<'a> {
     lists: &'a Lists,
-    pieces: &'a [Piece],
+    pieces: &'a [ListPiece],
     first: usize,
     numbers: &'a [u32],
 }

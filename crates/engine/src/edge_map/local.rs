@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use phantom_layout::{Entry, Piece};
+use phantom_layout::{Entry, ListPiece};
 
 use super::push::{PUSH_COST, Senders, weigh};
 use super::rows::Rows;
@@ -57,7 +57,7 @@ impl<U: Merge> Superstep<'_, U> {
     }
 
     /// Pulls into the targets of one piece. A hub's row spans several pieces, which take turns by locking `hubs`.
-    fn pull_masters(&self, piece: &Piece, flow: Flow, hubs: &Mutex<()>) {
+    fn pull_masters(&self, piece: &ListPiece, flow: Flow, hubs: &Mutex<()>) {
         let neighbours = &self.sides(flow).1.neighbours;
         let reached = &self.buffers.reached;
         // Sweeping every row is cheaper than picking rows out, as long as few are thrown away.

@@ -7,7 +7,7 @@
 use std::cell::Cell;
 
 use phantom_format::groups::GROUP;
-use phantom_layout::{Cursor, Entry, Lists, Piece};
+use phantom_layout::{Cursor, Entry, ListPiece, Lists};
 use phantom_runtime::prefetch;
 
 use super::rows::Rows;
@@ -23,7 +23,7 @@ impl<U: Merge> Superstep<'_, U> {
     pub(super) fn pull(
         &self,
         lists: &Lists,
-        piece: &Piece,
+        piece: &ListPiece,
         rows: Rows,
         flow: Flow,
         emit: impl FnMut(usize, U),
@@ -64,7 +64,7 @@ impl<'a, U: Merge, F: FnMut(usize, U)> Chunk<'a, U, F> {
     }
 
     #[inline]
-    fn add_piece(&mut self, lists: &Lists, piece: &Piece) {
+    fn add_piece(&mut self, lists: &Lists, piece: &ListPiece) {
         let mut sweep = lists.sweep(piece);
         while let Some((positions, rows)) = sweep.next_chunk(&mut self.entries, &mut self.ends) {
             self.len = positions.len();

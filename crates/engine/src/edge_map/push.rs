@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use phantom_layout::{Cursor, Lists, Piece};
+use phantom_layout::{Cursor, ListPiece, Lists};
 
 use super::rows::Rows;
 use super::step::Superstep;
@@ -48,7 +48,7 @@ pub(super) const PUSH_COST: usize = 4;
 /// Sending proxies, and a list that has a row for each.
 pub(super) struct Senders<'a> {
     pub lists: &'a Lists,
-    pub pieces: &'a [Piece],
+    pub pieces: &'a [ListPiece],
     /// The proxy of row 0.
     pub first: usize,
     /// About how many entries will be pushed.

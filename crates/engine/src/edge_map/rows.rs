@@ -1,6 +1,6 @@
 //! Reading only some rows of a piece.
 
-use phantom_layout::{Cursor, Lists, Piece};
+use phantom_layout::{Cursor, ListPiece, Lists};
 
 use crate::bits::Bits;
 
@@ -15,7 +15,7 @@ pub(crate) enum Rows<'a> {
 impl Rows<'_> {
     /// Calls `visit` with each row and its entries in the piece.
     #[inline]
-    pub fn read(self, lists: &Lists, piece: &Piece, mut visit: impl FnMut(usize, Cursor)) {
+    pub fn read(self, lists: &Lists, piece: &ListPiece, mut visit: impl FnMut(usize, Cursor)) {
         let mut read = |rows: &[u32]| {
             let clip = |positions| piece.clip(positions);
             lists.for_rows(rows, |&row| row as usize, clip, |i, entries| visit(rows[i] as usize, entries));
@@ -33,7 +33,7 @@ impl Rows<'_> {
     }
 
     #[inline]
-    fn for_each(self, piece: &Piece, mut visit: impl FnMut(usize)) {
+    fn for_each(self, piece: &ListPiece, mut visit: impl FnMut(usize)) {
         match self {
             Self::Every => piece.rows.clone().for_each(visit),
             Self::In(set, first) => {

@@ -1,14 +1,14 @@
-//! Finding the pieces that edges between nodes connect, in one superstep.
+//! Finding the fragments that edges between nodes connect, in one superstep.
 //!
-//! Every message slot has a single vertex at one of its ends, or at both. If that vertex is an element, its piece is
+//! Every message slot has a single vertex at one of its ends, or at both. If that vertex is an element, its fragment is
 //! named to the other end. All the elements there are its neighbours, so they are joined, and make one link.
 
 use parking_lot::Mutex;
 use phantom_layout::Layout;
 use phantom_transport::Exchange;
 
-use super::links::{Link, Piece};
-use super::local::Pieces;
+use super::links::{Fragment, Link};
+use super::local::Fragments;
 use crate::bits::Bits;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::edge_masks::for_each_master;
@@ -19,7 +19,7 @@ use crate::wire::Batch;
 /// The traffic that finds each forest's links.
 pub(super) struct Cut<'a> {
     layout: &'a Layout,
-    forests: &'a [Pieces],
+    forests: &'a [Fragments],
     /// The masters that are elements of any of them.
     elements: Bits,
     /// Each with its side.
@@ -29,11 +29,11 @@ pub(super) struct Cut<'a> {
 }
 
 impl<'a> Cut<'a> {
-    pub fn new(layout: &'a Layout, plan: &'a Plan, forests: &'a [Pieces]) -> Self {
+    pub fn new(layout: &'a Layout, plan: &'a Plan, forests: &'a [Fragments]) -> Self {
         let spans = (0..2).flat_map(|side| plan.spans[side].iter().map(move |span| (side, span)));
         let spans = spans.filter(|(_, span)| !span.terminals.is_empty()).collect();
-        // What the search has reached is one component, though it has a piece on every node.
-        let reached = (Piece::new(layout.numbering.rank() as u32, 0), Piece::new(0, 0));
+        // What the search has reached is one component, though it has a fragment on every node.
+        let reached = (Fragment::new(layout.numbering.rank() as u32, 0), Fragment::new(0, 0));
         let links = forests.iter().map(|_| Mutex::new(vec![reached])).collect();
         let masters = layout.numbering.masters();
         let elements = Bits::new(masters);
@@ -89,7 +89,7 @@ impl Traffic for Cut<'_> {
         batch.decode(bytes);
         let forest = &self.forests[batch.tag / 2];
         let side = 1 - batch.tag % 2;
-        let here = |element| Piece::new(self.layout.numbering.rank() as u32, element);
+        let here = |element| Fragment::new(self.layout.numbering.rank() as u32, element);
         let mut links = Vec::new();
         for (&slot, &root) in batch.slots.iter().zip(&batch.values) {
             let mark = Letter { peer: from as u32, slot, value: () }.mark(self.layout, side);
@@ -100,7 +100,7 @@ impl Traffic for Cut<'_> {
                     forest.unite_by(*first.get_or_insert(element), element, |root| here(root).place());
                 }
             });
-            links.extend(first.map(|first| (here(forest.root(first)), Piece::new(from as u32, root))));
+            links.extend(first.map(|first| (here(forest.root(first)), Fragment::new(from as u32, root))));
         }
         links.sort_unstable();
         links.dedup();

@@ -1,6 +1,6 @@
 //! Union-find over what searches have left of their graphs, for many jobs with the same barriers.
 //!
-//! Each node first joins its own vertices into *pieces* ([`local`]). Pieces that a message slot connects ([`cut`]) are
+//! Each node first joins its own vertices into *fragments* ([`local`]). Fragments that a message slot connects ([`cut`]) are
 //! then joined by a union-find whose pointers cross nodes ([`links`]). All are specific to a layout, so no checkpoint could
 //! hold them. On several nodes this takes about log n supersteps, which the history records as one entry.
 
@@ -12,7 +12,7 @@ mod stages;
 use bytemuck::{Pod, Zeroable};
 
 use self::cut::Cut;
-use self::local::Pieces;
+use self::local::Fragments;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
 use crate::graph::{Graph, Key, Output};
@@ -99,7 +99,7 @@ impl Graph {
     }
 
     /// Makes the forests of some of the searches.
-    async fn join(&mut self, searches: &[Searched], forests: &mut Vec<Pieces>) -> Result<Joined> {
+    async fn join(&mut self, searches: &[Searched], forests: &mut Vec<Fragments>) -> Result<Joined> {
         let context = self.engine.context.clone();
         let is_kept = |&number: &usize| self.narrowing().keeps(searches[number].job);
         let mut numbers = Vec::from_iter((0..searches.len()).filter(is_kept));
@@ -134,7 +134,7 @@ impl Graph {
         }
 
         let searches: Vec<&Searched> = lanes.iter().map(|&(_, searched)| searched).collect();
-        *forests = context.workers.map(lanes, |(left, searched)| Pieces::new(&context, left, searched));
+        *forests = context.workers.map(lanes, |(left, searched)| Fragments::new(&context, left, searched));
         local::join_all(&context, &self.engine.plan, forests);
         let channel = &mut self.engine.channel;
         let supersteps_before = channel.report.supersteps;

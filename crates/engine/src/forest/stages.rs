@@ -1,16 +1,16 @@
-//! What [joining](super::links) does for each link and each piece: hook, climb to the root, and take its name.
+//! What [joining](super::links) does for each link and each fragment: hook, climb to the root, and take its name.
 
-use super::links::Piece;
-use super::local::Pieces;
+use super::links::Fragment;
+use super::local::Fragments;
 
-/// A question for a piece on another node, and what it is asked for.
+/// A question for a fragment on another node, and what it is asked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Errand {
-    pub to: Piece,
+    pub to: Fragment,
     pub about: u64,
 }
 
-/// One of the three things that are done for every link or every piece.
+/// One of the three things that are done for every link or every fragment.
 pub(super) trait Stage: Sync {
     /// Whether a question says all that there is to its errand, so that the node which is asked could do the rest.
     const CAN_HAND_OVER: bool = false;
@@ -18,18 +18,18 @@ pub(super) trait Stage: Sync {
     /// Does as much of an errand as this node can. Gives what is left, which is for another node.
     fn advance(&self, trees: &mut Trees, errand: Errand) -> Option<Errand>;
 
-    /// What an errand says. Of those for one piece only the one of the least [`urgency`](Self::urgency) is sent.
+    /// What an errand says. Of those for one fragment only the one of the least [`urgency`](Self::urgency) is sent.
     fn question(&self, trees: &Trees, errand: Errand) -> u64;
 
     fn urgency(&self, question: u64) -> u64;
 
-    /// Answers a question for a piece of this node.
-    fn reply(&self, trees: &mut Trees, to: Piece, question: u64) -> u64;
+    /// Answers a question for a fragment of this node.
+    fn reply(&self, trees: &mut Trees, to: Fragment, question: u64) -> u64;
 
     /// Whether a reply from the node with this rank is certain to end its errands.
     fn is_last(&self, rank: u32, reply: u64) -> bool;
 
-    /// Gives what is left of an errand, once the piece that it was for has replied to it or to another.
+    /// Gives what is left of an errand, once the fragment that it was for has replied to it or to another.
     fn hear(&self, trees: &mut Trees, errand: Errand, reply: u64) -> Option<Errand>;
 }
 
@@ -40,7 +40,7 @@ impl Stage for Hook {
     const CAN_HAND_OVER: bool = true;
 
     fn advance(&self, trees: &mut Trees, Errand { to, about }: Errand) -> Option<Errand> {
-        let mut ends = [trees.top(to), trees.top(Piece(about))];
+        let mut ends = [trees.top(to), trees.top(Fragment(about))];
         ends.sort_unstable_by_key(|end| end.place());
         let [earlier, later] = ends;
         if earlier == later {
@@ -58,15 +58,15 @@ impl Stage for Hook {
     }
 
     fn urgency(&self, earlier: u64) -> u64 {
-        Piece(earlier).place()
+        Fragment(earlier).place()
     }
 
-    fn reply(&self, trees: &mut Trees, to: Piece, earlier: u64) -> u64 {
+    fn reply(&self, trees: &mut Trees, to: Fragment, earlier: u64) -> u64 {
         let top = trees.top(to);
-        if top.rank() == trees.rank && Piece(earlier).place() < top.place() {
-            trees.parents[top.root() as usize] = Piece(earlier);
+        if top.rank() == trees.rank && Fragment(earlier).place() < top.place() {
+            trees.parents[top.root() as usize] = Fragment(earlier);
         }
-        // Either way this comes before the piece that was asked, so every reply brings the end nearer.
+        // Either way this comes before the fragment that was asked, so every reply brings the end nearer.
         trees.top(top).0
     }
 
@@ -75,11 +75,11 @@ impl Stage for Hook {
     }
 
     fn hear(&self, _: &mut Trees, errand: Errand, ancestor: u64) -> Option<Errand> {
-        Some(Errand { to: Piece(ancestor), ..errand })
+        Some(Errand { to: Fragment(ancestor), ..errand })
     }
 }
 
-/// Points a piece at the root of its tree, and offers that its smallest key. An errand is about the piece's element.
+/// Points a fragment at the root of its tree, and offers that its smallest key. An errand is about the fragment's element.
 pub(super) struct Climb;
 
 impl Stage for Climb {
@@ -89,12 +89,12 @@ impl Stage for Climb {
         if top.rank() != trees.rank {
             return Some(Errand { to: top, about });
         }
-        trees.pieces.offer(top.root(), trees.pieces.least(about as u32));
+        trees.fragments.offer(top.root(), trees.fragments.least(about as u32));
         None
     }
 
     fn question(&self, trees: &Trees, errand: Errand) -> u64 {
-        trees.pieces.least(errand.about as u32) as u64
+        trees.fragments.least(errand.about as u32) as u64
     }
 
     fn urgency(&self, key: u64) -> u64 {
@@ -102,27 +102,27 @@ impl Stage for Climb {
         key ^ 1 << 63
     }
 
-    fn reply(&self, trees: &mut Trees, to: Piece, key: u64) -> u64 {
+    fn reply(&self, trees: &mut Trees, to: Fragment, key: u64) -> u64 {
         let top = trees.top(to);
         if top.rank() == trees.rank {
-            trees.pieces.offer(top.root(), key as i64);
+            trees.fragments.offer(top.root(), key as i64);
         }
         top.0
     }
 
     fn is_last(&self, rank: u32, ancestor: u64) -> bool {
-        // A node names a piece of its own only if that is the root.
-        Piece(ancestor).rank() == rank
+        // A node names a fragment of its own only if that is the root.
+        Fragment(ancestor).rank() == rank
     }
 
     fn hear(&self, trees: &mut Trees, Errand { to, about }: Errand, ancestor: u64) -> Option<Errand> {
-        let ancestor = Piece(ancestor);
+        let ancestor = Fragment(ancestor);
         trees.parents[about as usize] = ancestor;
         (!self.is_last(to.rank(), ancestor.0)).then_some(Errand { to: ancestor, about })
     }
 }
 
-/// Gives a piece the smallest key of its root, once all have climbed. An errand is about the piece's element.
+/// Gives a fragment the smallest key of its root, once all have climbed. An errand is about the fragment's element.
 pub(super) struct Name;
 
 impl Stage for Name {
@@ -142,8 +142,8 @@ impl Stage for Name {
         0
     }
 
-    fn reply(&self, trees: &mut Trees, root: Piece, _: u64) -> u64 {
-        trees.pieces.least(root.root()) as u64
+    fn reply(&self, trees: &mut Trees, root: Fragment, _: u64) -> u64 {
+        trees.fragments.least(root.root()) as u64
     }
 
     fn is_last(&self, _: u32, _: u64) -> bool {
@@ -151,39 +151,39 @@ impl Stage for Name {
     }
 
     fn hear(&self, trees: &mut Trees, errand: Errand, key: u64) -> Option<Errand> {
-        trees.pieces.offer(errand.about as u32, key as i64);
+        trees.fragments.offer(errand.about as u32, key as i64);
         None
     }
 }
 
-/// One job's pointers between pieces, as far as they start on this node.
+/// One job's pointers between fragments, as far as they start on this node.
 pub(super) struct Trees<'a> {
-    pieces: &'a Pieces,
+    fragments: &'a Fragments,
     rank: u32,
-    /// For each element, the piece under which it is hooked, or else itself.
-    pub parents: Vec<Piece>,
+    /// For each element, the fragment under which it is hooked, or else itself.
+    pub parents: Vec<Fragment>,
 }
 
 impl<'a> Trees<'a> {
-    pub fn new(pieces: &'a Pieces, rank: u32) -> Self {
-        let parents = (0..pieces.len() as u32).map(|element| Piece::new(rank, element)).collect();
-        Self { pieces, rank, parents }
+    pub fn new(fragments: &'a Fragments, rank: u32) -> Self {
+        let parents = (0..fragments.len() as u32).map(|element| Fragment::new(rank, element)).collect();
+        Self { fragments, rank, parents }
     }
 
     pub fn is_hooked(&self, element: u32) -> bool {
-        self.parents[element as usize] != Piece::new(self.rank, element)
+        self.parents[element as usize] != Fragment::new(self.rank, element)
     }
 
-    /// A piece's furthest ancestor that this node knows of: a root here, or a piece elsewhere.
-    fn top(&self, mut piece: Piece) -> Piece {
-        while piece.rank() == self.rank {
+    /// A fragment's furthest ancestor that this node knows of: a root here, or a fragment elsewhere.
+    fn top(&self, mut fragment: Fragment) -> Fragment {
+        while fragment.rank() == self.rank {
             // A name that has come from another node, as a parent's may have, need not be a root's any more.
-            let root = self.pieces.root(piece.root());
-            piece = self.parents[root as usize];
+            let root = self.fragments.root(fragment.root());
+            fragment = self.parents[root as usize];
             if !self.is_hooked(root) {
                 break;
             }
         }
-        piece
+        fragment
     }
 }

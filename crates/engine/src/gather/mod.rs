@@ -20,7 +20,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use phantom_format::groups::GROUP;
 use phantom_format::jobs::{End, Measured};
-use phantom_layout::{Entry, Piece, Sweep};
+use phantom_layout::{Entry, ListPiece, Sweep};
 use phantom_transport::Exchange;
 
 pub use self::chunk::EdgeRuns;
@@ -132,7 +132,7 @@ enum Task {
     /// The records at some terminals, whose slots are numbered from the terminal `first`.
     Send { peer: usize, cargo: Cargo, terminals: Range<usize>, first: usize },
     /// The edges between masters here.
-    Local(Piece),
+    Local(ListPiece),
 }
 
 fn tasks(context: &Context, side: usize, records: &[Records; 2]) -> Vec<Task> {
@@ -202,7 +202,7 @@ impl<M: Merge> Gathering<'_, M> {
         });
     }
 
-    fn fold_local(&self, piece: &Piece, chunk: &mut Chunk<M>) {
+    fn fold_local(&self, piece: &ListPiece, chunk: &mut Chunk<M>) {
         let masters = self.into.context.masters();
         let mut sweep = self.into.context.layout.sides[self.flow.side].neighbours.sweep(piece);
         let mut entries = [Entry::default(); Sweep::CHUNK + GROUP];

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use phantom_layout::{Layout, Piece};
+use phantom_layout::{Layout, ListPiece};
 use phantom_runtime::Workers;
 
 use super::arrays::{Lanes, Link, Masks, Member, within};
@@ -31,7 +31,7 @@ pub(super) struct Hubs {
     /// The peer and the slot of each.
     slots: Vec<(usize, usize)>,
     /// Their members, each piece after the position of its hub.
-    pieces: Vec<(usize, Piece)>,
+    pieces: Vec<(usize, ListPiece)>,
     numbers: Numbers,
     /// The lanes in which each has yet to be merged or spread.
     due: Masks,
@@ -138,7 +138,7 @@ impl Hubs {
     fn for_each_piece(
         &self,
         carry: &Carry,
-        work: impl Fn(&mut Scratch, usize, &Piece, bool) -> usize + Sync,
+        work: impl Fn(&mut Scratch, usize, &ListPiece, bool) -> usize + Sync,
     ) {
         let due = Vec::from_iter(self.pieces.iter().filter(|(hub, _)| self.due.get(*hub) != 0));
         let entries = due.iter().map(|(_, piece)| piece.entries.len()).sum::<usize>();
@@ -156,7 +156,7 @@ impl Hubs {
         party: Party,
         chunk: &mut Chunk,
         hub: usize,
-        piece: &Piece,
+        piece: &ListPiece,
         take: &mut dyn FnMut(&[Link]),
     ) -> usize {
         let mut scan = Scan::new(chunk, party.masks, carry.lanes, take);

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_layout::Piece;
+use phantom_layout::ListPiece;
 use phantom_runtime::memory;
 use tokio::time::Instant;
 
@@ -29,7 +29,7 @@ pub(super) struct Local<'a> {
     near: Party<'a>,
     far: Party<'a>,
     /// A task for each. They are absent if the level is a single task.
-    pieces: Option<&'a [Piece]>,
+    pieces: Option<&'a [ListPiece]>,
     next_task: AtomicUsize,
     /// For the rows that several pieces share.
     lock: Mutex<()>,
@@ -78,7 +78,12 @@ impl<'a> Local<'a> {
     }
 
     /// Adds along the edges of a piece, or along all. Says how much it looked at.
-    fn add(&self, piece: Option<&Piece>, Scratch { chunk, held, .. }: &mut Scratch, is_alone: bool) -> usize {
+    fn add(
+        &self,
+        piece: Option<&ListPiece>,
+        Scratch { chunk, held, .. }: &mut Scratch,
+        is_alone: bool,
+    ) -> usize {
         let Carry { arrays, is_forward, .. } = *self.carry;
         if self.pushes {
             let mut push = self.carry.push(&arrays.numbers, held, is_alone);
@@ -90,7 +95,7 @@ impl<'a> Local<'a> {
         self.scan(piece, chunk, &mut |links| Pull { arrays, is_forward, lock }.add(links))
     }
 
-    fn scan(&self, piece: Option<&Piece>, chunk: &mut Chunk, take: &mut dyn FnMut(&[Link])) -> usize {
+    fn scan(&self, piece: Option<&ListPiece>, chunk: &mut Chunk, take: &mut dyn FnMut(&[Link])) -> usize {
         let Self { carry, near, far, .. } = *self;
         let lists = &carry.layout.sides[near.side].neighbours;
         let members = near.members.map(|all| piece.map_or(all, |piece| among(all, piece.rows.clone())));

@@ -6,14 +6,14 @@
 use std::array::from_fn;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_runtime::{Workers, prefetch_far};
+use phantom_runtime::{Workers, prefetch};
 
 use super::arrays::{Lanes, Member};
 use crate::cells::Words;
 use crate::lanes::ones;
 
 /// The most lanes in a cache line. The widest rows have two lines, and all others one.
-const LINE: usize = 8;
+pub(super) const LINE: usize = 8;
 
 /// Faulting in a small page, first to read it and then to write it, takes as long as clearing this much in huge ones.
 const BYTES_CLEARED_IN_A_FAULT: usize = 32 << 10;
@@ -109,6 +109,16 @@ impl<'a, const W: usize> Rows<'a, W> {
         from_fn(|lane| if lane < LINE { first[lane] } else { second[lane - LINE] })
     }
 
+    /// Gives one line's numbers in some lanes of a row that no other thread is using, and leaves zeros for them. What it
+    /// gives for the other lanes means nothing.
+    #[inline(always)]
+    pub fn take_line(self, row: usize, line: usize, lanes: Lanes) -> Line {
+        let cells = self.line(row, Self::stand_in(line, lanes));
+        let numbers = load(cells);
+        store(cells, only(!(lanes >> (line * LINE)) as u8, numbers));
+        numbers
+    }
+
     /// Adds terms, which are zero but in `lanes`, to a row that no other thread is writing. Those of the lanes that
     /// are `fresh` hold nothing of use, and just take their terms.
     #[inline(always)]
@@ -143,14 +153,14 @@ impl<'a, const W: usize> Rows<'a, W> {
     /// Starts loading all of a row. Its second line costs little beside its first.
     #[inline(always)]
     pub fn prefetch(self, row: usize) {
-        (0..W.div_ceil(LINE)).for_each(|line| prefetch_far(self.0.as_flattened(), row * W + line * LINE));
+        (0..W.div_ceil(LINE)).for_each(|line| prefetch(self.0.as_flattened(), row * W + line * LINE));
     }
 
     /// Starts loading the lines of a row that have any of some lanes.
     #[inline(always)]
     pub fn prefetch_lanes(self, row: usize, lanes: Lanes) {
         for line in 0..W.div_ceil(LINE) {
-            prefetch_far(self.0.as_flattened(), row * W + LINE * Self::stand_in(line, lanes));
+            prefetch(self.0.as_flattened(), row * W + LINE * Self::stand_in(line, lanes));
         }
     }
 

@@ -7,7 +7,7 @@ use std::convert::identity;
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::{Entry, Layout, Lists, Piece, Side};
+use phantom_layout::{Entry, Layout, ListPiece, Lists, Side};
 
 use super::arrays::{Lanes, Link, Masks, Member, keep_busy};
 use super::sieve::{CHUNK, Sieve, Tag};
@@ -124,7 +124,7 @@ impl<'a> Scan<'a> {
     }
 
     /// Reads those rows of a piece whose mask has any lane that takes part. They may have been `listed` already.
-    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks, listed: Option<&[Member]>) {
+    pub fn piece(&mut self, lists: &Lists, piece: &ListPiece, masks: &Masks, listed: Option<&[Member]>) {
         let all = masks.all();
         let lanes = self.lanes;
         let member = |row: usize| Member::new(row, all[row].load(Relaxed) & lanes);
@@ -151,7 +151,7 @@ impl<'a> Scan<'a> {
     }
 
     /// Reads all rows of a piece. `member` says what links call a row, and gives its lanes.
-    pub fn sweep(&mut self, lists: &Lists, piece: &Piece, member: impl Fn(usize) -> Member) {
+    pub fn sweep(&mut self, lists: &Lists, piece: &ListPiece, member: impl Fn(usize) -> Member) {
         self.sift();
         let mut sweep = lists.sweep(piece);
         while let Some((_, rows)) = sweep.next_chunk(&mut self.chunk.sieve.entries, &mut self.chunk.ends) {
@@ -219,7 +219,7 @@ impl<'a> Scan<'a> {
 }
 
 /// Whether sweeping all of a piece is cheaper than picking out so many of its rows.
-fn is_dense(chosen: usize, piece: &Piece) -> bool {
+fn is_dense(chosen: usize, piece: &ListPiece) -> bool {
     piece.rows.len() + piece.entries.len() <= chosen * PICKING
 }
 

@@ -179,10 +179,15 @@ impl Push<'_> {
     fn push<const W: usize>(&self, senders: Rows<W>, links: &[Link]) {
         let targets = Targets::new(self.arrays, self.is_forward);
         let note = self.arrays.any_reached.inserter();
+        // The numbers of a batch have only just been written.
+        let are_senders_cold = std::ptr::eq(self.from, &self.arrays.numbers);
         look_ahead(
             links,
             #[inline(always)]
             |link| {
+                if are_senders_cold {
+                    senders.prefetch(link.row as usize);
+                }
                 targets.rows.prefetch_lanes(link.master as usize, link.lanes);
                 targets
                     .reached

@@ -26,7 +26,7 @@ const OWN_NOTES: usize = 1 << 13;
 const TOLD_TOGETHER: usize = 256;
 
 /// What the turns of one superstep share.
-pub(super) struct Turns<'a> {
+pub(super) struct CascadeTurns<'a> {
     context: &'a Context,
     /// For each lane.
     most_work: u64,
@@ -38,7 +38,7 @@ pub(super) struct Turns<'a> {
     unfinished: AtomicUsize,
 }
 
-impl<'a> Turns<'a> {
+impl<'a> CascadeTurns<'a> {
     pub fn new(context: &'a Context, lanes: usize) -> Self {
         let layout = &*context.layout;
         let entries = layout.sides.iter().map(|side| side.neighbours.len() + side.terminals_of.len());
@@ -79,7 +79,7 @@ impl<'a> Turns<'a> {
 
 /// One turn of a lane.
 struct Cascade<'a> {
-    turns: &'a Turns<'a>,
+    turns: &'a CascadeTurns<'a>,
     lane: &'a Lane,
     shells: Option<&'a Counts>,
     work: AtomicU64,

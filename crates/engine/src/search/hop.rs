@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_layout::{Entry, Layout, Lists, Piece};
+use phantom_layout::{Entry, Layout, ListPiece, Lists};
 
 use super::inbox::Inbox;
 use super::lane::Lane;
@@ -79,7 +79,7 @@ impl Room {
 pub(super) struct Table<'a> {
     pub lists: &'a Lists,
     pub edges: Option<Masks<'a>>,
-    pub pieces: &'a [Piece],
+    pub pieces: &'a [ListPiece],
     /// The proxy of row 0.
     pub first_row: usize,
     /// The mark that entry 0 points at.

@@ -8,12 +8,11 @@
 //! - With many lanes, most rows have one for which no entry sends. Then it is quicker to *sweep* the whole block.
 
 use phantom_format::groups::GROUP;
-use phantom_layout::{Cursor, Entry, Layout, Piece, Sweep};
+use phantom_layout::{Cursor, Entry, Layout, ListPiece, Sweep};
 
 use super::hop::Table;
 use super::lane::Lane;
 use crate::bits::{clip, ones, transpose};
-use crate::cells::AHEAD;
 use crate::edge_masks::EdgeLanes;
 
 /// The words of rows in a block, which are one cache line of each lane's sets.
@@ -22,6 +21,9 @@ const ROWS: usize = WORDS * 64;
 
 /// The rows whose masks are being loaded while an earlier one's are used.
 const ROWS_AHEAD: usize = 16;
+
+/// The masks that a sweep is loading while it uses one. It does so little for each that fewer would come too late.
+const AHEAD: usize = 256;
 
 /// A sweep reads so many entries in the time that a round takes for one group.
 const SWEPT_FOR_A_GROUP: usize = 12;
@@ -38,7 +40,7 @@ pub(super) struct Pull<'a> {
     pub layout: &'a Layout,
     pub lanes: &'a [&'a Lane],
     pub table: &'a Table<'a>,
-    pub piece: &'a Piece,
+    pub piece: &'a ListPiece,
     /// A bit for each lane that takes part.
     pub active: u64,
 }
@@ -93,7 +95,7 @@ impl Pull<'_> {
             }
 
             let rows = start.max(proxies.start) - first_row..(start + ROWS).min(proxies.end) - first_row;
-            let block = Piece { entries: self.piece.clip(lists.span(rows.clone())), rows, ..*self.piece };
+            let block = ListPiece { entries: self.piece.clip(lists.span(rows.clone())), rows, ..*self.piece };
             reader.read(&block, start, unions, bytemuck::cast_mut(&mut missing));
 
             for (word, first) in words().filter(|&(word, _)| unions[word] != 0) {
@@ -140,7 +142,7 @@ impl<'a, M: Masks, E: EdgeLanes> Reader<'a, M, E> {
     }
 
     /// `wanted` has a bit for each proxy from `start` on that has any lane in `missing`.
-    fn read(&mut self, block: &Piece, start: usize, wanted: [u64; WORDS], missing: &mut [u64; ROWS]) {
+    fn read(&mut self, block: &ListPiece, start: usize, wanted: [u64; WORDS], missing: &mut [u64; ROWS]) {
         let rows = wanted.iter().map(|word| word.count_ones()).sum::<u32>() as usize;
         // Finding a row takes about as long as reading a group of it.
         let affordable =
@@ -158,7 +160,7 @@ impl<'a, M: Masks, E: EdgeLanes> Reader<'a, M, E> {
     }
 
     /// Says how many groups it has read, unless it gives up because the rounds have cost more than so many.
-    fn read_in_rounds(&mut self, block: &Piece, missing: &mut [u64; ROWS], most: usize) -> Option<usize> {
+    fn read_in_rounds(&mut self, block: &ListPiece, missing: &mut [u64; ROWS], most: usize) -> Option<usize> {
         let Table { lists, first_row, .. } = *self.table;
         let Self { proxies, readings, .. } = self;
         readings.resize(ROWS, Reading { entries: lists.row(block.rows.start), proxy: 0 });
@@ -183,7 +185,7 @@ impl<'a, M: Masks, E: EdgeLanes> Reader<'a, M, E> {
 
     /// Reads every entry of a block. Says how many were in rows that rounds would have read to their end too.
     #[inline(never)]
-    fn sweep(&mut self, block: &Piece, missing: &mut [u64; ROWS]) -> usize {
+    fn sweep(&mut self, block: &ListPiece, missing: &mut [u64; ROWS]) -> usize {
         let Self { table, masks, edges, spreading, .. } = *self;
         let new = || Chunk {
             entries: [Entry::default(); _],
@@ -197,6 +199,7 @@ impl<'a, M: Masks, E: EdgeLanes> Reader<'a, M, E> {
         while let Some((positions, rows)) = sweep.next_chunk(&mut chunk.entries, &mut chunk.ends) {
             let ends = &chunk.ends[..rows];
             ends.iter().for_each(|&(_, end)| chunk.continues[end as usize] = 0);
+            chunk.entries[..AHEAD.min(positions.len())].iter().for_each(|it| masks.prefetch(it.number()));
             let mut senders = 0;
             for i in 0..positions.len().min(Sweep::CHUNK) {
                 masks.prefetch(chunk.entries[i + AHEAD].number());

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use phantom_layout::{Layout, Piece};
+use phantom_layout::{Layout, ListPiece};
 use phantom_runtime::prefetch;
 
 use super::hop::{Room, Table, mask_bits};
@@ -83,7 +83,7 @@ impl<'a> Senders<'a> {
         &self,
         layout: &Layout,
         table: &Table,
-        piece: &Piece,
+        piece: &ListPiece,
         active: u64,
         found: impl FnMut(usize, usize, u64),
     ) {

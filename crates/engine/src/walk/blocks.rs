@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_format::groups::GROUP;
-use phantom_layout::{Entry, Lists, Piece, Sweep};
+use phantom_layout::{Entry, ListPiece, Lists, Sweep};
 
 use super::MOST_LANES;
 use super::code::Code;
@@ -38,7 +38,7 @@ pub(super) struct Table<'a> {
 }
 
 pub(super) struct Block {
-    pub piece: Piece,
+    pub piece: ListPiece,
     plain: Option<Plain>,
     /// Present if it is one of several that share a row.
     hub: Option<Arc<Hub>>,
@@ -84,7 +84,7 @@ impl Block {
     /// Cuts some rows into blocks of at most `most_rows`.
     pub fn cut(lists: &Lists, rows: Range<usize>, most_rows: usize) -> Vec<Self> {
         let windows = rows.clone().step_by(most_rows).map(|first| first..rows.end.min(first + most_rows));
-        let pieces: Vec<Piece> = windows.flat_map(|window| lists.pieces(window, WEIGHT)).collect();
+        let pieces: Vec<ListPiece> = windows.flat_map(|window| lists.pieces(window, WEIGHT)).collect();
         let mut blocks = Vec::new();
         for parts in pieces.chunk_by(|a, b| a.rows == b.rows) {
             let hub = (parts.len() > 1).then(|| Hub { parts: parts.len(), so_far: Mutex::default() }.into());
@@ -213,7 +213,7 @@ impl Block {
         chunk_ends.resize(Sweep::CHUNK + 1, (0, 0));
         let chunk_ends = chunk_ends.first_chunk_mut().expect("there is room for a chunk's rows");
         let rows = self.piece.rows.clone();
-        let mut append = |lists: &Lists, edges: Listed, piece: &Piece, first_index: usize| {
+        let mut append = |lists: &Lists, edges: Listed, piece: &ListPiece, first_index: usize| {
             let mut sweep = lists.sweep(piece);
             while let Some((positions, chunk_rows)) = sweep.next_chunk(chunk, chunk_ends) {
                 let before = expanded.indices.len() as u32;

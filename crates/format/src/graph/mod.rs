@@ -37,9 +37,9 @@ pub use excerpt::{block_ranges, omit_blocks};
 pub use keys::{decode_keys, encode_keys};
 pub use origins::{Origins, RowOrigins};
 pub use part::{Part, PartColumn, ResultColumn, Values};
-pub use piece::{Order, Piece, Series, decode_column, read_column};
+pub use piece::{ChunkOrder, Piece, Series, decode_column, read_column};
 pub use rows::{
-    ROWS_A_CHUNK, RowIndex, Span, decode_edge_column, decode_starts, encode_edge_column, encode_starts,
+    ROWS_A_CHUNK, RowIndex, RowSpan, decode_edge_column, decode_starts, encode_edge_column, encode_starts,
     holder,
 };
 pub use segment::Segment;

@@ -1,6 +1,6 @@
 //! The blobs that a shard is stored as, and how a property column is read back from them.
 //!
-//! Properties are read in chunks, whose rows are not in the order of the vertices. A shard's [`Order`] says where each
+//! Properties are read in chunks, whose rows are not in the order of the vertices. A shard's [`ChunkOrder`] says where each
 //! vertex's row is. Nodes make a column's chunks from the vertex table when it is first named. Up to version 2, shards stored them.
 
 use phantom_runtime::varint;
@@ -42,7 +42,7 @@ impl Piece {
     pub const IDS: Self = Self(1);
     /// The [`Topology`](crate::graph::Topology).
     pub const TOPOLOGY: Self = Self(2);
-    /// The [`Order`].
+    /// The [`ChunkOrder`].
     pub const ORDER: Self = Self(3);
     const FIRST_CHUNK: u64 = 4;
     /// The [splits](crate::graph::decode_splits) whose source the shard is, unless it stores chunks.
@@ -106,14 +106,14 @@ impl Piece {
 
 /// Where each of a shard's vertices is in the chunks of its property columns.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Order {
+pub struct ChunkOrder {
     /// The first row of each chunk, and then the number of rows.
     starts: Vec<u32>,
     /// Each vertex's row, by index. A vertex that is not in the vertex table has the row after the last.
     rows: Vec<u32>,
 }
 
-impl Order {
+impl ChunkOrder {
     /// The order of a shard whose chunks have the given `lengths`, and whose vertex `i` is row `rows[i]` of
     /// them all. A row past the end stands for NULL properties.
     pub fn new(lengths: &[u32], mut rows: Vec<u32>) -> Self {
@@ -189,7 +189,7 @@ fn read_words(reader: &mut Reader) -> Result<Vec<u32>, Malformed> {
 pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Column, Malformed> {
     let mut pieces = pieces.into_iter();
     let mut next = || pieces.next().ok_or(Malformed::Invalid("a column lacks a piece"));
-    let order = Order::decode(next()?.as_ref())?;
+    let order = ChunkOrder::decode(next()?.as_ref())?;
     let first = decode_column(next()?.as_ref())?;
     let mut arrived = ColumnBuilder::new(first.kind());
     arrived.append(&first);

@@ -4,7 +4,7 @@
 //! from both of its shards. Each edge has one row or more. They are stored once, with the block's [`holder`].
 //!
 //! A holder's rows are cut into *chunks*. A chunk is one piece for each column, and one of *starts*: a bit for each row,
-//! which is set where the rows of another edge begin. A [`Span`] is the part of a chunk that belongs to one block, and
+//! which is set where the rows of another edge begin. A [`RowSpan`] is the part of a chunk that belongs to one block, and
 //! the [`RowIndex`] lists the spans. A large block, and even one edge, may go on from one chunk to another.
 
 use std::ops::Range;
@@ -28,7 +28,7 @@ pub fn holder(first: ShardId, second: ShardId) -> ShardId {
 
 /// Consecutive rows of one chunk that belong to one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Span {
+pub struct RowSpan {
     /// The block's other shard, which is the holder itself for its own block.
     pub other: ShardId,
     /// The block's edges that have a row here. The first and the last may have more in other spans.
@@ -39,7 +39,7 @@ pub struct Span {
     pub rows: Range<usize>,
 }
 
-impl Span {
+impl RowSpan {
     /// Each of its edges with that edge's rows in the chunk, given the chunk's [starts](decode_starts).
     pub fn rows_by_edge(&self, starts: &Bitmap) -> Result<Vec<(u64, Range<usize>)>, Malformed> {
         let own = starts.as_arrow().slice(self.rows.start, self.rows.len());
@@ -58,7 +58,7 @@ impl Span {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RowIndex {
     /// By chunk. A chunk's spans are in order, and leave none of its rows out.
-    chunks: Vec<Vec<Span>>,
+    chunks: Vec<Vec<RowSpan>>,
 }
 
 impl RowIndex {
@@ -69,14 +69,14 @@ impl RowIndex {
         let mut end = 0;
         let place = |(other, edges, rows)| {
             end += rows;
-            Span { other, edges, chunk, rows: end - rows..end }
+            RowSpan { other, edges, chunk, rows: end - rows..end }
         };
         self.chunks.push(spans.into_iter().map(place).collect());
         chunk
     }
 
     /// The spans of each chunk, in order.
-    pub fn chunks(&self) -> &[Vec<Span>] {
+    pub fn chunks(&self) -> &[Vec<RowSpan>] {
         &self.chunks
     }
 
@@ -86,7 +86,7 @@ impl RowIndex {
     }
 
     /// The spans of the block with `other`, in the order of their edges.
-    pub fn spans(&self, other: ShardId) -> impl Iterator<Item = &Span> {
+    pub fn spans(&self, other: ShardId) -> impl Iterator<Item = &RowSpan> {
         self.chunks.iter().flatten().filter(move |span| span.other == other)
     }
 
@@ -98,7 +98,7 @@ impl RowIndex {
         varint::put(&mut out, self.chunks.len() as u64);
         for spans in &self.chunks {
             varint::put(&mut out, spans.len() as u64);
-            for Span { other, edges, rows, .. } in spans {
+            for RowSpan { other, edges, rows, .. } in spans {
                 for number in [other.0.into(), edges.start, edges.end - edges.start, rows.len() as u64] {
                     varint::put(&mut out, number);
                 }

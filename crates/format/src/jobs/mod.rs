@@ -23,7 +23,7 @@ pub use share::Share;
 pub use sources::SourceList;
 pub use tallies::Tallies;
 pub use totals::{Function, Number, Totals};
-pub use uses::{MAX_USES, Target, UsedResult, as_written};
+pub use uses::{JobReference, MAX_USES, UsedResult, as_written};
 
 /// A vertex as its user names it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub struct Job {
     pub stop_where: Option<String>,
     /// The jobs whose results its filters read, by the aliases that the filters give them.
     #[serde(default, deserialize_with = "uses::or_none", skip_serializing_if = "BTreeMap::is_empty")]
-    pub uses: BTreeMap<String, Target>,
+    pub uses: BTreeMap<String, JobReference>,
     /// Where those results are stored. Only [`bind`](Self::bind) sets it, and no user can.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub used: Vec<UsedResult>,

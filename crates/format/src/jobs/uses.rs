@@ -1,6 +1,6 @@
 //! A job's `uses`: other jobs' results, which its filters read as the columns `alias.column`.
 //!
-//! A user names a [`Target`] for each alias. Once all those jobs are done, the coordinator [binds](Job::bind) the job
+//! A user names a [`JobReference`] for each alias. Once all those jobs are done, the coordinator [binds](Job::bind) the job
 //! to their stored outputs.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ const LONGEST_ALIAS: usize = 64;
 /// Another job, as a user names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(untagged)]
-pub enum Target {
+pub enum JobReference {
     /// A job that was submitted earlier.
     Id(u64),
     /// A job of the same batch.
@@ -67,7 +67,9 @@ fn last_line(used: &[UsedResult]) -> String {
 }
 
 /// Reads `uses`, which like every optional field may be null.
-pub(super) fn or_none<'de, D: Deserializer<'de>>(field: D) -> Result<BTreeMap<String, Target>, D::Error> {
+pub(super) fn or_none<'de, D: Deserializer<'de>>(
+    field: D,
+) -> Result<BTreeMap<String, JobReference>, D::Error> {
     Option::deserialize(field).map(Option::unwrap_or_default)
 }
 

@@ -155,7 +155,7 @@ fn a_blob_of_a_newer_version_is_refused_as_such_by_every_decoder() {
     let errors = [
         decode_keys(&newer).unwrap_err(),
         decode_column(&newer).unwrap_err(),
-        Order::decode(&newer).unwrap_err(),
+        ChunkOrder::decode(&newer).unwrap_err(),
         Topology::decode(newer.to_vec().into()).unwrap_err(),
         Part::decode(&newer).unwrap_err(),
     ];

@@ -2,7 +2,7 @@
 
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::{
-    Bundle, Form, Order, Part, PartColumn, RowIndex, ShardId, SplitIndex, Values, build_shards,
+    Bundle, ChunkOrder, Form, Part, PartColumn, RowIndex, ShardId, SplitIndex, Values, build_shards,
     encode_destinations, encode_edge_column, encode_keys, encode_splits, encode_starts,
 };
 use phantom_runtime::checksum;
@@ -18,7 +18,7 @@ fn shards_are_encoded_as_their_version_says() {
         bytes.extend(encode_keys(&keys));
         bytes.extend(topology.bytes());
     }
-    bytes.extend(Order::new(&[3, 3], vec![5, 0, 6, 2]).encode());
+    bytes.extend(ChunkOrder::new(&[3, 3], vec![5, 0, 6, 2]).encode());
     bytes.extend(Column::ints(vec![1, -70_000, 3]).encode());
     bytes.extend(Column::floats(vec![0.5, -1e300]).encode());
     bytes.extend(Column::texts(["", "é", "three"]).encode());

@@ -6,7 +6,7 @@
 use std::hint::select_unpredictable;
 
 use phantom_bsp::{Error, Outbox, Result, Sorter, sort_words};
-use phantom_format::graph::{Link, ShardId, Way, holder};
+use phantom_format::graph::{Link, ShardId, Way, hash_of_key, holder};
 
 use crate::budget::Portion;
 use crate::edges::Ends;
@@ -74,6 +74,11 @@ impl<'a> BlockEdges<'a> {
     /// Into how many groups a shard's blocks fall. The first is its own block.
     pub(super) fn groups(&self) -> usize {
         1 + self.bands(1).min(1 << self.pair_bits)
+    }
+
+    /// The group that a shard packs at some `turn`. Its own block is first, being by far the largest if vertices were placed.
+    pub(super) fn group_at(&self, shard: usize, turn: usize) -> usize {
+        turn.checked_sub(1).map_or(0, |turn| 1 + scattered(shard, turn, self.groups() - 1))
     }
 
     /// Removes one group's edges, and calls `finished` with the other shard and the sorted links of each of its blocks.
@@ -165,5 +170,32 @@ impl<'a> BlockEdges<'a> {
         sort_words(words, spare);
         words.dedup();
         Ok(())
+    }
+}
+
+/// A shard's own order of so many `groups`, which is a power of two. A group's blocks go to a few neighbouring shards, so if all
+/// took them in one order, the whole cluster would send to one node at a time.
+fn scattered(shard: usize, turn: usize, groups: usize) -> usize {
+    let first = hash_of_key(shard as i64) as usize % groups;
+    (first + turn * ((groups * 34 / 55) | 1)) % groups
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_packs_every_group_once_and_no_node_gets_the_blocks_of_many_shards_at_one_turn() {
+        for groups in [1, 2, 8, 256] {
+            let order = BTreeSet::from_iter((0..groups).map(|turn| scattered(7, turn, groups)));
+            assert!(order.into_iter().eq(0..groups));
+        }
+        for turn in 0..256 {
+            let mut senders = [0; 128];
+            (0..1024).for_each(|shard| senders[scattered(shard, turn, 256) / 2] += 1);
+            assert!(senders.iter().all(|&count| count <= 3 * 8));
+        }
     }
 }

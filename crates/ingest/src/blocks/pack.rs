@@ -159,9 +159,9 @@ impl Round for PackBlocks<'_> {
         let Some(task) = tasks.next() else { return Ok(false) };
         let local = task % shards.local().len();
         let shard = shards.local()[local];
-        // Each shard begins with the block within itself, which is by far its largest if vertices were placed.
+        let group = edges.group_at(shard, task / shards.local().len());
         let mut open = OpenOrigins::default();
-        edges.take(local, task / shards.local().len(), |other, links, origins| {
+        edges.take(local, group, |other, links, origins| {
             self.origins.add_block(&mut open, [local, other], &links, &origins);
             self.send_block(outbox, shard, other, links)
         })?;

@@ -28,6 +28,7 @@ use crate::loader::Loader;
 use crate::origins::Findings;
 use crate::reader::SplitReader;
 use crate::source::Table;
+use crate::stretches::Stretches;
 use crate::values::{Batch, write_values};
 
 /// A batch has about this many edges for each shard, or more if there are few shards.
@@ -57,7 +58,7 @@ pub struct Edges {
     /// The same for their columns, if any are kept. They are not needed until the edges go to their blocks.
     columns: Option<SpillBuffer>,
     /// A list for each section and hash shard. They are absent if they were given up once they had been registered.
-    ghosts: Option<SpillBuffer>,
+    ghosts: Option<Stretches>,
     shards: usize,
     pub sections: Vec<Section>,
     sorted_sections: BTreeSet<usize>,
@@ -108,7 +109,7 @@ impl Edges {
         Self {
             lists: buffer(),
             columns: has_columns.then(buffer),
-            ghosts: Some(loader.budget.spill_buffer(Portion::Ghosts)),
+            ghosts: Some(Stretches::new(loader.budget.spill_buffer(Portion::Ghosts))),
             shards: loader.shards.count(),
             sections: Vec::new(),
             sorted_sections: BTreeSet::new(),
@@ -182,16 +183,22 @@ impl Edges {
         Ok(values.finish())
     }
 
-    /// Visits a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
+    /// The most stretches that a section's ghosts in one hash shard have.
+    pub fn stretches(&self) -> usize {
+        self.ghosts().count()
+    }
+
+    /// Visits a stretch of a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
     /// two lists as a frame: their ids, and how many edges each has here.
     pub fn for_ghosts(
         &self,
         section: usize,
         shard: usize,
+        stretch: usize,
         mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let visit = |frame: &mut FrameReader| visit(frame.value()?, frame.bytes()?);
-        self.step(|| self.ghosts().read(self.ghost_list(section, shard), visit))
+        self.step(|| self.ghosts().read(self.ghost_list(section, shard), stretch, visit))
     }
 
     /// Moves everything to disk.
@@ -205,10 +212,20 @@ impl Edges {
 
     /// Whether another attempt could use these edges, and this one has the disk to keep them beside its shards.
     pub fn are_worth_keeping(&self, loader: &Loader) -> bool {
-        let in_memory = self.memory() as u64;
-        let size = in_memory + self.buffers().map(SpillBuffer::disk_bytes).sum::<u64>();
-        let has_room =
-            loader.budget.free_disk().is_none_or(|free| free >= in_memory + FREE_DISK_FACTOR * size);
+        self.can_be_kept(loader, self.memory() as u64 + FREE_DISK_FACTOR * self.size())
+    }
+
+    /// The same while the vertices are being placed, when little else needs the disk.
+    pub fn are_worth_keeping_until_placed(&self, loader: &Loader) -> bool {
+        self.can_be_kept(loader, self.size())
+    }
+
+    fn size(&self) -> u64 {
+        self.memory() as u64 + self.buffers().map(SpillBuffer::disk_bytes).sum::<u64>()
+    }
+
+    fn can_be_kept(&self, loader: &Loader, least_free_disk: u64) -> bool {
+        let has_room = loader.budget.free_disk().is_none_or(|free| free >= least_free_disk);
         // No attempt can follow the loss of the only node.
         loader.nodes > 1 && self.can_be_resumed_by(loader) && has_room
     }
@@ -236,10 +253,11 @@ impl Edges {
     }
 
     fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {
-        [&self.lists, self.findings.buffer()].into_iter().chain(&self.columns).chain(&self.ghosts)
+        let ghosts = self.ghosts.iter().map(|ghosts| &ghosts.buffer);
+        [&self.lists, self.findings.buffer()].into_iter().chain(&self.columns).chain(ghosts)
     }
 
-    fn ghosts(&self) -> &SpillBuffer {
+    fn ghosts(&self) -> &Stretches {
         self.ghosts.as_ref().expect("they are kept until they have been registered")
     }
 

@@ -74,6 +74,12 @@ impl IdList {
         }
     }
 
+    /// Adds `more` of the same kind.
+    pub fn append(&mut self, more: Self) {
+        self.hash_keys.extend(more.hash_keys);
+        self.strings.iter_mut().zip(more.strings).for_each(|(strings, more)| strings.append(&more));
+    }
+
     pub fn len(&self) -> usize {
         self.hash_keys.len()
     }

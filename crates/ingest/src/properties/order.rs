@@ -1,7 +1,7 @@
 //! Ties the rows of the vertex table to their vertices, as [`phantom_format::graph::SplitIndex`] and its module describe.
 //!
 //! A node deals its splits out to its shards, which become their sources and store each row's destination. The destination is
-//! sent the index of the row's vertex, and its width. From those it makes its [`Order`], with chunks of bounded size.
+//! sent the index of the row's vertex, and its width. From those it makes its [`ChunkOrder`], with chunks of bounded size.
 
 use std::collections::VecDeque;
 use std::iter::repeat_n;
@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use phantom_bsp::{Buckets, Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer};
 use phantom_format::graph::{
-    DESTINATIONS_A_PIECE, Order, Piece, ShardId, append_repeats, encode_destinations, encode_splits,
+    ChunkOrder, DESTINATIONS_A_PIECE, Piece, ShardId, append_repeats, encode_destinations, encode_splits,
 };
 
 use super::{NumberedRows, Widths, largest_chunk};
@@ -19,7 +19,7 @@ use crate::reader::{ChunkId, SplitReader};
 
 const PROGRESS: Range<f64> = 0.75..0.98;
 
-/// Past the end of any column, which is how an [`Order`] marks a vertex with no properties.
+/// Past the end of any column, which is how an [`ChunkOrder`] marks a vertex with no properties.
 const NO_ROW: u32 = u32::MAX;
 
 /// Stores all that this node's shards say of the vertex table. Returns how many chunks each has.
@@ -140,7 +140,7 @@ impl<'a> SendIndices<'a> {
     }
 
     /// A shard's order, and its [repeats](append_repeats).
-    fn order_of(&self, local: usize) -> Result<(Order, Vec<(u32, u32)>)> {
+    fn order_of(&self, local: usize) -> Result<(ChunkOrder, Vec<(u32, u32)>)> {
         let loader = self.loader;
         let mut frames = Vec::new();
         self.arrived.take(local as u64, |frame| {
@@ -180,7 +180,7 @@ impl<'a> SendIndices<'a> {
             *lengths.last_mut().expect("there is a chunk") += 1;
             bytes += width as usize;
         }
-        Ok((Order::new(&lengths, rows), repeats))
+        Ok((ChunkOrder::new(&lengths, rows), repeats))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{
-    Bundle, Order, Piece, ShardId, SplitIndex, decode_destinations, decode_splits, read_column,
+    Bundle, ChunkOrder, Piece, ShardId, SplitIndex, decode_destinations, decode_splits, read_column,
 };
 use phantom_ingest::Error;
 use tempfile::tempdir;
@@ -65,7 +65,7 @@ async fn rows_far_wider_than_the_first_do_not_make_one_huge_chunk() {
     let snapshot = load(Cluster { memory: Some(16 << 20), ..SMALL }, note).await.unwrap();
     for shard in snapshot.shards() {
         let notes = snapshot.column(shard, 1);
-        for indices in Order::decode(&snapshot.pieces[&(shard, Piece::ORDER)]).unwrap().chunks() {
+        for indices in ChunkOrder::decode(&snapshot.pieces[&(shard, Piece::ORDER)]).unwrap().chunks() {
             assert!(notes.take(indices.into_iter().map(Some)).memory() < 2 << 20);
         }
     }

@@ -12,11 +12,11 @@ use url::Url;
 
 use self::engine::{StoreEngine, path_at, url_of};
 use crate::vectors::FRAME_BYTES;
-use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
+use crate::{DataFile, Deletion, LakeColumn, LakeTable, Reason, Storage, Type, range_at};
 
 pub const LOG_FOLDER: &str = "_delta_log";
 
-pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<LakeTable, Reason> {
     replay(path, version, storage).map_err(|reason| {
         let Some(delta_kernel::Error::Kernel(error)) = reason.downcast_ref() else { return reason };
         match (error.without_backtrace(), version) {
@@ -28,7 +28,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
     })
 }
 
-fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<LakeTable, Reason> {
     let engine = StoreEngine(storage.clone());
     let root = url_of(&format!("{path}/"))?;
     let mut builder = Snapshot::builder_for(&root);
@@ -44,7 +44,7 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
     let column = |field: &StructField| {
         let is_stored = !is_of_partition(&field);
         let id = field.column_mapping_id().filter(|_| is_stored && mapping == ColumnMappingMode::Id);
-        Column {
+        LakeColumn {
             name: field.name().clone(),
             declared: type_of(field.data_type()),
             id: id.and_then(|id| id.try_into().ok()),
@@ -76,7 +76,7 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
             files.push(data_file(file)?);
         }
     }
-    Ok(Table {
+    Ok(LakeTable {
         version: Some(snapshot.version().try_into()?),
         columns: schema.fields().map(column).collect(),
         files,

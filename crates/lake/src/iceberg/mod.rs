@@ -22,14 +22,14 @@ use self::manifest::Listed;
 pub use self::metadata::is_metadata;
 use self::values::{bounds_of, text_of, type_of};
 use crate::storage::path_of;
-use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, range_at};
+use crate::{DataFile, Deletion, KeyColumn, LakeColumn, LakeTable, Reason, Storage, Type, range_at};
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 const MANIFESTS_AT_ONCE: usize = 8;
 /// The most pairs of a data file and a file of equality deletes. Each is in the plan, and costs a reading of the deletes.
 const MOST_EQUALITY_PAIRS: usize = 200_000;
 
-pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<LakeTable, Reason> {
     manifest::allow_any_name();
     let current = match is_metadata(path) {
         true => Current { path: path.to_owned(), is_confirmed: true },
@@ -56,7 +56,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
             let entries = mapping.fields().iter().filter(|entry| entry.field_id() == Some(field.id));
             entries.flat_map(|entry| entry.names()).cloned().collect()
         };
-        Column {
+        LakeColumn {
             name: field.name.clone(),
             declared: type_of(&field.field_type),
             id: Some(field.id),
@@ -64,7 +64,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         }
     };
     let log = Log { root, metadata: &metadata, schema, storage };
-    Ok(Table {
+    Ok(LakeTable {
         version: snapshot.map(|snapshot| snapshot.snapshot_id()),
         columns: schema.as_struct().fields().iter().map(column).collect(),
         files: snapshot.map(|snapshot| log.files(snapshot)).transpose()?.unwrap_or_default(),

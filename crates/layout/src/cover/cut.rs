@@ -108,7 +108,7 @@ impl Phantom {
 /// One shard at either end of a cut, and what the sweeps have found out about it.
 pub struct ShardEnd<'a> {
     pub id: ShardId,
-    interleaving: Interleaving,
+    interleaving: &'a Interleaving,
     local_shard: u32,
     /// By index.
     pub counters: &'a mut [Counter],
@@ -164,7 +164,7 @@ pub fn for_each_cut<R: Send>(
 
 impl<'a> Cut<'a> {
     pub fn new(
-        numbering: &Numbering,
+        numbering: &'a Numbering,
         topologies: &'a [Topology],
         peer: usize,
         counters: &'a mut Counters,

@@ -30,7 +30,7 @@ pub struct Lists {
 
 /// A share of a [`Lists`] for one thread.
 #[derive(Clone, Debug)]
-pub struct Piece {
+pub struct ListPiece {
     /// Its rows.
     pub rows: Range<usize>,
     /// The positions of its entries.
@@ -39,7 +39,7 @@ pub struct Piece {
     pub partial: bool,
 }
 
-impl Piece {
+impl ListPiece {
     /// Those of the positions of one of its rows that lie in it.
     #[inline]
     pub fn clip(&self, positions: Range<usize>) -> Range<usize> {
@@ -119,8 +119,11 @@ impl Lists {
         let mut positions = [(0, 0); ROWS_AHEAD];
         let mut found = [[self.cursor(0, 0..0); ROWS_AHEAD]; 2];
         let mut waiting = 0..0;
+        let rows_of = |turn: usize| items.iter().skip(turn * ROWS_AHEAD).take(ROWS_AHEAD).map(&row);
         // The last, empty batch is there to visit the one before it.
         for (turn, batch) in items.chunks(ROWS_AHEAD).chain([&[][..]]).enumerate() {
+            rows_of(turn + 1).for_each(|row| self.offsets.prefetch(row));
+            rows_of(turn + 2).for_each(|row| self.offsets.prefetch_header(row));
             for (item, positions) in batch.iter().zip(&mut positions) {
                 let Range { start, end } = self.positions(row(item));
                 self.deltas.prefetch_header(start);
@@ -164,12 +167,15 @@ impl Lists {
             if let Some(row) = row(i) {
                 self.offsets.prefetch(row);
             }
+            if let Some(row) = row(i + step) {
+                self.offsets.prefetch_header(row);
+            }
             slot = if slot + 1 == step { 0 } else { slot + 1 };
         }
     }
 
     /// Reads all of a piece.
-    pub fn sweep(&self, piece: &Piece) -> Sweep<'_> {
+    pub fn sweep(&self, piece: &ListPiece) -> Sweep<'_> {
         let row_start = self.offsets.get(piece.rows.start) as usize;
         Sweep {
             offsets: &self.offsets,
@@ -180,12 +186,12 @@ impl Lists {
     }
 
     /// All of `rows` as one piece.
-    pub fn piece(&self, rows: Range<usize>) -> Piece {
-        Piece { entries: self.span(rows.clone()), rows, partial: false }
+    pub fn piece(&self, rows: Range<usize>) -> ListPiece {
+        ListPiece { entries: self.span(rows.clone()), rows, partial: false }
     }
 
     /// Cuts `rows` into pieces of at most `weight` rows and entries. A hub's row becomes several.
-    pub fn pieces(&self, rows: Range<usize>, weight: usize) -> Vec<Piece> {
+    pub fn pieces(&self, rows: Range<usize>, weight: usize) -> Vec<ListPiece> {
         let mut pieces = Vec::new();
         for rows in self.cut(rows, weight) {
             let span = self.span(rows.clone());
@@ -193,7 +199,7 @@ impl Lists {
                 pieces.push(self.piece(rows));
             } else {
                 let parts = span.clone().step_by(weight).map(|start| start..span.end.min(start + weight));
-                pieces.extend(parts.map(|entries| Piece { rows: rows.clone(), entries, partial: true }));
+                pieces.extend(parts.map(|entries| ListPiece { rows: rows.clone(), entries, partial: true }));
             }
         }
         pieces

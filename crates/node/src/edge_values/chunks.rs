@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use phantom_format::columns::{Bitmap, Column, Field};
 use phantom_format::graph::{
-    Malformed, Piece, ROWS_A_CHUNK, RowIndex, ShardId, Span, decode_edge_column, decode_starts, holder,
+    Malformed, Piece, ROWS_A_CHUNK, RowIndex, RowSpan, ShardId, decode_edge_column, decode_starts, holder,
 };
 use phantom_layout::{BlockEdge, EdgeOrder};
 use phantom_protocol::Fault;
@@ -21,7 +21,7 @@ pub struct Chunk {
     pub local_shard: usize,
     pub holder: ShardId,
     /// There is at least one.
-    pub spans: Vec<Span>,
+    pub spans: Vec<RowSpan>,
 }
 
 /// A chunk that has been read.
@@ -108,7 +108,7 @@ impl Chunk {
             return Ok(Arc::unwrap_or_clone(starts));
         }
         let starts = decode_starts(&shard.piece(piece).await?, self.rows())?;
-        for Span { edges, rows, .. } in &self.spans {
+        for RowSpan { edges, rows, .. } in &self.spans {
             let count = starts.as_arrow().slice(rows.start, rows.len()).count_set_bits();
             if count as u64 != edges.end - edges.start || count == 0 || !starts.get(rows.start) {
                 return Err(Malformed::Invalid("rows lack their edges").into());
@@ -126,13 +126,13 @@ impl Chunk {
         }
     }
 
-    fn numbers(&self, span: &Span, order: &EdgeOrder) -> Range<usize> {
+    fn numbers(&self, span: &RowSpan, order: &EdgeOrder) -> Range<usize> {
         let first = order.block(self.local_shard, span.other).start;
         first + span.edges.start as usize..first + span.edges.end as usize
     }
 
     /// The edges of one of its spans.
-    pub fn edges(&self, span: &Span, order: &EdgeOrder) -> Vec<BlockEdge> {
+    pub fn edges(&self, span: &RowSpan, order: &EdgeOrder) -> Vec<BlockEdge> {
         let numbers = self.numbers(span, order);
         let mut edges = Vec::with_capacity(numbers.len());
         order.for_numbers(self.local_shard, span.other, numbers, |edge| edges.push(edge));
@@ -140,7 +140,7 @@ impl Chunk {
     }
 
     /// The same, as [arrays](EdgeOrder::list).
-    pub fn ends(&self, span: &Span, order: &EdgeOrder) -> ([Vec<u32>; 2], Vec<u8>) {
+    pub fn ends(&self, span: &RowSpan, order: &EdgeOrder) -> ([Vec<u32>; 2], Vec<u8>) {
         order.list(self.local_shard, span.other, self.numbers(span, order))
     }
 }
@@ -160,7 +160,7 @@ impl Stored<'_> {
     }
 
     /// For each row of a span, the position of its edge among the span's.
-    pub fn edge_positions(&self, span: &Span) -> Vec<u32> {
+    pub fn edge_positions(&self, span: &RowSpan) -> Vec<u32> {
         let starts = self.starts.words();
         let mut started = 0;
         let position = move |row: usize| {

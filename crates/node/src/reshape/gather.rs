@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use phantom_format::columns::{Column, Kind};
-use phantom_format::graph::{Order, Piece, decode_column, decode_repeats};
+use phantom_format::graph::{ChunkOrder, Piece, decode_column, decode_repeats};
 use phantom_protocol::{Fault, Route, Snapshot};
 use phantom_runtime::memory::with_room;
 use phantom_transport::Address;
@@ -56,7 +56,7 @@ async fn gather(
     let Some(own) = sources.routes.get(wanted.shard as usize) else { return Err(mismatch()) };
     let fetch =
         |piece| node.replicas.fetch(Snapshot::blob(wanted.snapshot, wanted.shard, piece), &own.sources);
-    let lengths = Order::decode_lengths(&fetch(Piece::ORDER).await?)?;
+    let lengths = ChunkOrder::decode_lengths(&fetch(Piece::ORDER).await?)?;
     let mut repeats = Repeats::new(decode_repeats(&fetch(Piece::SPLITS).await?)?);
     let mut chunks = Chunks {
         kind: sources.snapshot.fields.get(wanted.column).ok_or_else(mismatch)?.kind,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parking_lot::Mutex;
 use phantom_filter::{Combiner, Error};
 use phantom_format::columns::{Bitmap, Column};
-use phantom_format::graph::{ShardId, Span};
+use phantom_format::graph::{RowSpan, ShardId};
 use phantom_format::jobs::{End, Measure, Number, OverRows, Purpose};
 use phantom_layout::EdgeOrder;
 
@@ -135,7 +135,7 @@ impl<'a> Folder<'a> {
         &self,
         order: &EdgeOrder,
         stored: &Stored,
-        span: &Span,
+        span: &RowSpan,
         columns: &Columns,
         sides: [&Ends; 2],
     ) -> Result<(), Failure> {

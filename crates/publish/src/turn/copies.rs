@@ -9,7 +9,7 @@ use std::time::Instant;
 use std::{fs, io, thread};
 
 use phantom_store::s3::Object;
-use phantom_store::{Entry, Kind, Moves, NewFile, Outage, Place};
+use phantom_store::{EntryKind, FolderEntry, Moves, NewFile, Outage, Place};
 
 use super::{Fence, ID_DIGITS, LEASE, MARKER, Ready, Source, TURN_PREFIX, Turn, is_turn};
 use crate::SUCCESS_FILE;
@@ -108,9 +108,9 @@ fn renew(turn: &Turn) -> io::Result<()> {
 }
 
 /// Whether a file is what a publisher left that stopped halfway through removing it.
-pub fn is_tombstone(place: &Place, entry: &Entry) -> io::Result<bool> {
+pub fn is_tombstone(place: &Place, entry: &FolderEntry) -> io::Result<bool> {
     let could_be = place.store().moves() == Moves::ByCopy
-        && entry.kind == Kind::File
+        && entry.kind == EntryKind::File
         && entry.len == (TURN_PREFIX.len() + ID_DIGITS) as u64;
     Ok(could_be && str::from_utf8(&place.read(entry, 0..entry.len)?).is_ok_and(is_turn))
 }

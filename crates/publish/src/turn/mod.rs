@@ -18,7 +18,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, if_there};
+use phantom_store::{EntryKind, Error, Mode, Moves, NewFile, Place, if_there};
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::is_tombstone;
@@ -206,7 +206,7 @@ impl Turn {
     fn end_others(&mut self) -> io::Result<()> {
         let mut others = self.place.entries()?;
         others.retain(|entry| {
-            entry.kind == Kind::Folder && is_turn(&entry.name) && !entry.name.ends_with(&self.id)
+            entry.kind == EntryKind::Folder && is_turn(&entry.name) && !entry.name.ends_with(&self.id)
         });
         if others.is_empty() {
             return Ok(());

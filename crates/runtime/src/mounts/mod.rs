@@ -64,7 +64,7 @@ struct State {
 }
 
 /// A turn, or a place in the line for one. Dropping it gives that up.
-pub struct Turn {
+pub struct MountTurn {
     mounts: Mounts,
     number: u64,
     names: Arc<Names>,
@@ -88,7 +88,11 @@ impl Mounts {
 
     /// Waits for a turn for one long call on some `paths`, or says why there was none within `patience`. Their mounts count
     /// together as one *place*, which is returned too, since nobody can see which of them the call hangs on.
-    pub async fn turn_for(&self, paths: Vec<String>, patience: Duration) -> Result<(Turn, String), String> {
+    pub async fn turn_for(
+        &self,
+        paths: Vec<String>,
+        patience: Duration,
+    ) -> Result<(MountTurn, String), String> {
         let name = |mounts: Names| Vec::from_iter(mounts).join(AND);
         let table = MountTable::read();
         let as_spelled = name(paths.iter().map(|path| table.mount_of(path)).collect());
@@ -99,13 +103,13 @@ impl Mounts {
     }
 
     /// The same for a `place` that [`turn_for`](Self::turn_for) has named.
-    pub async fn turn_within(&self, place: &str, patience: Duration) -> Result<Turn, String> {
+    pub async fn turn_within(&self, place: &str, patience: Duration) -> Result<MountTurn, String> {
         let turn = timeout(patience, self.turn_at(place)).await;
         turn.map_err(|_| format!("it waits for {place}, while earlier calls have yet to return"))
     }
 
     /// Waits for a turn at one `place`, however long that takes.
-    pub async fn turn_at(&self, place: &str) -> Turn {
+    pub async fn turn_at(&self, place: &str) -> MountTurn {
         self.turn(Names::from([place.into()]).into()).await
     }
 
@@ -114,10 +118,10 @@ impl Mounts {
         self.state.lock().silent_for(time).into_iter().cloned().collect()
     }
 
-    async fn turn(&self, names: Arc<Names>) -> Turn {
+    async fn turn(&self, names: Arc<Names>) -> MountTurn {
         let number = self.state.lock().fresh_number();
         self.state.lock().waiting.insert(number, names.clone());
-        let mut turn = Turn { mounts: self.clone(), number, names, extra: None };
+        let mut turn = MountTurn { mounts: self.clone(), number, names, extra: None };
         loop {
             let change = pin!(self.has_changed.notified());
             let grant = self.state.lock().grant(number, self.turns);
@@ -131,7 +135,7 @@ impl Mounts {
     }
 }
 
-impl Turn {
+impl MountTurn {
     /// Whether it was given because all the others hang.
     pub fn is_extra(&self) -> bool {
         self.extra.is_some()
@@ -230,7 +234,7 @@ impl<'a> Taken<'a> {
     }
 }
 
-impl Drop for Turn {
+impl Drop for MountTurn {
     fn drop(&mut self) {
         let mut state = self.mounts.state.lock();
         state.waiting.remove(&self.number);

@@ -13,7 +13,7 @@ use super::{Disk, File, FreeSpace};
 
 /// A way for a [`MemoryDisk`] to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
+pub enum DiskFault {
     /// Files can be neither made nor lengthened.
     Full,
     /// It takes every write, but says that only this many bytes are free.
@@ -48,7 +48,7 @@ pub struct MemoryDisk(Arc<Mutex<State>>);
 struct State {
     names: Names,
     durable_names: Names,
-    fault: Option<Fault>,
+    fault: Option<DiskFault>,
 }
 
 type Names = BTreeMap<String, Arc<Mutex<Contents>>>;
@@ -61,13 +61,13 @@ struct Contents {
 
 impl MemoryDisk {
     /// Starts a fault, or ends it, and returns the one before.
-    pub fn set_fault(&self, fault: Option<Fault>) -> Option<Fault> {
+    pub fn set_fault(&self, fault: Option<DiskFault>) -> Option<DiskFault> {
         std::mem::replace(&mut self.0.lock().fault, fault)
     }
 
-    /// Whether a [`Fault::StopAfter`] has run out.
+    /// Whether a [`DiskFault::StopAfter`] has run out.
     pub fn has_stopped(&self) -> bool {
-        self.0.lock().fault == Some(Fault::StopAfter(0))
+        self.0.lock().fault == Some(DiskFault::StopAfter(0))
     }
 
     /// A separate disk holding what this one would after a power loss. `seed` picks which unsynced changes
@@ -112,9 +112,9 @@ impl MemoryDisk {
     fn for_reading(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.0.lock();
         match state.fault {
-            Some(Fault::StopAfter(0)) => Err(io::Error::other("the machine has stopped")),
-            Some(Fault::Absent) => Err(io::ErrorKind::NotFound.into()),
-            Some(Fault::Detached) => Err(io::Error::from_raw_os_error(libc::ENODEV)),
+            Some(DiskFault::StopAfter(0)) => Err(io::Error::other("the machine has stopped")),
+            Some(DiskFault::Absent) => Err(io::ErrorKind::NotFound.into()),
+            Some(DiskFault::Detached) => Err(io::Error::from_raw_os_error(libc::ENODEV)),
             _ => Ok(state),
         }
     }
@@ -122,7 +122,7 @@ impl MemoryDisk {
     fn for_changing(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.for_reading()?;
         state.check_writable()?;
-        if let Some(Fault::StopAfter(changes)) = &mut state.fault {
+        if let Some(DiskFault::StopAfter(changes)) = &mut state.fault {
             *changes = changes.saturating_sub(1);
         }
         Ok(state)
@@ -131,7 +131,7 @@ impl MemoryDisk {
 
 impl State {
     fn check_writable(&self) -> io::Result<()> {
-        if self.fault == Some(Fault::ReadOnly) {
+        if self.fault == Some(DiskFault::ReadOnly) {
             Err(io::ErrorKind::ReadOnlyFilesystem.into())
         } else {
             Ok(())
@@ -139,11 +139,11 @@ impl State {
     }
 
     fn check_room(&self) -> io::Result<()> {
-        if self.fault == Some(Fault::Full) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if self.fault == Some(DiskFault::Full) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn check_sync(&self) -> io::Result<()> {
-        if self.fault == Some(Fault::FailedSync) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
+        if self.fault == Some(DiskFault::FailedSync) { Err(io::Error::other("fsync failed")) } else { Ok(()) }
     }
 }
 
@@ -182,7 +182,7 @@ impl Disk for MemoryDisk {
     }
 
     fn check_place(&self) -> io::Result<()> {
-        let is_covered = self.for_reading()?.fault == Some(Fault::Covered);
+        let is_covered = self.for_reading()?.fault == Some(DiskFault::Covered);
         if is_covered { Err(io::Error::other("another disk has been mounted over it")) } else { Ok(()) }
     }
 
@@ -194,7 +194,7 @@ impl Disk for MemoryDisk {
     }
 
     fn free_space(&self) -> Option<FreeSpace> {
-        let Some(Fault::NearlyFull(bytes)) = self.0.lock().fault else { return None };
+        let Some(DiskFault::NearlyFull(bytes)) = self.0.lock().fault else { return None };
         Some(FreeSpace { device: 0, bytes })
     }
 }
@@ -212,7 +212,7 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.for_reading()?;
-        if state.fault == Some(Fault::FailedRead) {
+        if state.fault == Some(DiskFault::FailedRead) {
             return Err(io::Error::from_raw_os_error(crate::extent::EIO));
         }
         let contents = self.contents.lock();
@@ -220,18 +220,18 @@ impl File for MemoryFile {
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         match &mut state.fault {
             _ if buffer.is_empty() => {}
-            Some(Fault::WrongReads(bit)) => {
+            Some(DiskFault::WrongReads(bit)) => {
                 buffer[*bit / 8 % buffer.len()] ^= 1 << (*bit % 8);
                 *bit += 1;
             }
-            Some(Fault::WrongCache | Fault::StuckBit) => buffer[0] ^= 1,
+            Some(DiskFault::WrongCache | DiskFault::StuckBit) => buffer[0] ^= 1,
             _ => {}
         }
         Ok(())
     }
 
     fn drop_cached(&self) {
-        self.disk.0.lock().fault.take_if(|fault| *fault == Fault::WrongCache);
+        self.disk.0.lock().fault.take_if(|fault| *fault == DiskFault::WrongCache);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -6,7 +6,7 @@ mod memory;
 use std::io;
 
 pub use folder::{Cover, Folder};
-pub use memory::{Fault, MemoryDisk};
+pub use memory::{DiskFault, MemoryDisk};
 use serde::{Deserialize, Serialize};
 
 /// The room that is left on a file system.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{BlobId, Disk, Error, File, Kind, MemoryDisk, Object, Replicas, Store, Want};
 use phantom_transport::{Address, Client, Network, Secret, Server};
 
@@ -96,7 +96,7 @@ impl File for WatchedFile {
         *read += buffer.len();
         match mishap {
             Some(Mishap::Rot) => self.0.write_at(offset, b"rot").and_then(|()| self.0.sync())?,
-            Some(Mishap::FailedReads) => _ = self.1.disk.set_fault(Some(Fault::FailedRead)),
+            Some(Mishap::FailedReads) => _ = self.1.disk.set_fault(Some(DiskFault::FailedRead)),
             Some(Mishap::OneWrongRead) => return self.0.read_at(offset + 1, buffer),
             None => {}
         }
@@ -165,7 +165,7 @@ async fn it_is_scrubbed_and_tried_again_in_little_memory() {
     assert_eq!(store.scrub(u64::MAX).await, []);
     disk.assert_little_at_once("the scrub");
 
-    disk.disk.set_fault(Some(Fault::FailedRead));
+    disk.disk.set_fault(Some(DiskFault::FailedRead));
     assert_eq!(store.get(LARGE).await, Err(Error::Damaged(LARGE)));
     disk.disk.set_fault(None);
     *disk.watch.lock() = Watch::default();
@@ -309,7 +309,7 @@ async fn a_power_loss_at_any_step_of_a_rewrite_loses_no_blob() {
     for steps in 0.. {
         let (holder, blobs) = with_awkward_sizes().await;
         let disk = &holder.disk.disk;
-        disk.set_fault(Some(Fault::StopAfter(steps)));
+        disk.set_fault(Some(DiskFault::StopAfter(steps)));
         let outcome = holder.rewrite_pack().await;
         for luck in 0..4 {
             assert_eq!(survivors(disk, luck, &blobs).await, blobs.len(), "after {steps} steps");
@@ -333,7 +333,7 @@ async fn a_copy_that_is_cut_short_at_any_step_is_not_called_whole_and_can_be_mad
                 false => holder.store.copy_to(&fresh.store).await.is_ok(),
             };
             let disk = &fresh.disk.disk;
-            disk.set_fault(Some(Fault::StopAfter(steps)));
+            disk.set_fault(Some(DiskFault::StopAfter(steps)));
             let is_whole = copy().await;
             for luck in 0..4 {
                 assert!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{BlobId, Disk, Error, Kind, MemoryDisk, Note, Object, Store};
 
 const LOWER: &str = "00000000.pack";
@@ -77,7 +77,7 @@ async fn a_blob_that_comes_back_is_not_given_up_for_a_replacement_that_has_rotte
         let disk = MemoryDisk::default();
         let store = open(&disk).await;
         put(&store, [BLOB], OWN).await;
-        disk.set_fault(Some(Fault::FailedRead));
+        disk.set_fault(Some(DiskFault::FailedRead));
         store.get(BLOB).await.unwrap_err();
         disk.set_fault(None);
         put(&store, [BLOB], OWN).await;
@@ -163,7 +163,7 @@ async fn on_a_full_disk_a_pack_with_a_rotten_table_counts_only_if_a_restart_woul
         let outputs = (0..3).map(|number| Object { number, ..BLOB.object }.blob(0, 0));
         put(&store, outputs, OWN).await;
         put(&store, snapshot(1, pieces), "x".into()).await;
-        disk.set_fault(Some(Fault::Full));
+        disk.set_fault(Some(DiskFault::Full));
         // The first pack is now to be rewritten, which keeps failing.
         store.retain(|object, _| object.number == 0).await.unwrap_err();
         flip(&disk, HIGHER, TABLE_CHECKSUM);
@@ -188,7 +188,7 @@ async fn notes_that_are_read_wrong_in_the_same_way_each_time_are_not_written_ove
     let note = |text: &'static str| vec![Note::Latest(text.into())];
     open(&disk).await.extend_tail(note("first")).await.unwrap();
     let store = open(&disk).await;
-    disk.set_fault(Some(Fault::StuckBit));
+    disk.set_fault(Some(DiskFault::StuckBit));
     store.extend_tail(note("second")).await.unwrap();
     let store = open(&disk.after_power_loss(0)).await;
     let mut notes = Vec::new();
@@ -209,7 +209,7 @@ async fn with_numbers() -> MemoryDisk {
 #[tokio::test]
 async fn numbers_that_are_read_wrong_in_the_same_way_for_a_while_are_waited_for() {
     let disk = with_numbers().await;
-    disk.set_fault(Some(Fault::StuckBit));
+    disk.set_fault(Some(DiskFault::StuckBit));
     let store = open(&disk).await;
     for _ in 0..5 {
         store.read_numbers().await.unwrap_err();
@@ -223,7 +223,7 @@ async fn numbers_that_are_read_wrong_in_the_same_way_for_a_while_are_waited_for(
 async fn numbers_that_stay_wrong_are_set_aside_and_keep_no_node_from_starting() {
     let disk = with_numbers().await;
     let original = contents(&disk, "values");
-    for fault in [None, None, Some(Fault::Full)] {
+    for fault in [None, None, Some(DiskFault::Full)] {
         [0, 4096].into_iter().for_each(|slot| flip(&disk, "values", slot));
         disk.set_fault(fault);
         let store = open(&disk).await;
@@ -249,7 +249,7 @@ async fn a_copy_of_a_store_does_not_leave_behind_what_was_read_wrong_for_a_momen
             store.clear_cache();
         }
         let copy = open(&MemoryDisk::default()).await;
-        disk.set_fault(Some(Fault::StuckBit));
+        disk.set_fault(Some(DiskFault::StuckBit));
         let recover = async {
             tokio::time::sleep(Duration::from_millis(2500)).await;
             disk.set_fault(None);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{BlobId, Disk, Error, Folder, Kind, MemoryDisk, Object, Store};
 
 const SHARDS: u32 = 4;
@@ -80,7 +80,7 @@ async fn a_power_loss_at_any_step_of_a_merge_loses_nothing_and_lists_nothing_twi
     for steps in 0.. {
         let disk = original.after_power_loss(0);
         let store = open(&disk).await;
-        disk.set_fault(Some(Fault::StopAfter(steps)));
+        disk.set_fault(Some(DiskFault::StopAfter(steps)));
         let _ = store.compact().await;
         for luck in 0..3 {
             assert_holds(&open(&disk.after_power_loss(luck)).await, &all_blobs(32, 1)).await;
@@ -95,7 +95,7 @@ async fn a_power_loss_at_any_step_of_a_merge_loses_nothing_and_lists_nothing_twi
 async fn a_merge_on_a_full_disk_changes_nothing() {
     let disk = MemoryDisk::default();
     let store = store_of_passes(&disk, 40, 2).await;
-    disk.set_fault(Some(Fault::Full));
+    disk.set_fault(Some(DiskFault::Full));
     assert_eq!(store.compact().await, Err(Error::Full));
     assert_holds(&store, &all_blobs(40, 2)).await;
 }
@@ -130,7 +130,7 @@ async fn a_table_that_rots_while_it_is_not_in_memory_costs_only_its_pack_and_is_
 async fn a_disk_that_cannot_be_read_during_a_merge_has_lost_nothing_at_the_next_start() {
     let disk = MemoryDisk::default();
     let store = store_of_passes(&disk, 40, 1).await;
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     let _ = store.compact().await;
     disk.set_fault(None);
     assert_holds(&open(&disk).await, &all_blobs(40, 1)).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{Disk, Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
 use phantom_transport::{Address, Client, Network, Secret, Server};
 use tokio::sync::Semaphore;
@@ -72,9 +72,9 @@ async fn an_upload_fails_naming_the_holder_that_could_not_store_it() {
     let a = node().await;
     let b = node().await;
     let on_b = |error| Err(Failure { node: b.address.clone(), error });
-    b.disk.set_fault(Some(Fault::Full));
+    b.disk.set_fault(Some(DiskFault::Full));
     assert_eq!(upload(&a, &[&a, &b]).await, on_b(Error::Full));
-    b.disk.set_fault(Some(Fault::FailedSync));
+    b.disk.set_fault(Some(DiskFault::FailedSync));
     assert_eq!(upload(&a, &[&a, &b]).await, on_b(Error::Disk("fsync failed".into())));
     b.disk.set_fault(None);
     b.store.raise_epoch(1).await.unwrap();
@@ -168,7 +168,7 @@ async fn no_copy_is_dropped_on_the_strength_of_one_that_a_mount_hides() {
     let spare = node().await;
     let replica = node().await;
     upload(&spare, &[&spare, &replica]).await.unwrap();
-    replica.disk.set_fault(Some(Fault::Covered));
+    replica.disk.set_fault(Some(DiskFault::Covered));
     assert!(spare.replicas.release(&whole_at(&replica)).await.is_err());
     assert_whole_after_power_loss(&spare).await;
 }

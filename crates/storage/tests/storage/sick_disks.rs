@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{BlobId, Disk, Error, Folder, Kind, MemoryDisk, Object, Result, Store};
 
-const UNREADABLE: [Fault; 3] = [Fault::FailedRead, Fault::Absent, Fault::Detached];
+const UNREADABLE: [DiskFault; 3] = [DiskFault::FailedRead, DiskFault::Absent, DiskFault::Detached];
 
 fn output(job: u64) -> BlobId {
     Object { kind: Kind::Output, run: 1, number: job }.blob(0, 0)
@@ -92,7 +92,7 @@ async fn a_read_only_disk_still_delivers_its_copies() {
     let disk = MemoryDisk::default();
     let store = open(disk.clone()).await;
     put(&store, &[0, 1]).await.unwrap();
-    disk.set_fault(Some(Fault::ReadOnly));
+    disk.set_fault(Some(DiskFault::ReadOnly));
     store.clear_cache();
     store.scrub(u64::MAX).await;
     assert_eq!(jobs(&store).await, [0, 1]);
@@ -127,7 +127,7 @@ async fn copies_do_not_count_while_they_cannot_be_read_and_count_again_without_a
 async fn a_pack_that_could_not_be_read_at_the_start_counts_once_it_can() {
     let disk = MemoryDisk::default();
     put(&open(disk.clone()).await, &[0]).await.unwrap();
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     let store = open(disk.clone()).await;
     disk.set_fault(None);
     store.scrub(u64::MAX).await;
@@ -141,7 +141,7 @@ async fn numbers_that_could_not_be_read_at_the_start_are_not_replaced() {
     let before = open(disk.clone()).await;
     before.raise("cluster", 7).await.unwrap();
     before.raise_epoch(5).await.unwrap();
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     let store = open(disk.clone()).await;
     assert!(store.read_numbers().await.is_err() && store.raise("stamp", 1).await.is_err());
     disk.set_fault(None);
@@ -155,7 +155,7 @@ async fn a_blob_that_was_deleted_or_replaced_while_unreadable_does_not_return_an
     let disk = MemoryDisk::default();
     let store = open(disk.clone()).await;
     put(&store, &[0, 1, 2]).await.unwrap();
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     store.scrub(u64::MAX).await;
     disk.set_fault(None);
     store.delete([output(0).object].into()).await.unwrap();
@@ -169,7 +169,7 @@ async fn a_blob_that_was_deleted_or_replaced_while_unreadable_does_not_return_an
 
 #[tokio::test]
 async fn a_write_that_a_disk_cut_short_gives_its_space_back_once_the_disk_has_recovered() {
-    for fault in [Fault::ReadOnly, Fault::Absent, Fault::FailedRead] {
+    for fault in [DiskFault::ReadOnly, DiskFault::Absent, DiskFault::FailedRead] {
         let disk = MemoryDisk::default();
         let store = open(disk.clone()).await;
         store.write(0, vec![(output(0), contents(0))]).await.unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{BlobId, Disk, Error, Folder, Kind, MemoryDisk, Object, Result, Store};
 
 fn output(job: u64) -> BlobId {
@@ -50,7 +50,7 @@ async fn a_power_loss_at_any_step_keeps_all_that_was_acknowledged_and_nothing_to
     for steps in 0.. {
         let disk = MemoryDisk::default();
         let store = open(&disk).await;
-        disk.set_fault(Some(Fault::StopAfter(steps)));
+        disk.set_fault(Some(DiskFault::StopAfter(steps)));
         let stored = put(&store, &[0, 1, 2].map(output)).await.is_ok();
         let raised = store.raise_epoch(7).await.is_ok();
         let _ = store.retain(|object, _| object.number == 1).await;
@@ -70,7 +70,7 @@ async fn what_a_restarted_process_reports_survives_a_later_power_loss() {
     for steps in 0..8 {
         let disk = MemoryDisk::default();
         let store = open(&disk).await;
-        disk.set_fault(Some(Fault::StopAfter(steps)));
+        disk.set_fault(Some(DiskFault::StopAfter(steps)));
         let _ = put(&store, &[output(0)]).await;
         disk.set_fault(None);
         assert_eq!(jobs(&open(&disk).await).await, jobs(&open(&disk.after_power_loss(0)).await).await);
@@ -82,7 +82,7 @@ async fn a_failed_fsync_is_never_acknowledged_even_to_those_who_ask_later() {
     let disk = MemoryDisk::default();
     let store = open(&disk).await;
     write(&store, &[output(0), output(1)]).await.unwrap();
-    disk.set_fault(Some(Fault::FailedSync));
+    disk.set_fault(Some(DiskFault::FailedSync));
     assert!(matches!(store.sync(0, vec![output(0)]).await, Err(Error::Disk(_))));
     disk.set_fault(None);
     assert!(matches!(store.sync(0, vec![output(0)]).await, Err(Error::Disk(_))));
@@ -96,7 +96,7 @@ async fn a_failed_fsync_is_never_acknowledged_even_to_those_who_ask_later() {
 async fn a_disk_that_cannot_be_read_at_one_start_has_lost_nothing_at_the_next() {
     let disk = MemoryDisk::default();
     put(&open(&disk).await, &[output(1)]).await.unwrap();
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     assert!(open(&disk).await.stock().holdings().collect::<Vec<_>>().is_empty());
     disk.set_fault(None);
     assert_eq!(jobs(&open(&disk).await).await, [1]);
@@ -118,7 +118,7 @@ async fn a_full_disk_refuses_writes_but_still_restarts_reads_fences_and_deletes(
     let store = open(&disk).await;
     let empty = disk.used();
     put(&store, &[output(0)]).await.unwrap();
-    disk.set_fault(Some(Fault::Full));
+    disk.set_fault(Some(DiskFault::Full));
     let store = open(&disk).await;
     assert_eq!(put(&store, &[output(1)]).await, Err(Error::Full));
     assert_eq!(jobs(&store).await, [0]);

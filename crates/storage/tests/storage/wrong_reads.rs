@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
-use phantom_storage::disk::Fault;
+use phantom_storage::disk::DiskFault;
 use phantom_storage::{BlobId, Disk, Error, Kind, MemoryDisk, Object, Store};
 
-const WRONG: Option<Fault> = Some(Fault::WrongReads(0));
+const WRONG: Option<DiskFault> = Some(DiskFault::WrongReads(0));
 const PACK: &str = "00000000.pack";
 
 fn output(job: u64) -> BlobId {
@@ -84,7 +84,7 @@ async fn copies_do_not_count_while_they_are_read_wrong_and_return_however_long_t
 #[tokio::test]
 async fn a_wrong_page_in_the_cache_is_not_read_again() {
     let (disk, store) = holding(&[0]).await;
-    disk.set_fault(Some(Fault::WrongCache));
+    disk.set_fault(Some(DiskFault::WrongCache));
     assert_eq!(store.get(output(0)).await, Err(Error::Damaged(output(0))));
     assert_eq!(store.retry_unreadable().await, Ok(false));
     assert_eq!(jobs(&store).await, [0]);
@@ -93,7 +93,7 @@ async fn a_wrong_page_in_the_cache_is_not_read_again() {
 #[tokio::test]
 async fn a_blob_that_fails_to_be_read_and_is_then_read_wrong_is_kept() {
     let (disk, store) = holding(&[0]).await;
-    disk.set_fault(Some(Fault::FailedRead));
+    disk.set_fault(Some(DiskFault::FailedRead));
     store.scrub(u64::MAX).await;
     disk.set_fault(WRONG);
     assert_eq!(store.retry_unreadable().await, Ok(true));
@@ -195,7 +195,7 @@ async fn a_pack_is_not_discarded_on_a_wrong_page_that_the_last_try_left_in_the_c
     store.clear_cache();
     disk.set_fault(WRONG);
     keep_up(&store).await;
-    disk.set_fault(Some(Fault::WrongCache));
+    disk.set_fault(Some(DiskFault::WrongCache));
     store.discard(store.stock().rotten_packs).await.unwrap();
     assert_eq!(jobs(&store).await, [0]);
 }
@@ -205,7 +205,7 @@ async fn packs_whose_versions_are_read_wrong_do_not_stop_the_start() {
     let (disk, before) = holding(&[0]).await;
     put(&before, &[1]).await;
     // The version is the last of four bytes.
-    disk.set_fault(Some(Fault::WrongReads(24)));
+    disk.set_fault(Some(DiskFault::WrongReads(24)));
     let store = open(&disk).await;
     disk.set_fault(None);
     store.retry_unreadable().await.unwrap();

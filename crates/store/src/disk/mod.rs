@@ -16,7 +16,7 @@ use rustix::io::Errno;
 pub(crate) use self::input::{open_confined, open_regular};
 pub use self::walk::Walk;
 use crate::file::File;
-use crate::{Entry, Error, Kind, Mode, Moves, NewFile, Ranges, Reach, Store, if_there};
+use crate::{EntryKind, Error, FolderEntry, Mode, Moves, NewFile, Ranges, Reach, Store, if_there};
 
 const PRIVATE: u32 = 0o700;
 
@@ -66,17 +66,17 @@ impl Store for Disk {
         Ok(names.to_vec())
     }
 
-    fn entries(&self, folder: &str) -> io::Result<Vec<Entry>> {
+    fn entries(&self, folder: &str) -> io::Result<Vec<FolderEntry>> {
         let mut entries = Vec::new();
         for entry in if_there(fs::read_dir(folder))?.into_iter().flatten() {
             let Some(entry) = if_there(entry)? else { break };
             let Some(metadata) = if_there(entry.metadata())? else { continue };
             let (kind, len) = match metadata.file_type() {
-                kind if kind.is_file() => (Kind::File, metadata.len()),
-                kind if kind.is_dir() => (Kind::Folder, 0),
-                _ => (Kind::Other, 0),
+                kind if kind.is_file() => (EntryKind::File, metadata.len()),
+                kind if kind.is_dir() => (EntryKind::Folder, 0),
+                _ => (EntryKind::Other, 0),
             };
-            entries.push(Entry { name: name_of(&entry), kind, len });
+            entries.push(FolderEntry { name: name_of(&entry), kind, len });
         }
         Ok(entries)
     }

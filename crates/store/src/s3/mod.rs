@@ -28,7 +28,7 @@ pub use self::object::{Object, Writer};
 use self::object::{Pinned, version};
 use self::runtime::wait;
 use crate::file::File;
-use crate::{Entry, Error, Kind, Mode, Moves, NewFile, Outage, Ranges, Reach, Store, Walk};
+use crate::{EntryKind, Error, FolderEntry, Mode, Moves, NewFile, Outage, Ranges, Reach, Store, Walk};
 
 pub(crate) const SCHEME: &str = "s3://";
 /// The folder that holds every bucket, without the slash at its end.
@@ -99,11 +99,14 @@ impl Store for S3 {
         }
     }
 
-    fn entries(&self, folder: &str) -> io::Result<Vec<Entry>> {
+    fn entries(&self, folder: &str) -> io::Result<Vec<FolderEntry>> {
         let listing = wait(list_folder(Object::at(folder)?))?;
-        let entry = |path, kind, len| Entry { name: name_of(path), kind, len };
-        let files = listing.objects.iter().map(|object| entry(&object.location, Kind::File, object.size));
-        Ok(files.chain(listing.common_prefixes.iter().map(|path| entry(path, Kind::Folder, 0))).collect())
+        let entry = |path, kind, len| FolderEntry { name: name_of(path), kind, len };
+        let files =
+            listing.objects.iter().map(|object| entry(&object.location, EntryKind::File, object.size));
+        Ok(files
+            .chain(listing.common_prefixes.iter().map(|path| entry(path, EntryKind::Folder, 0)))
+            .collect())
     }
 
     fn has(&self, url: &str) -> io::Result<bool> {

@@ -26,7 +26,7 @@ use crate::{Error, parquet};
 pub struct LoggedTable {
     /// As its user gave it, without the version.
     pub path: String,
-    table: phantom_lake::Table,
+    table: phantom_lake::LakeTable,
     storage: Storage,
 }
 
@@ -61,7 +61,7 @@ impl LoggedTable {
     /// Leaves out the files that `filter` rules out by their partitions, and says whether there were any.
     pub fn prune(&mut self, filter: &Filter, types: &BTreeMap<String, Kind>) -> bool {
         let named = filter.columns();
-        let field = |column: &phantom_lake::Column| match column.declared {
+        let field = |column: &phantom_lake::LakeColumn| match column.declared {
             Type::Plain(kind)
                 if named.contains(&&*column.name) && types.get(&column.name).is_none_or(|it| *it == kind) =>
             {
@@ -86,7 +86,7 @@ impl LoggedTable {
         if let Some(name) = needed.iter().find(|&name| !self.names().any(|own| own == name)) {
             return Err(lacks_filtered(&self.path, name));
         }
-        let found = |column: &phantom_lake::Column| Found {
+        let found = |column: &phantom_lake::LakeColumn| Found {
             name: column.name.clone(),
             kind: evidence(column.declared),
         };
@@ -173,7 +173,7 @@ struct Naming<'t> {
 }
 
 impl<'t> Naming<'t> {
-    fn of(table: &'t phantom_lake::Table) -> Self {
+    fn of(table: &'t phantom_lake::LakeTable) -> Self {
         let columns = || table.columns.iter();
         Self {
             by_id: columns().filter_map(|column| Some((column.id?, &column.name))).collect(),

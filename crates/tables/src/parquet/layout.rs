@@ -71,13 +71,13 @@ impl PageSpan {
 }
 
 /// The pages of one flat column in one row group.
-pub struct Layout {
+pub struct PageLayout {
     pub chunk: ColumnChunkMetaData,
     pub dictionary: Option<PageSpan>,
     pub pages: Vec<PageSpan>,
 }
 
-impl Layout {
+impl PageLayout {
     /// Reads the page headers of `chunk`, which lies at `range` and should have `rows` rows. Plain pages that are
     /// larger than `largest_whole` will be sliced.
     pub fn scan(

@@ -11,7 +11,7 @@ use phantom_store::file::{CHANGED, Handle};
 use super::contain::{contain, damaged};
 use super::convert;
 use super::footer::Footer;
-use super::layout::Layout;
+use super::layout::PageLayout;
 use super::pages::ColumnChunk;
 use crate::{Error, Split};
 
@@ -99,7 +99,7 @@ impl OpenSplit {
             false => self.handle.clone(),
         };
         let rows = self.rows_in(group)?;
-        let layout = contain(file, || Layout::scan(&handle, chunk, range, rows, largest_whole))
+        let layout = contain(file, || PageLayout::scan(&handle, chunk, range, rows, largest_whole))
             .map_err(|error| handle.cause_of(error))?;
         let footer = self.footer.metadata.clone();
         Ok(ColumnChunk { file: file.clone(), handle, footer, group, layout, shortage: OnceLock::new() })

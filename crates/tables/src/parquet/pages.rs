@@ -16,7 +16,7 @@ use parquet::schema::types::{SchemaDescriptor, Type};
 use super::contain::contain;
 use super::delta;
 use super::inflate::Inflater;
-use super::layout::{Layout, Levels, PageSpan};
+use super::layout::{Levels, PageLayout, PageSpan};
 use super::slicer::Slicer;
 use crate::{Error, memory};
 use phantom_store::file::{File, Handle};
@@ -31,7 +31,7 @@ pub struct ColumnChunk {
     pub handle: Handle,
     pub footer: Arc<ParquetMetaData>,
     pub group: usize,
-    pub layout: Layout,
+    pub layout: PageLayout,
     /// Why a value was not read. The decoder would turn this error into text, so it is kept here.
     pub shortage: OnceLock<Error>,
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use phantom_format::columns::{Bitmap, Column, Kind, Value};
 use phantom_format::graph::{
-    Order, Part, PartColumn, ShardId, Topology, Values, build_shards, decode_keys, encode_keys, read_column,
+    ChunkOrder, Part, PartColumn, ShardId, Topology, Values, build_shards, decode_keys, encode_keys,
+    read_column,
 };
 use phantom_harness::fuzz::fuzz;
 use phantom_runtime::Workers;
@@ -84,7 +85,7 @@ fn columns() {
 #[test]
 fn orders_of_columns() {
     let chunk = Column::ints(vec![7, 8, 9]).encode();
-    fuzz([Order::new(&[3, 3], vec![5, 0, 6, 2]).encode()], |order| {
+    fuzz([ChunkOrder::new(&[3, 3], vec![5, 0, 6, 2]).encode()], |order| {
         read_column([order, &chunk, &chunk]).is_ok()
     });
 }

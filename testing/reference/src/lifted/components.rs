@@ -4,7 +4,7 @@
 //! leads to another member of the same fibre, and the changes that such walks can make are a vector space over bits. A
 //! component of the quotient lifts to one component for each coset of that space.
 
-use phantom_generate::Place;
+use phantom_generate::LiftedPlace;
 use serde::Deserialize;
 
 use super::Quotient;
@@ -81,7 +81,7 @@ impl Components {
 
     /// The size of the component that holds both vertices, if one does.
     #[inline]
-    pub fn size_if_joined(&self, a: Place, b: Place) -> Option<u64> {
+    pub fn size_if_joined(&self, a: LiftedPlace, b: LiftedPlace) -> Option<u64> {
         let (number, a_reached) = self.fibres[a.fibre as Vertex]?;
         let (b_number, b_reached) = self.fibres[b.fibre as Vertex]?;
         let component = &self.in_quotient[number as usize];

@@ -7,7 +7,7 @@ use std::ops::Add;
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_format::columns::{Column, Field};
-use phantom_generate::Place;
+use phantom_generate::LiftedPlace;
 use rayon::prelude::*;
 
 use super::Quotient;
@@ -133,7 +133,7 @@ impl Expected<'_> {
     fn check_each(
         &self,
         ids: &[i64],
-        check_value: impl Fn(usize, Place) -> Result<Tally> + Sync,
+        check_value: impl Fn(usize, LiftedPlace) -> Result<Tally> + Sync,
     ) -> Result<Tally> {
         const ROWS_A_TASK: usize = 1 << 14;
         let check_row = |row: usize| {
@@ -156,7 +156,7 @@ impl Expected<'_> {
     /// component has it. So each use of a label adds its hash, and the vertex that is its own label takes away one hash for each
     /// vertex of its component. These cancel only if every label is used by a whole component.
     #[inline]
-    fn check_label(&self, components: &Components, id: i64, place: Place, label: i64) -> Result<Tally> {
+    fn check_label(&self, components: &Components, id: i64, place: LiftedPlace, label: i64) -> Result<Tally> {
         ensure!(label <= id, "it is smaller than its label, {label}");
         let size = self.quotient.lift.locate(label).and_then(|other| components.size_if_joined(place, other));
         let size = size.with_context(|| format!("it is not joined to its label, {label}"))?;

@@ -57,7 +57,7 @@ pub fn kept_by(job: &Job) -> f64 {
 
 /// What the lanes that run together take on each member, if nothing else runs there.
 #[derive(Default)]
-pub struct Turn {
+pub struct PassTurn {
     pub computing: f64,
     /// The seconds for which it waits for the slowest member, for each that it computes.
     pub imbalance: f64,
@@ -69,7 +69,7 @@ pub struct Turn {
 }
 
 /// The turns of a pass's `open` lanes, in order. Outputs go to so many other machines.
-pub fn turns_of(order: &Pass, open: &[usize], remote_copies: f64) -> Vec<Turn> {
+pub fn turns_of(order: &Pass, open: &[usize], remote_copies: f64) -> Vec<PassTurn> {
     // For a sweep: nanoseconds an edge and bytes a slot. For a turn: supersteps, and more for each sweep of its longest lane.
     let (nanoseconds, bytes, supersteps, more_supersteps, imbalance) = match order.jobs[0].algorithm.as_str()
     {
@@ -91,13 +91,13 @@ pub fn turns_of(order: &Pass, open: &[usize], remote_copies: f64) -> Vec<Turn> {
     let turn = |tasks: &[(usize, f64)]| {
         let total: f64 = tasks.iter().map(|task| task.1).sum();
         let longest = tasks.iter().map(|task| task.1).fold(0.0, f64::max);
-        Turn {
+        PassTurn {
             computing: (longest + SHARED_SWEEP * (total - longest)) * (edges + 6.0 * slots) * nanoseconds
                 / 1e9,
             imbalance,
             bytes: total * slots * bytes,
             supersteps: supersteps + more_supersteps * longest,
-            ..Turn::default()
+            ..PassTurn::default()
         }
     };
     let mut turns = Vec::from_iter(tasks.chunks(order.breadth).map(turn));

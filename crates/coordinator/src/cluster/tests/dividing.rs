@@ -179,7 +179,7 @@ fn more_groups_are_not_formed_once_forming_has_been_seen_to_take_long() {
         rig.submit_to("large", pageranks(400), 0);
         rig.group_sizes().len()
     };
-    assert_eq!([5, 150].map(groups), [8, 2]);
+    assert_eq!([5, 100, 110].map(groups), [8, 8, 2]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use phantom_format::pass::Step;
 
-use super::costs::{self, Turn};
+use super::costs::{self, PassTurn};
 use super::*;
 use crate::effort::Demand;
 
@@ -39,7 +39,7 @@ pub struct Run {
     pub width: usize,
     pub lanes: usize,
     pub seconds: Range<u64>,
-    turns: VecDeque<Turn>,
+    turns: VecDeque<PassTurn>,
     /// The share of the first turn that is done.
     done: f64,
     answered: LaneSet,

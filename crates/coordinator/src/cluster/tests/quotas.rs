@@ -1,7 +1,7 @@
 //! Quotas, and the limits of one batch.
 
 use phantom_api::{ErrorKind, QuotaChange, Resource};
-use phantom_protocol::{Allowance, Step, Usage};
+use phantom_protocol::{Allowance, LoadUsage, Step};
 use phantom_storage::FreeSpace;
 
 use phantom_catalogue::Room;
@@ -208,11 +208,11 @@ fn begin_endless_load(rig: &mut Rig, edges: u64, user: Option<&str>) -> (Request
 
 #[test]
 fn a_load_fails_for_good_once_all_its_nodes_together_have_passed_a_quota() {
-    let usages: [fn(u64) -> Usage; 4] = [
-        |bytes| Usage { bytes, ..Usage::default() },
-        |scratch_bytes| Usage { scratch_bytes, ..Usage::default() },
-        |bytes| Usage { edges: bytes / 16, ..Usage::default() },
-        |property_bytes| Usage { property_bytes, ..Usage::default() },
+    let usages: [fn(u64) -> LoadUsage; 4] = [
+        |bytes| LoadUsage { bytes, ..LoadUsage::default() },
+        |scratch_bytes| LoadUsage { scratch_bytes, ..LoadUsage::default() },
+        |bytes| LoadUsage { edges: bytes / 16, ..LoadUsage::default() },
+        |property_bytes| LoadUsage { property_bytes, ..LoadUsage::default() },
     ];
     let [stored, scratch, edges, properties] = usages;
     let of_storage = [stored, scratch, edges].map(|usage| (Resource::StoredBytes, usage));
@@ -253,7 +253,7 @@ fn by_default_a_packed_file_may_hold_as_many_edges_as_are_accepted_unpacked() {
     report_free_space(&mut rig, 64 << 20);
     let (request, run, _) = begin_endless_load(&mut rig, 1000, Some("eve"));
     for (edges, is_allowed) in [(4 << 20, true), ((4 << 20) + 1, false)] {
-        rig.tell(0, Report::Run(run, Event::Used(Usage { edges, ..Usage::default() })));
+        rig.tell(0, Report::Run(run, Event::Used(LoadUsage { edges, ..LoadUsage::default() })));
         rig.wait(1);
         assert_eq!(rig.cluster.load_status(&request).is_ok(), is_allowed, "{edges} edges");
     }
@@ -266,7 +266,7 @@ fn a_load_whose_estimate_is_near_its_quota_keeps_its_scratch_within_it() {
     let (request, run, allowance) = begin_endless_load(&mut rig, 3 << 20, Some("eve"));
     assert!(allowance.unwrap().scratch_bytes <= 64 << 20, "scratch may pass the quota");
     for (scratch_bytes, is_allowed) in [(24 << 20, true), (25 << 20, false)] {
-        let usage = Usage { bytes: 40 << 20, scratch_bytes, ..Usage::default() };
+        let usage = LoadUsage { bytes: 40 << 20, scratch_bytes, ..LoadUsage::default() };
         rig.tell(0, Report::Run(run, Event::Used(usage)));
         assert_eq!(rig.cluster.load_status(&request).is_ok(), is_allowed);
     }

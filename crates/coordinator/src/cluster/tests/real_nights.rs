@@ -1,6 +1,8 @@
 //! What the scheduler makes of the standard night, [modelled](super::modelled) at its real size and at a tenth of it.
 //! With `--nocapture` each test prints its passes.
 
+use std::collections::BTreeSet;
+
 use phantom_generate::{Model, Night, Spec};
 
 use super::groups::GIB;
@@ -116,4 +118,75 @@ fn at_the_real_size_a_slow_machine_and_a_lost_one_each_stop_the_passes_only_for_
     assert_eq!(night.smallest_group(), 126);
     assert!((0..end).filter(|&second| night.running_at(second).is_empty()).count() < 50, "{night}");
     assert!(night.running_at(160).len() >= 3, "{night}");
+}
+
+#[test]
+fn nodes_as_full_as_the_real_sizes_stay_in_one_group_however_slow_their_links_are_found() {
+    for (size, link_speed) in [(DENSE, 45e6), (DENSE, 320e6), (REAL, 45e6)] {
+        let mut night = Modelled::new(size);
+        night.rig.link_speed = Some(link_speed);
+        night.rig.submit_to("large", jobs(0), 0);
+        night.end_load();
+        night.work(120);
+        assert_eq!(night.smallest_group(), size.nodes, "{night}");
+        assert!(night.running_at(30).len() >= 3, "{night}");
+    }
+}
+
+/// Sixteen nodes that are as full as those of the real size.
+const DENSE: Size = Size { edges: REAL.edges / 8, memory: REAL.memory, ..TENTH };
+
+#[test]
+fn a_layout_that_took_long_to_build_is_used_although_one_machine_has_come_back_meanwhile() {
+    let mut night = night(Size { nodes: 64, edges: REAL.edges / 2, ..REAL }, 0, 0);
+    night.work(60);
+    night.rig.kill(5);
+    while night.rig.held_builds.as_ref().unwrap().is_empty() {
+        night.work(1);
+    }
+    night.rig.start(5);
+    let back_at = night.second;
+    night.finish();
+    let later = night.runs.values().filter(|run| run.seconds.start >= back_at);
+    assert_eq!(BTreeSet::from_iter(later.map(|run| run.nodes.len())), [63].into(), "{night}");
+}
+
+#[test]
+fn a_job_that_fits_only_with_the_machine_that_has_come_back_gets_a_new_layout() {
+    let nodes_of_its_pass = |memory: u64| {
+        let mut rig = Rig::new(16, Some(memory));
+        rig.edges = DENSE.edges;
+        rig.begin(&load_request("large", "large", 1000, None)).ok()?;
+        rig.kill(5);
+        rig.held_builds = Some(Vec::new());
+        rig.submit_to("large", vec![lone(0, "ann")], 1);
+        rig.wait(600);
+        rig.release_builds(0..16);
+        rig.held_builds = None;
+        rig.finish_all();
+        rig.start(5);
+        rig.wait(2);
+        rig.submit_to("large", vec![json!({"name": "large", "algorithm": "leiden"})], 1);
+        rig.wait(2);
+        assert_ne!(
+            rig.job(2).state,
+            JobState::Queued,
+            "it waits on an idle cluster of {memory} bytes a node"
+        );
+        rig.busy_groups().first().map(Vec::len)
+    };
+    let limits = std::iter::successors(Some(128 * GIB), |limit| Some(limit - limit / 25));
+    assert_eq!(limits.map(nodes_of_its_pass).find(|&nodes| nodes != Some(15)), Some(Some(16)));
+}
+
+#[test]
+fn the_ring_is_not_divided_to_get_away_from_one_slow_machine() {
+    let mut night = night(DENSE, 0, 0);
+    night.work(90);
+    *night.rig.cores.last_mut().unwrap() = 1;
+    let snapshot = night.rig.cluster.runs.layouts().last().unwrap().snapshot;
+    for _ in 0..60 {
+        night.work(1);
+        assert_eq!(night.rig.cluster.scheduler.planned_groups(snapshot), 1, "{night}");
+    }
 }

@@ -1,5 +1,8 @@
 //! A slow node gets no work and no new copy, keeps the copies that it has, and is used when nothing else will do.
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 
 impl Rig {
@@ -153,13 +156,109 @@ fn a_long_load_and_a_long_pass_outlast_machines_that_are_each_slow_for_a_moment(
         rig.wait(140);
         assert_eq!(runs(&rig), first);
 
-        // One that stays slow is left out within a minute, and interrupts nothing when it returns.
+        // One that stays at an eighth of the speed has cost more than the work that is unsaved after 4/3 of those 450 s,
+        // less what is paid at once. It is left out then, and interrupts nothing when it returns.
         rig.slow_down(1);
-        rig.wait(62);
+        rig.wait(565);
+        assert_eq!(runs(&rig), first);
+        rig.wait(25);
         let second = runs(&rig);
         assert_eq!(rig.cluster.runs.get(second[0]).unwrap().group.nodes().len(), 7);
         rig.cores[1] = 8;
         rig.wait(60);
         assert_eq!((rig.slow_nodes(), runs(&rig)), (vec![], second));
     }
+}
+
+/// Runs a load or a pass, which goes at the pace of its member with the fewest cores and starts again with each attempt.
+/// `weather` sets the cores for each second. Returns when it has had `work` core-seconds, or `limit` seconds have passed.
+fn seconds_to_end(
+    is_a_load: bool,
+    work: usize,
+    limit: usize,
+    mut weather: impl FnMut(usize, &mut [usize]),
+) -> usize {
+    let mut rig = Rig::new(128, None);
+    rig.loads_hang = true;
+    match is_a_load {
+        true => rig.begin(&load_request("k", "h", 1000, None)).unwrap(),
+        false => _ = rig.submit_to("g", vec![lone(0, "a")], 1),
+    }
+    let mut done = BTreeMap::<RunId, usize>::new();
+    let has_ended = |&second: &usize| {
+        weather(second, &mut rig.cores);
+        (0..2).for_each(|_| rig.tick_after(Duration::from_millis(500)));
+        rig.cluster.runs.attempts().next().is_some_and(|attempt| {
+            let done = done.entry(attempt.run).or_default();
+            *done += attempt.group.nodes().iter().map(|node| rig.cores[node.0]).min().unwrap();
+            *done >= work
+        })
+    };
+    (0..limit).find(has_ended).unwrap_or(limit)
+}
+
+#[test]
+fn work_ends_on_128_shared_machines_of_which_other_ones_are_slow_every_minute() {
+    for (seed, (is_a_load, seconds)) in (0..).zip([(true, 400), (false, 100), (false, 200)].repeat(2)) {
+        // Beside many that are nearly as slow, shunning gains nothing. Without them it always seems to, and never does.
+        for (nearly_as_slow, most_percent) in [(32, 125), (0, 400)] {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let mut slow_until = [0; 128];
+            let weather = |second: usize, cores: &mut [usize]| {
+                if second.is_multiple_of(30) {
+                    slow_until[random.random_range(0..128)] = second + random.random_range(15..120);
+                }
+                for (node, cores) in cores.iter_mut().enumerate() {
+                    let usual = if (node + second / 60 * 7) % 128 < nearly_as_slow { 3 } else { 8 };
+                    *cores = if second < slow_until[node] { 2 } else { usual };
+                }
+            };
+            let limit = seconds * most_percent / 100 + 20;
+            let taken = seconds_to_end(is_a_load, 2 * seconds, limit, weather);
+            println!("{seconds} s beside {nearly_as_slow}: {taken} s");
+            assert!(taken < limit, "seed {seed}: {seconds} s of work beside {nearly_as_slow} have not ended");
+        }
+    }
+}
+
+#[test]
+fn work_ends_although_a_machine_all_but_stops_whenever_it_is_nearly_done() {
+    for is_a_load in [true, false] {
+        let weather = |second: usize, cores: &mut [usize]| {
+            cores.fill(8);
+            cores[second / 170] = if second % 170 < 70 { 8 } else { 1 };
+        };
+        assert!(seconds_to_end(is_a_load, 8 * 150, 600, weather) < 600);
+    }
+}
+
+#[test]
+fn a_machine_that_stays_slow_costs_little_more_than_twice_what_shunning_it_at_once_would() {
+    for (is_a_load, slow_from) in [(true, 10), (true, 200), (false, 10), (false, 60)] {
+        let weather = |second, cores: &mut [usize]| cores[5] = if second < slow_from { 8 } else { 1 };
+        let limit = 400 + if slow_from < 20 { slow_from + 5 } else { slow_from * 7 / 3 };
+        assert!(seconds_to_end(is_a_load, 8 * 400, limit, weather) < limit, "{slow_from}");
+    }
+}
+
+#[test]
+fn nodes_that_are_late_with_a_stamp_do_not_each_have_it_sent_to_all_again() {
+    let mut rig = Rig::new(60, None);
+    rig.act(Cluster::stamp);
+    rig.cluster.stamp();
+    let orders = rig.cluster.reconcile().after_commit;
+    rig.cluster.note_sent(&orders);
+    let stamp = rig.cluster.tables.root.latest_stamp().unwrap();
+    let mut sent_again = 0;
+    for node in 0..60 {
+        // A third answer at once, and the others one by one after they have lost their votes.
+        rig.now += Duration::from_millis(if node == 20 { 3000 } else { 1 });
+        rig.cluster.advance(rig.now);
+        rig.cluster.hear(rig.sessions[node], Report::Witnessed(stamp));
+        rig.cluster.review_history();
+        let orders = rig.cluster.reconcile().after_commit;
+        sent_again += orders.iter().filter(|(_, order)| matches!(order, Order::Stamp(..))).count();
+        assert_eq!(rig.cluster.history().voters().len(), if node < 20 { 60 } else { node + 1 });
+    }
+    assert_eq!((sent_again, rig.cluster.history().acknowledged()), (0, Some(stamp)));
 }

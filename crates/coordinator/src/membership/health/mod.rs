@@ -7,6 +7,7 @@
 
 #[cfg(test)]
 mod tests;
+mod toll;
 mod verdict;
 mod watch;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 use phantom_protocol::{Measurement, Resource, Speed, Vitals};
 use phantom_transport::Address;
 
+use self::toll::Toll;
 pub use self::verdict::Finding;
 use self::watch::Watch;
 use crate::ids::NodeId;
@@ -60,6 +62,9 @@ pub struct Health {
     activity: BTreeMap<NodeId, Activity>,
     /// For each node on a machine whose link has been found slow, what was found.
     slow_links: BTreeMap<NodeId, Finding>,
+    /// For each node that is slow.
+    tolls: BTreeMap<NodeId, Toll>,
+    charged_at: Duration,
     median_cores: usize,
     is_check_up_wanted: bool,
     checked_up_at: Option<Duration>,
@@ -79,6 +84,8 @@ impl Default for Health {
             watches: [Resource::Processor, Resource::Link, Resource::Disk].map(Watch::new),
             activity: BTreeMap::new(),
             slow_links: BTreeMap::new(),
+            tolls: BTreeMap::new(),
+            charged_at: Duration::ZERO,
             median_cores: 0,
             is_check_up_wanted: false,
             checked_up_at: None,
@@ -140,6 +147,7 @@ impl Health {
     pub fn forget(&mut self, node: NodeId) {
         self.activity.remove(&node);
         self.slow_links.remove(&node);
+        self.tolls.remove(&node);
         self.watches.iter_mut().for_each(|watch| watch.forget(node));
     }
 
@@ -177,6 +185,7 @@ impl Health {
             }
         }
         self.judge_machines(peers, now);
+        self.charge_tolls(peers, now);
         orders
     }
 

@@ -35,6 +35,8 @@ struct Rig {
     delay: Duration,
     late_answers: Vec<(Duration, Resource, u64, Speed)>,
     measurements: usize,
+    /// How many of those took all that a link has.
+    filled_links: usize,
     /// When any node became slow or well.
     changes: Vec<Duration>,
 }
@@ -52,6 +54,7 @@ impl Rig {
             delay: Duration::ZERO,
             late_answers: Vec::new(),
             measurements: 0,
+            filled_links: 0,
             changes: Vec::new(),
         }
     }
@@ -103,6 +106,7 @@ impl Rig {
                 self.health.note_speed(node, order.resource, order.round, Some(speed));
             }
             self.measurements += 1;
+            self.filled_links += usize::from(order.resource == Resource::Link && order.enough.is_none());
         }
         for (_, resource, round, speed) in self.late_answers.extract_if(.., |(due, ..)| *due <= self.now) {
             self.health.note_speed(NodeId(0), resource, round, Some(speed));
@@ -382,4 +386,46 @@ fn what_a_load_leaves_of_the_links_is_not_taken_for_their_speed() {
     rig.health.request_check_up();
     rig.wait(2.0);
     assert_eq!(rig.health.link_speed(), Some(healthy(Resource::Link)));
+}
+
+#[test]
+fn a_slow_link_is_charged_only_while_it_is_full_and_only_against_the_next_slowest() {
+    let lost_in_100_s = |is_busy, next_slowest| {
+        let mut rig = Rig::new(16);
+        rig.set(0, Resource::Link, 0.05);
+        rig.set(1, Resource::Link, next_slowest);
+        rig.wait(10.0);
+        assert_eq!(rig.slow(), [0]);
+        rig.is_busy = is_busy;
+        rig.wait(1.0);
+        let before = rig.health.toll(NodeId(0)).unwrap().lost;
+        rig.wait(100.0);
+        (rig.health.toll(NodeId(0)).unwrap().lost - before).as_secs_f64().round()
+    };
+    assert_eq!(
+        [lost_in_100_s(true, 1.0), lost_in_100_s(true, 0.25), lost_in_100_s(false, 1.0)],
+        [95.0, 80.0, 0.0]
+    );
+}
+
+#[test]
+fn a_link_that_has_recovered_is_taken_back_while_its_own_traffic_blurs_its_speed() {
+    let mut rig = Rig::new(16);
+    rig.set(0, Resource::Link, 0.05);
+    rig.wait(20.0);
+    assert_eq!(rig.slow(), [0]);
+    rig.speeds.insert((0, Resource::Link), Speed { at_least: 0.25, at_most: 0.5 });
+    rig.wait(8.0);
+    assert!(rig.slow().is_empty());
+}
+
+#[test]
+fn one_doubtful_link_does_not_have_the_links_of_all_suspects_filled() {
+    let mut rig = Rig::new(128);
+    rig.speeds.insert((0, Resource::Link), Speed { at_least: 0.1, at_most: 0.5 });
+    rig.wait(10.0);
+    rig.filled_links = 0;
+    rig.wait(100.0);
+    // Each takes 0.4 s, so this is a hundredth of the links' time.
+    assert!((1..320).contains(&rig.filled_links), "{}", rig.filled_links);
 }

@@ -1,8 +1,9 @@
 //! When one resource of one node counts as slow, and when as well again.
 //!
 //! A node is slow once the *most* that it could have done has stayed under the [`threshold`] for several measurements
-//! in a row; of a processor's, a good one cancels only one. It is well again once the *least* that it did has stayed clearly above it, and not before a time that
-//! doubles with each relapse. So doubt never changes a verdict, and neither does a speed near the threshold.
+//! in a row; of a processor's, a good one cancels only one. It is well again once the *least* that it did has stayed above
+//! it and the most clearly so, and not before a time that doubles with each relapse. So doubt never changes a verdict, and
+//! neither does a speed near the threshold.
 
 use std::fmt;
 use std::time::Duration;
@@ -31,6 +32,11 @@ pub fn threshold(resource: Resource, typical: f64) -> f64 {
         Resource::Link => (typical * 0.2).min(150e6),
         Resource::Disk => (typical * 0.2).min(50e6),
     }
+}
+
+/// Whether a slow node's measurement speaks for taking it back. Its own work keeps the lower bound from going much higher.
+pub fn shows_recovery(speed: Speed, threshold: f64) -> bool {
+    speed.at_least >= threshold && speed.at_most >= threshold * MARGIN
 }
 
 /// The lower of the two in the middle, if there are two.
@@ -101,7 +107,7 @@ impl Verdict {
     pub fn weigh(&mut self, resource: Resource, speed: Speed, typical: f64, strikes: u32, now: Duration) {
         let threshold = threshold(resource, typical);
         if self.finding.is_some() {
-            if speed.at_least < threshold * MARGIN {
+            if !shows_recovery(speed, threshold) {
                 self.contradictions = 0;
             } else if self.contradict(now) >= PASSES && now >= self.stands_until() {
                 self.change(None, now);

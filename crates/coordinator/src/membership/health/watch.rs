@@ -34,6 +34,8 @@ const TYPICAL_SPEEDS: usize = 8;
 /// A slow node is measured again after a tenth of the time for which it has been slow, within these limits.
 const SOONEST_RETRY: Duration = Duration::from_secs(2);
 const LATEST_RETRY: Duration = Duration::from_secs(30);
+/// A node's recent speed is the median of so many measurements, since single ones are often far off.
+const READINGS: usize = 3;
 
 /// How many good measurements in a row earn a processor its respite. On a busy host the kernel sometimes accounts a stop as
 /// time in a run queue, so one says little. Until then the next suspicion has it measured again.
@@ -68,6 +70,8 @@ pub struct Watch {
 #[derive(Default)]
 struct Case {
     verdict: Verdict,
+    /// The times and upper bounds of its latest measurements, the newest first. A screening that it passed sets no bound.
+    readings: VecDeque<(Duration, f64)>,
     /// When it is to be measured next, if at all.
     due_at: Option<Duration>,
     /// Whether a screening would not do for that.
@@ -117,6 +121,15 @@ impl Watch {
         let is_new =
             |verdict: &Verdict| verdict.finding().is_some() && verdict.age(now) <= ON_ONE_HOST.respite;
         self.cases.get(&node).is_some_and(|case| is_new(&case.verdict))
+    }
+
+    /// The most that a node could lately have done, if it has been measured.
+    pub fn recent_speed(&self, node: NodeId, now: Duration) -> Option<f64> {
+        let readings = &self.cases.get(&node)?.readings;
+        readings.front().filter(|(at, _)| now <= *at + LATEST_RETRY + ROUND_TIMEOUT)?;
+        let mut speeds = Vec::from_iter(readings.iter().map(|&(_, speed)| speed));
+        speeds.sort_by(f64::total_cmp);
+        Some(speeds[speeds.len() / 2])
     }
 
     /// The highest of the recent typical speeds, which is the one least lowered by load.
@@ -170,9 +183,11 @@ impl Watch {
         }
         self.rounds_begun += 1;
         let is_typical_known = !self.typical_speeds.is_empty() && now < self.compared_at + TYPICAL_LIFETIME;
-        let is_screening = is_typical_known
-            && subjects.iter().all(|&position| !self.cases[&peers[position].id].needs_comparison);
+        let needs_comparison = |position: &usize| self.cases[&peers[*position].id].needs_comparison;
+        let is_screening = is_typical_known && !subjects.iter().any(needs_comparison);
         if !is_screening {
+            // A comparison takes all that a resource has, so mere suspects wait for the next screening.
+            subjects.retain(|position| !is_typical_known || needs_comparison(position));
             subjects.extend(self.controls(peers, &subjects));
         }
         let enough = is_screening.then(|| self.threshold() * MARGIN);
@@ -230,8 +245,15 @@ impl Watch {
             Some((peer, Speed { at_most: speed.at_most + unseen(peer), ..*speed }))
         };
         let measured: Vec<_> = peers.iter().filter_map(with_speed).collect();
+        for &(peer, speed) in &measured {
+            let ended_early = round.enough.is_some_and(|enough| speed.at_least >= enough);
+            let at_most = if ended_early { f64::INFINITY } else { speed.at_most };
+            let readings = &mut self.cases.entry(peer.id).or_default().readings;
+            readings.push_front((now, at_most));
+            readings.truncate(READINGS);
+        }
         match round.enough {
-            Some(enough) => self.screen(&measured, enough),
+            Some(enough) => self.screen(&measured, enough, now),
             None => {
                 let overtime = (now - round.began_at).saturating_sub(ROUND_TIMEOUT);
                 round
@@ -261,11 +283,13 @@ impl Watch {
     }
 
     /// Marks for a comparison the nodes whose speed does not fit their verdict.
-    fn screen(&mut self, measured: &[(&Peer, Speed)], enough: f64) {
+    fn screen(&mut self, measured: &[(&Peer, Speed)], enough: f64, now: Duration) {
         for (peer, speed) in measured {
             let case = self.cases.entry(peer.id).or_default();
             case.needs_comparison = match case.verdict.finding() {
-                Some(_) => speed.at_least >= enough,
+                Some(_) => {
+                    now >= case.verdict.stands_until() && verdict::shows_recovery(*speed, enough / MARGIN)
+                }
                 None => speed.at_least < enough / MARGIN,
             };
         }
@@ -315,7 +339,9 @@ impl Case {
         if self.verdict.finding().is_some() {
             let retry = (self.verdict.age(now) / 10).clamp(SOONEST_RETRY, LATEST_RETRY);
             let pause = if self.needs_comparison { SOONEST_RETRY / 2 } else { retry };
-            self.due_at = Some(self.verdict.stands_until().max(now + pause));
+            // It is measured even while its verdict must stand, so that it is charged only for as long as it is slow.
+            let release = Some(self.verdict.stands_until()).filter(|&at| at > now);
+            self.due_at = Some(release.unwrap_or(Duration::MAX).min(now + pause));
         } else if self.needs_comparison {
             self.due_at = Some(now);
         }

@@ -10,7 +10,7 @@ use std::mem::take;
 
 use phantom_format::groups::{self, GROUP, Group};
 use phantom_layout::{Entry, Sweep};
-use phantom_runtime::prefetch_far;
+use phantom_runtime::prefetch;
 
 use super::arrays::{Lanes, Masks};
 
@@ -20,7 +20,7 @@ pub(super) const CHUNK: usize = Sweep::CHUNK;
 const STEP: usize = 16;
 
 /// So many masks are on their way from memory before the first is read.
-const MASKS_AHEAD: usize = 96;
+const MASKS_AHEAD: usize = 256;
 
 /// The masks of so many masters stay in a core's own cache.
 const CACHED_MASTERS: usize = 1 << 18;
@@ -128,7 +128,7 @@ impl Sieve {
 #[inline(always)]
 fn prefetch_masks(masters: &[u32], masks: &Masks) {
     if masks.all().len() > CACHED_MASTERS {
-        masters.iter().for_each(|&master| prefetch_far(masks.all(), master as usize));
+        masters.iter().for_each(|&master| prefetch(masks.all(), master as usize));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Both stages of the sieve, sixteen entries at a time, for processors that have AVX-512.
 
 use std::arch::x86_64::*;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::cast;
 use phantom_layout::Entry;
@@ -48,14 +49,17 @@ impl Sieve {
     #[target_feature(enable = "avx512f")]
     pub(super) fn keep_matching_widely(&mut self, wanted: usize, masks: &Masks) -> usize {
         let lanes = _mm512_set1_epi32(Lanes::MAX.into());
-        let last = _mm512_set1_epi32(masks.all().len().saturating_sub(1) as i32);
+        let all = masks.all();
         let mut len = 0;
         for step in 0..wanted.div_ceil(STEP) {
             self.look_ahead(step * STEP, STEP, wanted, masks);
-            let numbers = cast(self.masters.as_chunks::<STEP>().0[step]);
-            // SAFETY: a master's number has 31 bits, and a mask can be read beyond the last master's.
-            let found =
-                unsafe { _mm512_i32gather_epi32::<2>(_mm512_min_epu32(numbers, last), masks.start().cast()) };
+            let masters = &self.masters.as_chunks::<STEP>().0[step];
+            // Single loads are quicker than the gather instruction.
+            let mut found = [0; STEP];
+            for (found, &master) in found.iter_mut().zip(masters) {
+                *found = all[master as usize].load(Relaxed);
+            }
+            let (numbers, found) = (cast(*masters), _mm512_cvtepu16_epi32(cast(found)));
             let missing = _mm512_andnot_si512(found, lanes);
             let tags = _mm512_andnot_si512(missing, cast(self.tags.as_chunks::<STEP>().0[step]));
             len = self.keep_widely(len, numbers, tags, _mm512_test_epi32_mask(tags, lanes));
