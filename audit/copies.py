@@ -33,7 +33,7 @@ class CopyFinder:
         self._nodes = {id: node for id, node in known.items() if node["url"] not in self.retired}
 
     def find_latest(self, jobs: list[dict], random: Random):
-        """Looks for one part of the output that was acknowledged last."""
+        """Looks for one part of the result that was acknowledged last: its output, and its ids."""
         done = [job for job in jobs if job["state"] == "done"]
         if not done:
             return
@@ -41,7 +41,9 @@ class CopyFinder:
         job = max(done, key=lambda job: job["ended_at"])
         self.record.write("acknowledged", job=job["name"])
         if manifest := self._manifest(job):
-            self._search(job, random.choice(manifest["parts"])["output"], start)
+            part = random.choice(manifest["parts"])
+            for blob in (part["output"], part["keys"]):
+                self._search(job, blob, start)
 
     def find_in_snapshot(self, job: dict, columns: list[str], random: Random):
         """Looks for a few pieces of the snapshot that a job is done on."""
@@ -57,13 +59,14 @@ class CopyFinder:
         return [blob for part in manifest["parts"] for blob in chain([part["keys"]], *part["with"])]
 
     def find_every_part(self, job: dict, without: list[str]):
-        """Looks for all parts of an output, on every node but those at these URLs."""
+        """Looks for all parts of a result, on every node but those at these URLs."""
+        blobs = self.parts(job) + self.parts(job, "keys")
         with ThreadPoolExecutor(SEARCHES_AT_ONCE) as pool:
-            list(pool.map(lambda part: self._search(job, part, time.time(), without), self.parts(job)))
+            list(pool.map(lambda blob: self._search(job, blob, time.time(), without), blobs))
 
-    def parts(self, job: dict) -> list[dict]:
+    def parts(self, job: dict, kind: str = "output") -> list[dict]:
         manifest = until(f"the manifest of {job['name']}", lambda: self._manifest(job))
-        return [part["output"] for part in manifest["parts"]]
+        return [part[kind] for part in manifest["parts"]]
 
     def fetch(self, url: str, blob: dict, seconds: float) -> dict:
         status, body = self.client.request(url, f"/v1/blobs/{blob['name']}", seconds=seconds)

@@ -76,8 +76,6 @@ def _failed_commands(history: History):
                 continue
         elif call.get("dead") and kind in ("conflict", "refused"):
             continue  # A dead node cannot be drained while copies are missing.
-        elif call.get("is_repeat") and kind == "not_found":
-            continue  # An earlier drain of that node has ended meanwhile.
         elif call.get("in_use") and kind == "conflict":
             continue  # A result cannot be removed while a job that uses it has not ended.
         elif kind == "conflict" and call["event"] == "export" and _has_a_failed_job(history, call["key"]):

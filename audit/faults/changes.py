@@ -91,11 +91,9 @@ def _replaced(target: Target, dead: bool):
 
 def _drain(workload: Workload, machine: Machine, node: Process, witness: dict, dead: bool):
     """The disk goes the moment the command says that it may, and two copies must be found without it."""
-    is_repeat = node.may_exit
 
     def drained() -> bool:
-        kind = error_kind(workload.client.run("drain", node.name, "--wait", dead=dead, is_repeat=is_repeat))
-        return kind in (None, "not_found")
+        return error_kind(workload.client.run("drain", node.name, "--wait", dead=dead)) is None
 
     node.may_exit = True
     until(f"the draining of {node.name}", drained)

@@ -12,6 +12,7 @@ mod crashes;
 mod dates;
 mod disks;
 mod downloads;
+mod drains;
 mod early_batches;
 mod edges;
 mod estimate;

@@ -12,6 +12,11 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
+/// Forgets the panic with which an earlier run on this thread has failed, or every later one would fail with it.
+pub fn forget_panic() {
+    PANIC.take();
+}
+
 /// Dropping it kills every task.
 pub struct Host {
     pub runtime: Runtime,

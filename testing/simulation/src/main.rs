@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use phantom_simulation::{
     Tally, analysis_storm, community_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
-    money_storm, night_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm, sick_storm,
-    sparse_storm, storm, structure_storm, window_storm,
+    money_storm, night_storm, operator_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm,
+    sick_storm, sparse_storm, storm, structure_storm, window_storm,
 };
 use rayon::prelude::*;
 
@@ -70,6 +70,9 @@ struct Args {
     /// Restarts something every few seconds until a long batch has ended.
     #[arg(long)]
     restarts: bool,
+    /// Has machines boot late, lose power and fill up, and has an operator drain them and give them up.
+    #[arg(long)]
+    operator: bool,
 }
 
 fn main() -> ExitCode {
@@ -93,6 +96,7 @@ fn main() -> ExitCode {
         racks,
         rack_lost,
         restarts,
+        operator,
     } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
@@ -107,6 +111,7 @@ fn main() -> ExitCode {
         _ if racks => rack_storm,
         _ if rack_lost => rack_lost_for_good,
         _ if restarts => restart_storm,
+        _ if operator => operator_storm,
         _ if nights => night_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,

@@ -12,10 +12,11 @@ use phantom_format::jobs::{Id, Job, Target};
 use phantom_protocol::parse_blob_name;
 use phantom_reference::{Answer, Cell, Graph, Used, solve_using};
 use phantom_runtime::Workers;
-use phantom_storage::{BlobId, Store};
-use tracing::subscriber::NoSubscriber;
+use phantom_storage::{BlobId, Kind, MemoryDisk, Stock, Store};
+use tracing::subscriber::{DefaultGuard, NoSubscriber};
 
-use crate::world::{Role, Site, World};
+use crate::network::HostId;
+use crate::world::{Site, World};
 
 pub struct Oracle {
     graph: Graph,
@@ -87,32 +88,80 @@ impl Oracle {
     /// Checks that two machines would still have each acknowledged blob if the power failed everywhere now. A
     /// machine that has lost data is counted as one of the two.
     pub fn check_disks(&self, world: &World, damaged_machine: Option<usize>) -> Result<()> {
-        // What these stores log is not the cluster's, and would confuse a replay.
-        let _silenced = tracing::subscriber::set_default(NoSubscriber::new());
-        let open =
-            |disk| Store::open(Arc::new(disk), Workers::inline()).now_or_never().expect("it cannot wait");
-        let stores = world.disks.iter().map(|disk| open(disk.after_power_loss(0)));
-        let stores = stores.collect::<Result<Vec<_>, _>>()?;
-        for (&id, bytes) in &self.blobs {
-            // A spare copy that was dropped may linger in a file with others, but its node no longer offers it.
-            let has_dropped = |node: usize| {
-                let Some(process) = &world.processes[node] else { return false };
-                let _entered = process.host.runtime.enter();
-                matches!(&process.role, Role::Node(node) if !node.lists(id))
-            };
-            let has_it = |&node: &usize| {
-                !has_dropped(node) && stores[node].get(id).now_or_never() == Some(Ok(bytes.clone()))
-            };
-            let ordinary = (0..stores.len()).filter(|&node| world.site_of(node) != Some(Site::Spot));
-            let holders = Vec::from_iter(ordinary.filter(has_it));
-            let racks = BTreeSet::from_iter(holders.iter().map(|&node| world.site_of(node)));
-            ensure!(racks.len() >= 2 || !world.must_span_racks, "{id} is durable only in {racks:?}");
-            let machines = BTreeSet::from_iter(holders.iter().map(|&node| world.machine_of(node)));
-            let others = machines.iter().copied().chain(damaged_machine).collect::<BTreeSet<_>>();
-            ensure!(others.len() >= 2, "{id} was acknowledged, but is durable only on machines {machines:?}");
-        }
-        Ok(())
+        check_blobs(world, self.blobs.iter(), &[], damaged_machine)
     }
+
+    /// Checks that a result which has just been acknowledged does not depend on the nodes that are `absent`.
+    pub fn check_without(&self, world: &World, manifest: &Manifest, absent: &[HostId]) -> Result<()> {
+        let blobs = manifest.parts.iter().flat_map(|part| [&part.keys, &part.output]);
+        let blobs = blobs.filter_map(|blob| self.blobs.get_key_value(&parse_blob_name(&blob.name)?));
+        check_blobs(world, blobs, absent, None)
+    }
+}
+
+fn check_blobs<'a>(
+    world: &World,
+    blobs: impl Iterator<Item = (&'a BlobId, &'a Bytes)>,
+    absent: &[HostId],
+    damaged_machine: Option<usize>,
+) -> Result<()> {
+    let _silenced = silence_stores();
+    let stores = world.disks.iter().map(after_power_loss).collect::<Result<Vec<_>>>()?;
+    for (&id, bytes) in blobs {
+        let has_it = |&node: &HostId| {
+            !absent.contains(&node)
+                && world.offers(node, id)
+                && stores[node].get(id).now_or_never() == Some(Ok(bytes.clone()))
+        };
+        check_spread(world, id, (0..stores.len()).filter(has_it), damaged_machine)?;
+    }
+    Ok(())
+}
+
+/// Checks every shard of every snapshot that is on any disk, so no load may have failed. The fullest copy counts as whole.
+pub fn check_snapshots(world: &World) -> Result<()> {
+    let mut copies = BTreeMap::<BlobId, Vec<(HostId, u32)>>::new();
+    for (node, disk) in world.disks.iter().enumerate() {
+        for copy in stock_of(disk)?.holdings().filter(|copy| copy.object.kind == Kind::Snapshot) {
+            copies.entry(copy.object.blob(copy.shard, 0)).or_default().push((node, copy.pieces));
+        }
+    }
+    copies.into_iter().try_for_each(|(id, copies)| {
+        let most = copies.iter().map(|&(_, pieces)| pieces).max();
+        let whole = copies.into_iter().filter(|&(_, pieces)| Some(pieces) == most);
+        check_spread(world, id, whole.map(|(node, _)| node), None)
+    })
+}
+
+fn check_spread(
+    world: &World,
+    id: BlobId,
+    holders: impl Iterator<Item = HostId>,
+    damaged_machine: Option<usize>,
+) -> Result<()> {
+    let holders = Vec::from_iter(holders.filter(|&node| world.site_of(node) != Some(Site::Spot)));
+    let racks = BTreeSet::from_iter(holders.iter().map(|&node| world.site_of(node)));
+    ensure!(racks.len() >= 2 || !world.must_span_racks, "{id} is durable only in {racks:?}");
+    let machines = BTreeSet::from_iter(holders.iter().map(|&node| world.machine_of(node)));
+    let others = machines.iter().copied().chain(damaged_machine).collect::<BTreeSet<_>>();
+    ensure!(others.len() >= 2, "{id} was acknowledged, but is durable only on machines {machines:?}");
+    Ok(())
+}
+
+/// What a disk would have if its power failed now.
+pub fn stock_of(disk: &MemoryDisk) -> Result<Stock> {
+    let _silenced = silence_stores();
+    Ok(after_power_loss(disk)?.stock())
+}
+
+fn after_power_loss(disk: &MemoryDisk) -> Result<Store> {
+    let store = Store::open(Arc::new(disk.after_power_loss(0)), Workers::inline());
+    Ok(store.now_or_never().expect("it cannot wait")?)
+}
+
+/// What the oracle's stores log is not the cluster's, and would confuse a replay.
+fn silence_stores() -> DefaultGuard {
+    tracing::subscriber::set_default(NoSubscriber::new())
 }
 
 fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Vec<Cell>)>> {

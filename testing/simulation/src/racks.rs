@@ -39,6 +39,7 @@ pub fn rack_lost_for_good(seed: u64) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let mut workload = begin(random, true)?;
     workload.client.world.must_span_racks = true;
+    workload.client.world.notices_every_loss = true;
     while !workload.client.adversary.is_finished() {
         run_batch(&mut workload, random)?;
     }
@@ -63,7 +64,7 @@ pub fn rack_lost_for_good(seed: u64) -> Result<Tally> {
     Ok(final_tally(workload.end(0)?))
 }
 
-fn spec() -> Spec {
+pub fn spec() -> Spec {
     Spec::new(Model::Payments, 2000)
 }
 
@@ -91,12 +92,12 @@ fn begin(random: &mut SmallRng, is_for_good: bool) -> Result<Workload> {
     let storm =
         RackStorm { is_for_good, faults_left, next_work: None, next_time: Duration::MAX, undos: Vec::new() };
     let mut client = Client::new(world, storm);
-    // A load that began before the last rack had joined would rightly be stored in fewer.
+    // A load that ended before the last rack had joined would rightly be stored in fewer.
     client.wait(Duration::from_secs(10))?;
     Workload::begin(client, spec(), "partial", &job_pools(&spec())?.concat())
 }
 
-fn run_batch(workload: &mut Workload, random: &mut SmallRng) -> Result<()> {
+pub fn run_batch(workload: &mut Workload, random: &mut SmallRng) -> Result<()> {
     let pools = job_pools(&spec())?;
     let job = |i| {
         let job = pools.choose(random).and_then(|pool| pool.choose(random)).expect("no pool is empty");

@@ -56,6 +56,8 @@ pub struct Workload {
     /// The latest checkpoint that each job was seen to have, and how often it had resumed by then. They are watched only
     /// where no fault can lose one.
     checkpoints: Option<BTreeMap<JobId, (u64, usize)>>,
+    /// The nodes that were down when the present batch was submitted, if its results must not depend on them.
+    absent: Vec<usize>,
     requests: u64,
 }
 
@@ -91,6 +93,7 @@ impl Workload {
             started_early_at: None,
             jobs: BTreeMap::new(),
             disk_victims: BTreeSet::new(),
+            absent: Vec::new(),
             requests: 1,
         }
     }
@@ -180,6 +183,9 @@ impl Workload {
         if self.loading.is_some() {
             self.submit_early(&request)?;
         }
+        let world = &self.client.world;
+        let is_absent = |&node: &usize| world.notices_every_loss && world.processes[node].is_none();
+        self.absent = (0..world.shape.nodes).filter(is_absent).collect();
         let mut batch = call!(self.submit(request))??;
         info!(at = ?self.client.world.now(), batch = %batch.id, "SUBMITTED");
         let accepted =
@@ -249,13 +255,19 @@ impl Workload {
         Ok(nodes.filter(|node| node.slow.is_some()).map(|node| node.process.id).collect())
     }
 
+    /// Also checks that no node has been drained while it had a vote.
     pub fn status(&mut self) -> Result<api::Status> {
-        Ok(call!(self.status())??)
+        let status = call!(self.status())??;
+        ensure!(
+            status.voters.iter().all(|voter| !status.drained.contains(voter)),
+            "a voter has left: {status:?}"
+        );
+        Ok(status)
     }
 
     /// Reads every result again.
     pub fn read_all(&mut self) -> Result<()> {
-        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job))
+        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job).map(drop))
     }
 
     pub fn epoch(&mut self) -> Result<u64> {
@@ -325,7 +337,10 @@ impl Workload {
                 tally.add("answers checked that were added up from pieces", (job.pieces > 1).into());
                 tally.add("pieces resumed from a checkpoint", (job.pieces > 1 && resumed).into());
                 tally.add("answers checked of jobs that were moved", (job.moves > 0).into());
-                self.read(id)?;
+                let manifest = self.read(id)?;
+                if !self.absent.is_empty() {
+                    self.oracle.check_without(&self.client.world, &manifest, &self.absent)?;
+                }
             }
         }
         Ok(())
@@ -340,7 +355,7 @@ impl Workload {
     }
 
     /// Downloads a result, waiting for as long as both holders of some part are down, and checks it.
-    fn read(&mut self, id: JobId) -> Result<()> {
+    fn read(&mut self, id: JobId) -> Result<api::Manifest> {
         loop {
             match call!(self.manifest(id; &[], None)).with_context(|| format!("reading job {id}"))? {
                 Ok(manifest) => {
@@ -349,10 +364,10 @@ impl Workload {
                         manifest.parts.iter().map(|part| Some([fetch(&part.keys)?, fetch(&part.output)?]));
                     if let Some(parts) = parts.collect() {
                         let job = &self.jobs[&id].0;
-                        return self
-                            .oracle
+                        self.oracle
                             .check_result(id, job, &manifest, parts)
-                            .with_context(|| format!("{job:?}"));
+                            .with_context(|| format!("{job:?}"))?;
+                        return Ok(manifest);
                     }
                 }
                 Err(error) => ensure!(error.kind == ErrorKind::Lost, "job {id} was done, but now: {error}"),
@@ -361,7 +376,7 @@ impl Workload {
         }
     }
 
-    fn check_disks(&self) -> Result<()> {
+    pub fn check_disks(&self) -> Result<()> {
         if self.client.adversary.hides_every_copy() {
             return Ok(());
         }

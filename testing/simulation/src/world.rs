@@ -13,8 +13,8 @@ use phantom_catalogue::Catalogue;
 use phantom_coordinator::Coordinator;
 use phantom_node::Node;
 use phantom_runtime::Workers;
-use phantom_storage::MemoryDisk;
 use phantom_storage::disk::Fault;
+use phantom_storage::{BlobId, MemoryDisk};
 use phantom_transport::{Listener, Routing, Secret};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 use tracing::{info, info_span};
 
 use crate::Tally;
-use crate::host::Host;
+use crate::host::{Host, forget_panic};
 use crate::network::{Endpoint, HostId, Network, NetworkModel};
 use crate::operator::Operator;
 use crate::store::{Backend, Link};
@@ -58,6 +58,8 @@ pub struct World {
     sites: Vec<Site>,
     /// Whether two racks are sure to be up, so that everything must be in two.
     pub must_span_racks: bool,
+    /// Whether only nodes that are given work fail, so that no job can end before its leader has missed them.
+    pub notices_every_loss: bool,
     pub network: Network,
     pub backend: Arc<Mutex<Backend>>,
     /// By node.
@@ -106,10 +108,12 @@ impl World {
         sites: Vec<Site>,
         mut random: SmallRng,
     ) -> Self {
+        forget_panic();
         let mut world = Self {
             shape,
             sites,
             must_span_racks: false,
+            notices_every_loss: false,
             network: Network::new(shape.network_model, SmallRng::from_rng(&mut random)),
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
@@ -159,6 +163,13 @@ impl World {
             None => self.hosts_beside(host),
             site => self.hosts().filter(|&other| self.site_of(other) == site).collect(),
         }
+    }
+
+    /// Whether a node would offer a blob that is on its disk. A spare copy that it has dropped may linger in a file with others.
+    pub fn offers(&self, node: HostId, blob: BlobId) -> bool {
+        let Some(process) = &self.processes[node] else { return true };
+        let _entered = process.host.runtime.enter();
+        matches!(&process.role, Role::Node(node) if node.lists(blob))
     }
 
     /// Advances the world to the next packet, or by a bounded time. Fails if a process panicked or gave up, or if a

@@ -23,6 +23,9 @@ impl Cluster {
             }
             (None, Some(Departure::GivenUp)) => {
                 self.check_copies_are_rebuilt(name)?;
+                if self.has_duty_to_catalogue(name) {
+                    return Err(ErrorKind::Unavailable.because(format!("{name} has yet to lose its vote")));
+                }
                 self.members.call_drained(name, &mut self.cx);
             }
             (None, Some(Departure::Drained)) => {}
@@ -78,7 +81,11 @@ impl Cluster {
 
     /// Whether a node has a copy or a checkpoint to give, or a vote.
     fn has_duty(&self, node: NodeId) -> bool {
-        let name = &self.members.roster().process(node).id;
-        self.history.voters().contains(name) || self.replication.depends_on(node)
+        self.has_duty_to_catalogue(&self.members.roster().process(node).id)
+            || self.replication.depends_on(node)
+    }
+
+    fn has_duty_to_catalogue(&self, name: &str) -> bool {
+        self.history.voters().iter().any(|voter| voter == name)
     }
 }

@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_protocol::Order;
 use tracing::info;
 
 use super::Cluster;

@@ -84,6 +84,7 @@ impl Cluster {
             Report::Probed(peer, reached) => {
                 if self.members.note_probe(node, &peer, reached) {
                     self.update_ring();
+                    self.members.probe_from_spot_nodes(&mut self.cx);
                 }
             }
         }

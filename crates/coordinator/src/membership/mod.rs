@@ -64,6 +64,7 @@ pub struct Membership {
     roster: Roster,
     detector: FailureDetector,
     cuts: Cuts,
+    next_spot_probe_at: Duration,
     crashes: CrashLog,
     health: Health,
     /// Whether slow nodes stay in the ring, because some work does not fit without them.
@@ -202,6 +203,7 @@ impl Membership {
             roster: Roster::new(nodes),
             detector: FailureDetector::new(failure_timeout),
             cuts: Cuts::default(),
+            next_spot_probe_at: now,
             crashes: CrashLog::default(),
             health: Health::default(),
             needs_slow_nodes: false,
@@ -353,6 +355,20 @@ impl Membership {
             let peer =
                 self.roster.get(to).and_then(|node| node.session.as_ref()).expect("a cut's ends are up");
             self.roster.send(from, Order::Probe(peer.address.clone()), cx);
+        }
+    }
+
+    /// Once a cut leaves no ordinary machine to spare, has the spot nodes try those that are left. Spot machines are often
+    /// cut off together, and work would find that out for one after another, at two timeouts apiece.
+    pub fn probe_from_spot_nodes(&mut self, cx: &mut Context) {
+        let has_cuts = self.cuts.iter().next().is_some();
+        if !has_cuts || self.ring.machines() > self.copies || self.now < self.next_spot_probe_at {
+            return;
+        }
+        self.next_spot_probe_at = self.now + self.failure_timeout;
+        let (ordinary, spot) = self.ring.nodes().split_at(self.ring.ordinary_nodes().len());
+        for address in self.roster.addresses(ordinary) {
+            spot.iter().for_each(|&node| self.roster.send(node, Order::Probe(address.clone()), cx));
         }
     }
 

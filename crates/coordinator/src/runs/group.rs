@@ -100,6 +100,7 @@ impl Group {
             let replicas = roster.addresses(&replicas[shard as usize]);
             Route { shard, sources: roster.addresses(&sources), replicas }
         };
-        self.shards[rank].iter().map(route).collect()
+        // A group that completes a load was chosen for a new attempt, which may have had more shards.
+        self.shards[rank].iter().filter(|&&shard| (shard as usize) < replicas.len()).map(route).collect()
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::tables::records::Record;
 
 impl Rig {
     /// Whether the disks of these nodes have every shard of an object in two racks. Without labels each is a rack.
@@ -153,9 +154,10 @@ fn a_copy_that_was_found_damaged_before_its_commit_is_made_again_first() {
 fn origins_that_are_lost_are_written_off_but_not_those_that_are_away_with_their_snapshot() {
     let mut rig = Rig::new(4, None);
     let id = rig.cluster.tables.snapshots.named("g").unwrap().id();
-    let mut record = rig.cluster.tables.snapshots[id].clone();
-    record.origin_pieces = vec![1; record.shape.shards.len()];
-    rig.act(|cluster| cluster.tables.snapshots.insert(record, &mut cluster.cx));
+    let stored = rig.catalogue.get_mut(&rig.cluster.tables.snapshots[id].name()).unwrap();
+    let mut record: Value = serde_json::from_slice(stored).unwrap();
+    record["origin_pieces"] = json!(vec![1; rig.cluster.graphs()[0].shards as usize]);
+    *stored = serde_json::to_vec(&record).unwrap().into();
     for disk in &mut rig.disks {
         disk.extend(Vec::from_iter(disk.keys().map(|&(_, shard)| ((id.origins(), shard), 1))));
     }

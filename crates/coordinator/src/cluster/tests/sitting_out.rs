@@ -87,3 +87,13 @@ fn a_cut_leaves_out_no_machine_that_storing_needs_and_no_more_than_it_must() {
         assert_eq!(rig.left_out(), left_out);
     }
 }
+
+#[test]
+fn all_spot_nodes_try_the_last_ordinary_machines_as_soon_as_one_has_found_a_cut() {
+    let mut rig = Rig::new(7, None);
+    rig.spots = 3..7;
+    rig.label(&[0; 7]);
+    rig.cluster.hear(rig.sessions[3], Report::Probed(address(0), false));
+    let orders = rig.cluster.reconcile().orders.into_iter();
+    assert_eq!(orders.filter(|(_, order)| matches!(order, Order::Probe(_))).count(), 4 * 2);
+}

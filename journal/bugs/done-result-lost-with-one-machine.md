@@ -1,0 +1,13 @@
+# A job was done while its snapshot's ids had one copy
+
+**State:** mended. **Found by** an independent test of copies, racks and drains.
+
+**How it showed.** One of six machines lost power. A job that was submitted afterwards was `done` on the other five. One of those was then lost, and the result with it, though every part of its output was on a disk.
+
+**Cause.** A result is its output and its snapshot's ids. The commit waited only for the output, and repair did not run while the others worked without a silent machine.
+
+**Fix.** Every commit passes `Cluster::commit_when_durable`, which holds it until the objects that it needs are durable. Repair copies those before all else, in tasks of their own, and also while a machine is silent.
+
+**Test.** `a_job_is_not_done_while_the_ids_of_its_snapshot_have_one_copy` and the two after it in `crates/coordinator/src/cluster/tests/durability.rs`. The simulation no longer counts a machine that was down when a batch was submitted, in `--operator` and `--rack-lost`. The audit looks for a result's ids as well as its output.
+
+**Cost.** A healthy night pays one look at the shards' replicas for each commit. After a loss, the first answers wait for the ids to be copied, and for a repair task that was under way. Their pass keeps its memory meanwhile.
