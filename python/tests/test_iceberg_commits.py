@@ -16,8 +16,6 @@ from pyiceberg.table import Table
 
 import phantom
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*no catalogue was found")
-
 NAME = "bank.payments"
 
 
@@ -77,21 +75,19 @@ class Lake:
         return sorted(row["id"] for row in degrees if row["out_degree"])
 
     def check_loads(self, *payers: int) -> None:
-        assert (
-            self.payers(self.path) == sorted(self.table().scan().to_arrow()["src"].to_pylist()) == [*payers]
-        )
+        """The folder gives the committed rows if its catalogue can confirm them, and is otherwise refused."""
+        assert sorted(self.table().scan().to_arrow()["src"].to_pylist()) == [*payers]
+        if self.is_catalogue_near:
+            assert self.payers(self.path) == [*payers]
+        else:
+            self.check_refused("nothing here shows", *payers)
 
-    def check_refused(self, cause: str, *payers: int) -> None:
-        """The error names the right file, which then loads."""
-        with pytest.raises(phantom.InvalidInput, match=f"{cause}.*{self.current().name}"):
+    def check_refused(self, cause: str, *payers: int) -> str:
+        """The error says how to find the right file, which then loads."""
+        with pytest.raises(phantom.InvalidInput, match=f"{cause}.*metadata_location") as refusal:
             self.payers(self.path)
         assert self.payers(self.current()) == [*payers]
-
-    def check_needs_catalogue(self, cause: str, *payers: int) -> None:
-        if self.is_catalogue_near:
-            self.check_loads(*payers)
-        else:
-            self.check_refused(cause, *payers)
+        return str(refusal.value)
 
 
 @pytest.fixture(params=[True, False], ids=["catalogue", "folder-alone"])
@@ -135,7 +131,7 @@ def test_a_writer_that_hangs_with_the_catalogue_locked_has_not_committed(near: L
 def test_an_old_copy_of_the_catalogue_never_gives_an_old_table(lake: Lake) -> None:
     shutil.copy(lake.database, lake.warehouse / "backup.db")
     lake.table().append(rows(2))
-    lake.check_needs_catalogue("backup.db", 1, 2)
+    assert "backup.db" in lake.check_refused("only its catalogue knows", 1, 2)
 
 
 def test_other_databases_are_passed_over(lake: Lake) -> None:
@@ -153,9 +149,8 @@ def test_a_version_hint_shows_what_was_committed(
     cluster: phantom.Cluster, tmp_path: Path, letters: int | None
 ) -> None:
     lake = Lake(cluster, tmp_path, False)
-    with pytest.warns(match="no catalogue was found"):
-        lake.check_loads(1)
     (lake.path / "metadata/version-hint.text").write_text(lake.current().name[:letters] + "\n")
+    assert lake.payers(lake.path) == [1]
     with lake.failing() as table:
         table.append(rows(666))
     lake.check_refused("a writer failed", 1)
@@ -176,14 +171,14 @@ def test_a_commit_that_was_rejected_is_not_taken_for_a_damaged_table(lake: Lake)
     lake.forbid_retries()
     with lake.failing(CommitFailedException) as table:
         table.append(rows(666))
-    lake.check_needs_catalogue("a writer failed", 1)
+    lake.check_loads(1)
     lake.table().append(rows(2))
     lake.check_loads(1, 2)
 
 
 def test_half_a_file_of_metadata_was_never_committed(lake: Lake) -> None:
     (lake.path / f"metadata/00002-{uuid.uuid4()}.metadata.json").write_text(lake.current().read_text()[:99])
-    lake.check_needs_catalogue("a writer failed", 1)
+    lake.check_loads(1)
     lake.table().append(rows(2))
     lake.check_loads(1, 2)
 
@@ -192,7 +187,7 @@ def test_a_dead_writers_rival_is_known_at_the_latest_when_it_is_built_on(lake: L
     with lake.failing() as table:
         table.append(rows(666))
     lake.table().append(rows(2))
-    lake.check_needs_catalogue("a writer failed", 1, 2)
+    lake.check_loads(1, 2)
     lake.table().append(rows(3))
     lake.check_loads(1, 2, 3)
 
@@ -218,7 +213,7 @@ def test_branches_staged_snapshots_and_what_was_rolled_back_are_not_current(lake
 
 def test_creating_a_table_that_exists_changes_nothing(lake: Lake) -> None:
     table = lake.catalog.create_table_if_not_exists(NAME, rows(0).schema)
-    lake.check_needs_catalogue("created more than once", 1)
+    lake.check_loads(1)
     table.append(rows(2))
     lake.check_loads(1, 2)
 
@@ -236,7 +231,7 @@ def test_a_dropped_table_is_not_taken_for_the_one_that_replaced_it(lake: Lake, f
     lake.check_loads(*range(661, 667))
     lake.catalog.drop_table(NAME)
     lake.catalog.create_table(NAME, rows(0).schema).append(rows(2))
-    lake.check_needs_catalogue("created more than once", 2)
+    lake.check_loads(2)
 
 
 def test_a_catalogue_that_was_set_back_leaves_higher_numbers_behind(lake: Lake) -> None:
@@ -245,4 +240,30 @@ def test_a_catalogue_that_was_set_back_leaves_higher_numbers_behind(lake: Lake) 
         lake.table().append(rows(payer))
     lake.catalog.drop_table(NAME)
     lake.catalog.register_table(NAME, earlier).append(rows(2))
-    lake.check_needs_catalogue("only its catalogue knows", 1, 2)
+    lake.check_loads(1, 2)
+
+
+def test_a_dead_writers_file_is_neither_loaded_nor_suggested(lake: Lake) -> None:
+    with lake.failing() as table:
+        table.overwrite(rows(666))
+    uncommitted = max(lake.path.glob("metadata/*.metadata.json"))
+    assert uncommitted.name not in lake.check_refused("only its catalogue knows", 1)
+
+
+def test_the_hint_of_a_table_that_a_catalogue_took_over_confirms_nothing(lake: Lake) -> None:
+    for number, file in enumerate(sorted(lake.path.glob("metadata/*.json")), 1):
+        shutil.copy(file, file.with_name(f"v{number}.metadata.json"))
+    lake.catalog.drop_table(NAME)
+    for file in lake.path.glob("metadata/0*.json"):
+        file.unlink()
+    (lake.path / "metadata/version-hint.text").write_text("2")
+    lake.catalog.register_table(NAME, (lake.path / "metadata/v2.metadata.json").as_uri())
+    for payer in [2, 3]:
+        lake.table().append(rows(payer))
+    if lake.is_catalogue_near:
+        lake.check_loads(1, 2, 3)
+    else:
+        lake.check_refused("only its catalogue knows", 1, 2, 3)
+    with lake.failing() as table:
+        table.append(rows(666))
+    lake.check_refused("only its catalogue knows", 1, 2, 3)

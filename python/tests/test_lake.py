@@ -20,12 +20,12 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.table import Table
 from pyiceberg.transforms import DayTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import LongType, StringType, UUIDType
+from pyiceberg.types import DoubleType, FloatType, IntegerType, LongType, StringType, UUIDType
 from pyroaring import BitMap64
 
 import phantom
 
-pytestmark = pytest.mark.filterwarnings("ignore:The pyarrow engine", "ignore:.*no catalogue was found")
+pytestmark = pytest.mark.filterwarnings("ignore:The pyarrow engine")
 
 COUNTRIES = ["GB", "NULL", "a/b c%", None, "007"]
 
@@ -156,7 +156,7 @@ def test_a_delta_feature_that_is_not_understood_is_refused(cluster: phantom.Clus
 
 
 def iceberg_table(folder: Path, **properties: str) -> tuple[Table, Path]:
-    catalog = SqlCatalog("lake", uri="sqlite:///:memory:", warehouse=folder.as_uri())
+    catalog = SqlCatalog("lake", uri=f"sqlite:///{folder}/catalog.db", warehouse=folder.as_uri())
     catalog.create_namespace("bank")
     table = catalog.create_table("bank.accounts", accounts(range(5)).schema, properties=properties)
     return table, Path(table.location().removeprefix("file://"))
@@ -189,7 +189,7 @@ def test_every_snapshot_of_an_iceberg_table_has_its_own_rows(
     moved = path.rename(tmp_path / "moved")
     check(cluster, moved, current)
     latest = moved / "metadata" / Path(table.metadata_location).name
-    shutil.copy(latest, latest.with_name(f"{latest.name[:5]}-{uuid.uuid4()}.metadata.json"))
+    (tmp_path / "catalog.db").unlink()
     with pytest.raises(phantom.InvalidInput, match="only its catalogue knows"):
         load(cluster, moved)
     check(cluster, latest, current)
@@ -221,7 +221,7 @@ class DeletesWriter(manifest.ManifestWriterV2):
         return {**super()._meta, "content": "deletes"}
 
 
-def add_deletes(table: Table, folder: Path, rows: pa.Table, *partition: str) -> None:
+def add_deletes(table: Table, folder: Path, rows: pa.Table, *partition: object) -> None:
     """Adds a file of deletes to the current snapshot: by position, or else by the columns of `rows`."""
     path = folder / f"data/{uuid.uuid4()}.parquet"
     content = manifest.DataFileContent.POSITION_DELETES
@@ -412,3 +412,35 @@ def test_a_page_that_fails_its_checksum_fails_the_load(cluster: phantom.Cluster,
     path.write_bytes(path.read_bytes().replace(b"a/b c%", b"a/b d%"))
     with pytest.raises(phantom.InvalidInput, match="`country` fails its checksum"):
         load(cluster, path, vertices=path)
+
+
+@pytest.mark.parametrize("types", [(IntegerType(), LongType()), (FloatType(), DoubleType())], ids=str)
+def test_deletes_reach_the_files_from_before_a_partition_was_widened(
+    cluster: phantom.Cluster, tmp_path: Path, types: tuple[Any, Any]
+) -> None:
+    table, path = iceberg_table(tmp_path)
+    table.update_schema().add_column("bank", types[0]).commit()
+    table.update_spec().add_identity("bank").commit()
+    bank = pa.array([7] * 4, table.schema().as_arrow().field("bank").type)
+    table.append(accounts(range(4)).append_column("bank", bank))
+    (task,) = table.scan().plan_files()
+    table.update_schema().update_column("bank", types[1]).commit()
+    add_deletes(table, path, pa.table({"file_path": [task.file.file_path], "pos": [0]}), 7)
+    assert payers(load(cluster, path), []) == [{"id": n} for n in [1, 2, 3]]
+    table.append(accounts(range(4, 5)).append_column("bank", bank[:1]))
+    add_deletes(table, path, pa.table({"id": [2]}), 7)
+    assert {"id": 2} not in payers(load(cluster, path), [])
+
+
+def test_a_file_of_positions_is_paired_only_with_the_files_that_it_names(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, path = iceberg_table(tmp_path)
+    table.append(accounts(range(5)))
+    (first,) = path.glob("data/*.parquet")
+    table.append(accounts(range(5, 10)))
+    before = load(cluster, path)
+    add_deletes(table, path, pa.table({"file_path": [first.as_uri()], "pos": [0]}))
+    after = load(cluster, path, like=before)
+    assert after.edges == 9
+    assert after.reused and after.reused["input_bytes"] > 0

@@ -285,7 +285,10 @@ def test_delta_and_iceberg_tables_are_read_through_their_logs(s3, cluster, tmp_p
         s3.put_object(Bucket="graphs", Key=f"logged/{file.relative_to(tmp_path)}", Body=file.read_bytes())
         file.unlink()
     first = table.snapshots()[0].snapshot_id
-    for path, edges in {"delta": 2, "delta@0": 3, "young": 1, "iceberg": 2, f"iceberg@{first}": 3}.items():
+    committed = table.metadata_location.replace(tmp_path.as_uri(), "s3://graphs/logged")
+    assert cluster.load("iceberg", committed).edges == 2
+    assert cluster.load("by-log", "s3://graphs/logged/delta/_delta_log").edges == 2
+    for path, edges in {"delta": 2, "delta@0": 3, "young": 1, f"iceberg@{first}": 3}.items():
         assert cluster.load(path.replace("@", "-"), f"s3://graphs/logged/{path}").edges == edges, path
 
 

@@ -85,11 +85,13 @@ def test_a_node_reads_the_logs_of_tables_that_the_leader_cannot_reach() -> None:
     write_deltalake(lake / "delta", rows[:1])
     catalog = SqlCatalog("lake", uri="sqlite:///:memory:", warehouse=lake.as_uri())
     catalog.create_namespace("bank")
-    catalog.create_table("bank.payments", rows.schema).append(rows[1:])
+    table = catalog.create_table("bank.payments", rows.schema)
+    table.append(rows[1:])
     for file in filter(Path.is_file, lake.rglob("*")):
         s3.put_object(Bucket="graphs", Key=str(file.relative_to(lake)), Body=file.read_bytes())
     cluster = Machines(2)
-    tables = ["--edges", "s3://graphs/delta", "--edges", "s3://graphs/bank/payments"]
+    committed = table.metadata_location.replace(lake.as_uri(), "s3://graphs")
+    tables = ["--edges", "s3://graphs/delta", "--edges", committed]
     with cut_from_s3(cluster.heads):
         assert cluster.json("load", "g", *tables)["edges"] == 3, "some rows are missing"
 

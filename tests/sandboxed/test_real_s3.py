@@ -144,11 +144,11 @@ def check_tables_with_logs() -> None:
     ]
     where = "where = '''\"pay place\" <> '100%' '''"
     spec = SCRATCH / "spec.toml"
-    paths = ["s3://lake/delta", iceberg.location()]
-    spec.write_text("".join(f'[[edges]]\npath = "{path}"\n{where}\n' for path in paths))
     cluster = Cluster(2)
     for night, step in enumerate(steps, 1):
         step()
+        paths = ["s3://lake/delta", iceberg.metadata_location]
+        spec.write_text("".join(f'[[edges]]\npath = "{path}"\n{where}\n' for path in paths))
         graph = cluster.json("load", f"n{night}", "--spec", spec, "--like", f"n{night - 1}")
         assert (graph["reused"]["input_bytes"] > 0) == (night > 1), f"night {night} read unchanged files"
         out = SCRATCH / f"night-{night}"

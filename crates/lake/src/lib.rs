@@ -7,6 +7,8 @@
 
 mod delta;
 mod iceberg;
+mod logs;
+mod positions;
 mod storage;
 mod vectors;
 
@@ -14,15 +16,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use phantom_format::columns::Kind;
-use phantom_store::Error;
 use phantom_store::file::File;
 pub use roaring::RoaringTreemap as RowSet;
 use serde::{Deserialize, Serialize};
 
+pub use self::logs::Log;
+use self::positions::SharedPositions;
 pub use self::storage::{Storage, path_of};
 pub use self::vectors::{read_inline_vector, read_vector};
 
 /// One version of a table.
+#[derive(Clone)]
 pub struct Table {
     /// Delta's version, or the id of Iceberg's snapshot. An Iceberg table that has never had rows has none.
     pub version: Option<i64>,
@@ -30,11 +34,12 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The Parquet files that have its rows.
     pub files: Vec<DataFile>,
-    /// What its user should know of how the version was chosen.
-    pub warning: Option<String>,
+    /// Whether a file may spell a column's name in other capitals.
+    pub ignores_capitals: bool,
 }
 
 /// One column of a table.
+#[derive(Clone)]
 pub struct Column {
     /// What users call it.
     pub name: String,
@@ -62,7 +67,7 @@ pub enum Type {
 }
 
 /// One file of a table.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DataFile {
     /// A path, or `s3://bucket/key`.
     pub path: String,
@@ -74,8 +79,9 @@ pub struct DataFile {
     pub bounds: BTreeMap<String, [String; 2]>,
     /// By column, the value of its rows if it was written before the column was added.
     pub defaults: BTreeMap<String, String>,
-    /// Which of its rows do not count.
+    /// Which of its rows do not count. Some are known only after [`Table::place_positions`].
     pub deletions: Vec<Deletion<String>>,
+    shared_positions: Option<SharedPositions>,
 }
 
 /// Some deleted rows of one data file. An `F` names the file that lists them.
@@ -111,49 +117,6 @@ impl<F> Deletion<F> {
             Self::Positions(file, path) => Deletion::Positions(rename(file)?, path.clone()),
             Self::Equal(file, key) => Deletion::Equal(rename(file)?, key.clone()),
         })
-    }
-}
-
-/// The formats whose logs can be read.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Log {
-    /// Delta Lake.
-    Delta,
-    /// Apache Iceberg.
-    Iceberg,
-}
-
-impl Log {
-    /// That of the table at `path`, if there is one. `files` are all at or below it. Iceberg's may be named by a file of metadata.
-    pub fn at(path: &str, files: &[File]) -> Option<Self> {
-        let mut below = files.iter().map(|file| file.below(path));
-        if below.clone().any(|below| below.split('/').next() == Some(delta::LOG_FOLDER)) {
-            return Some(Self::Delta);
-        }
-        let is_metadata = |below: &str| match below.split_once('/') {
-            Some(("metadata", name)) => iceberg::is_metadata(name) && !name.contains('/'),
-            _ => below.is_empty() && iceberg::is_metadata(path),
-        };
-        below.any(is_metadata).then_some(Self::Iceberg)
-    }
-
-    /// Reads one `version` of the table at `path`, or else the current one.
-    pub fn read(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Error> {
-        let path = path.trim_end_matches('/');
-        let read = || match self {
-            Self::Delta => delta::read(path, version, storage),
-            Self::Iceberg => iceberg::read(path, version, storage),
-        };
-        // A user's file must not be able to end the process.
-        let table = phantom_runtime::contain(read).unwrap_or_else(|_| Err("its log is damaged".into()));
-        let mut table = table.map_err(|reason| {
-            let reason = reason.to_string();
-            storage.failure().unwrap_or_else(|| {
-                Error::at(path, format!("this {self:?} table cannot be read: {reason:.2000}"))
-            })
-        })?;
-        table.files.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(table)
     }
 }
 

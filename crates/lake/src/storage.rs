@@ -49,12 +49,15 @@ impl Storage {
 
     pub(crate) fn files_below(&self, path: &str) -> Result<Vec<File>, Error> {
         // A log can name any place, and an error must not tell its author what is there.
-        let is_within = |root: &String| {
+        let is_within = |path: &Path, root: &String| {
             let resolved = || phantom_store::of(root).resolve(root).unwrap_or_else(|_| root.into());
-            Path::new(path).starts_with(root) || Path::new(path).starts_with(resolved())
+            let climbs = path.components().any(|name| name == Component::ParentDir);
+            !climbs && (path.starts_with(root) || path.starts_with(resolved()))
         };
-        let climbs = Path::new(path).components().any(|name| name == Component::ParentDir);
-        if self.0.roots.as_ref().is_some_and(|roots| climbs || !roots.iter().any(is_within)) {
+        let is_open = |path: &Path| {
+            self.0.roots.as_ref().is_none_or(|roots| roots.iter().any(|root| is_within(path, root)))
+        };
+        if !is_open(path.as_ref()) && !phantom_store::of(path).resolve(path).is_ok_and(|it| is_open(&it)) {
             return Err(Error::at(
                 path,
                 "a table's log names it, but it is outside the roots that users may load from",

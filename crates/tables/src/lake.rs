@@ -8,6 +8,7 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 use std::path::Path;
 
+use phantom_lake::Log;
 use phantom_store::file::File;
 use phantom_store::{Cause, Error, Outage};
 use rustix::io::Errno;
@@ -37,6 +38,16 @@ pub fn refuse_tables(path: &str, files: &[File], logs: &mut Logs) -> Result<(), 
         }
     }
     logs.refuse_enclosed(path)
+}
+
+/// Fails if the Delta or Iceberg table at `path`, below which `files` were listed, also has a log that cannot be read.
+pub fn refuse_other_logs(path: &str, files: &[File]) -> Result<(), Error> {
+    let mut marks = files.iter().filter_map(|file| {
+        let below = file.below(path);
+        table_marked_by(below.strip_prefix("manifest/").unwrap_or(below).split('/').next()?)
+    });
+    let Some(other) = marks.find(|table| ![DELTA, ICEBERG].contains(table)) else { return Ok(()) };
+    Err(Error::at(path, format!("it is also {other}, whose log may be the newer; {}", Log::HOW_TO_CHOOSE)))
 }
 
 /// Fails if a `file` is a link to a `target` whose name shows that it belongs to a table with a log.

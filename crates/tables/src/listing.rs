@@ -59,7 +59,6 @@ pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<Strin
         let count = listing.passed_over.len();
         format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
     }));
-    warnings.extend(listing.tables.iter().filter_map(LoggedTable::warning));
     Ok(Listed { files: listing.files, emptied: listing.emptied, tables: listing.tables })
 }
 
@@ -98,7 +97,9 @@ impl Listing<'_> {
         version: Option<i64>,
         files: Vec<File>,
     ) -> Result<(), Error> {
+        lake::refuse_other_logs(path, &files)?;
         let table = LoggedTable::read(log, path, version, files, self.roots)?;
+        let identity = |path| identity(Log::folder_of(path));
         if self.seen.insert(identity(path)) {
             self.tables.push(table);
         } else if self

@@ -92,11 +92,11 @@ impl Input {
         }
         let Pruning { is_pruned, mut in_folders } = pruning;
         let is_pruned = is_pruned || has_pruned_logs;
-        for table in &edge_files.tables {
+        for table in &mut edge_files.tables {
             edges.extend(table.survey(&ends, &needed)?);
             in_folders.clear();
         }
-        for table in &vertex_files.tables {
+        for table in &mut vertex_files.tables {
             vertices.extend(table.survey(&id, &[])?);
         }
         let tables = edge_files.tables.iter().chain(&vertex_files.tables);

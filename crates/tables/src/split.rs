@@ -255,11 +255,11 @@ impl Table {
                 filter.select(columns[0].len(), |name| &columns[position(name).expect("it was planned")]);
             let keep = keep.map_err(|error| bad_filter(error).to_string())?;
             columns = columns[..kept].iter().map(|column| column.filter(&keep)).collect();
-            if let Some((_, Field { name, .. })) =
-                columns[..self.ids].iter().zip(&self.fields).find(|(ids, _)| ids.null_count() > 0)
-            {
-                return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
-            }
+        }
+        if let Some((_, Field { name, .. })) =
+            columns[..self.ids].iter().zip(&self.fields).find(|(ids, _)| ids.null_count() > 0)
+        {
+            return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
         }
         let mut next_ids = || match columns.remove(0) {
             Column::Int(ids) => Ids::Int(ids.into_parts().1.into()),

@@ -31,7 +31,12 @@ use crate::storage::path_of;
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%').add(b'?').add(b'#').add(b'\\').add(b' ');
 
 pub fn url_of(path: &str) -> KernelResult<Url> {
-    let path = phantom_store::of(path).absolute(path)?;
+    let store = phantom_store::of(path);
+    let mut path = store.absolute(path)?;
+    // A URL drops `link/..` by its letters, where a file system follows the link first.
+    if let Some((above, below)) = path.rsplit_once("/../") {
+        path = store.resolve(&format!("{above}/.."))?.join(below).display().to_string();
+    }
     let scheme = if path.starts_with('/') { "file://" } else { "" };
     Ok(Url::parse(&format!("{scheme}{}", utf8_percent_encode(&path, ESCAPED)))?)
 }

@@ -16,6 +16,11 @@ use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
 
 pub const LOG_FOLDER: &str = "_delta_log";
 
+/// The folder of the table, if `path` is that of its log.
+pub fn table_of(path: &str) -> Option<&str> {
+    path.trim_end_matches('/').strip_suffix(LOG_FOLDER)?.strip_suffix('/')
+}
+
 pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
     replay(path, version, storage).map_err(|reason| {
         let Some(delta_kernel::Error::Kernel(error)) = reason.downcast_ref() else { return reason };
@@ -39,7 +44,8 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
     let schema = snapshot.schema();
     let mapping = snapshot.table_configuration().column_mapping_mode();
     let partitioned_by = snapshot.table_configuration().logical_partition_columns();
-    let is_of_partition = |field: &&StructField| partitioned_by.contains(field.name());
+    let is_of_partition =
+        |field: &&StructField| partitioned_by.iter().any(|it| is_same_name(it, field.name()));
 
     let column = |field: &StructField| {
         let is_stored = !is_of_partition(&field);
@@ -54,8 +60,9 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
     let data_file = |file: ScanFile| {
         // The protocol has an empty string stand for NULL, whatever the type.
         let value = |field: &StructField| {
-            let text =
-                file.partition_values.get(field.physical_name(mapping)).filter(|text| !text.is_empty());
+            let name = field.physical_name(mapping);
+            let text = file.partition_values.iter().find(|(key, _)| is_same_name(key, name));
+            let text = text.map(|(_, text)| text).filter(|text| !text.is_empty());
             // The shortest spelling of 32 bits means another number in 64.
             let narrow = text.filter(|_| type_of(field.data_type()) == Type::Float32);
             let widened =
@@ -80,8 +87,12 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
         version: Some(snapshot.version().try_into()?),
         columns: schema.fields().map(column).collect(),
         files,
-        warning: None,
+        ignores_capitals: true,
     })
+}
+
+fn is_same_name(a: &str, b: &str) -> bool {
+    a == b || a.to_lowercase() == b.to_lowercase()
 }
 
 /// Only the place of a vector is wanted here, since the node that reads its file reads it too.

@@ -7,8 +7,8 @@
 //! - A writer that knows that it has failed removes its list of manifests, and one that crashes may leave half a file.
 //! - A [`Pointer`] names a file that was committed.
 //!
-//! If that leaves more than one answer, the user has to choose. A single sound head with no pointer is taken, because it is
-//! all that an ordinary table has. `journal/iceberg-commits.md` has the cases.
+//! A writer that dies just before its commit leaves exactly what a commit does. So a file is taken only if a pointer names it, and
+//! rules out all other heads. `journal/iceberg-commits.md` has the cases.
 
 use std::collections::BTreeSet;
 
@@ -20,23 +20,39 @@ use crate::{Reason, Storage};
 
 const MOST_NAMED: usize = 4;
 
-/// The file to read.
-pub struct Current {
-    pub path: String,
-    /// Whether something shows that it was committed, or the user chose it.
-    pub is_confirmed: bool,
+/// The path of the current metadata of the `table`. If a `snapshot` is wanted, any file will do that agrees with the others on that.
+pub fn find(table: &str, snapshot: Option<i64>, storage: &Storage) -> Result<String, Reason> {
+    let folder = format!("{table}/metadata");
+    let candidates = candidates(&folder, snapshot, storage)?;
+    let mut with_snapshot = candidates.iter().filter(|it| it.is_sound && it.wanted_list.is_some());
+    let current = match (&candidates[..], with_snapshot.next()) {
+        (_, Some(first)) if with_snapshot.all(|other| other.wanted_list == first.wanted_list) => first,
+        ([only], _) if only.confirmed_by.is_some() => only,
+        _ => return Err(doubt(&folder, &candidates).into()),
+    };
+    Ok(format!("{folder}/{}", current.name))
 }
 
-/// The current metadata of the `table`. If a `snapshot` is wanted, any file will do that agrees with the others on that.
-pub fn find(table: &str, snapshot: Option<i64>, storage: &Storage) -> Result<Current, Reason> {
+/// The paths of all sound metadata of the `table` that nothing shows to be out of date.
+pub fn possibly_current(table: &str, storage: &Storage) -> Result<Vec<String>, Reason> {
     let folder = format!("{table}/metadata");
-    let current = |name: &str, is_confirmed| Current { path: format!("{folder}/{name}"), is_confirmed };
-    let listed = BTreeSet::from_iter(storage.listed_in(&folder).map(|file| name_of(&file.path)));
+    let sound = candidates(&folder, None, storage)?.into_iter().filter(|it| it.is_sound);
+    Ok(sound.map(|it| format!("{folder}/{}", it.name)).collect())
+}
+
+/// The files in a `folder` of metadata that no other rules out.
+fn candidates(folder: &str, snapshot: Option<i64>, storage: &Storage) -> Result<Vec<Candidate>, Reason> {
+    let listed = BTreeSet::from_iter(storage.listed_in(folder).map(|file| name_of(&file.path)));
     let mut names = Vec::from_iter(listed.iter().copied().filter(|name| is_metadata(name)));
+    let mut pointers = pointers::find(folder, &names, storage)?;
     if let Some(name) = last_renamed(&names) {
-        return Ok(current(name, true));
+        pointers.push(Pointer { source: folder.to_owned(), name: name.to_owned() });
+        names.clear();
     }
-    let pointers = pointers::find(&folder, &names, storage)?;
+    // A hint is written after the commit, and is left behind when a catalogue takes its table over.
+    if !pointers.iter().all(Pointer::is_hint) {
+        pointers.retain(|pointer| !pointer.is_hint());
+    }
     names.extend(pointers.iter().map(|pointer| pointer.name.as_str()));
     names.sort_by_key(|&name| (number_of(name), name));
     names.dedup();
@@ -58,15 +74,7 @@ pub fn find(table: &str, snapshot: Option<i64>, storage: &Storage) -> Result<Cur
             }
         }
     }
-
-    let mut with_snapshot = candidates.iter().filter(|it| it.is_sound && it.wanted_list.is_some());
-    match (&candidates[..], with_snapshot.next()) {
-        (_, Some(first)) if with_snapshot.all(|other| other.wanted_list == first.wanted_list) => {
-            Ok(current(first.name, true))
-        }
-        ([only], _) => Ok(current(only.name, only.pointer.is_some())),
-        _ => Err(doubt(&folder, &candidates).into()),
-    }
+    Ok(candidates)
 }
 
 /// Without a catalogue, a writer commits by renaming its draft, which has no number, to `v3.metadata.json`.
@@ -109,9 +117,10 @@ struct Logged {
 }
 
 /// A head, or a file that something points to.
-struct Candidate<'a> {
-    name: &'a str,
-    pointer: Option<&'a Pointer>,
+struct Candidate {
+    name: String,
+    /// The source of a pointer to it.
+    confirmed_by: Option<String>,
     table: Option<String>,
     written_at: i64,
     /// The names of the last files before it, oldest first.
@@ -123,11 +132,11 @@ struct Candidate<'a> {
     wanted_list: Option<String>,
 }
 
-impl<'a> Candidate<'a> {
+impl Candidate {
     /// It has no `outline` if it is damaged. These names are `listed` in its folder.
     fn new(
-        name: &'a str,
-        pointer: Option<&'a Pointer>,
+        name: &str,
+        pointer: Option<&Pointer>,
         outline: Option<Outline>,
         wanted: Option<i64>,
         listed: &BTreeSet<&str>,
@@ -140,8 +149,8 @@ impl<'a> Candidate<'a> {
         let list = list_of(outline.current_snapshot_id).and_then(|list| list.strip_prefix(&own_folder));
         let log = outline.metadata_log.iter().flatten();
         Self {
-            name,
-            pointer,
+            name: name.to_owned(),
+            confirmed_by: pointer.map(|pointer| pointer.source.clone()),
             table: outline.table_uuid,
             written_at: outline.last_updated_ms,
             built_on: log.map(|logged| name_of(&logged.metadata_file).to_owned()).collect(),
@@ -151,51 +160,34 @@ impl<'a> Candidate<'a> {
         }
     }
 
-    /// Whether it shows that an `other` is not current.
+    /// Whether it shows that an `other` is not current. Pointers that disagree show nothing, since either may be an old copy.
     fn rules_out(&self, other: &Self) -> bool {
-        let is_same_table = self.table == other.table || other.table.is_none();
-        let is_later = self.written_at >= other.written_at;
-        let by_number = number_of(self.name).cmp(&number_of(other.name));
         // Each attempt to create a table that exists already leaves a first file.
-        let is_bare_creation = other.built_on.is_empty() && !other.has_rows && !is_same_table;
-        match (self.pointer, other.pointer) {
-            (None, Some(_)) => false,
-            (Some(_), Some(_)) => is_same_table && by_number.is_gt() && is_later,
-            // What follows a pointer's file may have been committed to another catalogue.
-            (Some(_), None) if is_same_table => {
-                !other.is_sound || by_number.is_ge() || self.has_forked(other)
-            }
-            (Some(_), None) => !other.is_sound || is_bare_creation || is_later,
-            (None, None) if !self.is_sound => false,
-            (None, None) if !is_same_table => is_bare_creation && is_later && !self.built_on.is_empty(),
-            (None, None) if other.is_sound => by_number.is_gt() && is_later,
-            (None, None) => by_number.is_ge(),
-        }
-    }
-
-    /// Whether it was written after an `other` that was not built on it, as when a catalogue has been set back.
-    fn has_forked(&self, other: &Self) -> bool {
-        self.written_at > other.written_at && !other.built_on.iter().any(|name| name == self.name)
+        let is_bare_creation = other.built_on.is_empty() && !other.has_rows && self.table != other.table;
+        // What follows a pointer's file may have been committed to another catalogue.
+        let follows = other.written_at > self.written_at || other.built_on.contains(&self.name);
+        self.confirmed_by.is_some()
+            && other.confirmed_by.is_none()
+            && (!other.is_sound || is_bare_creation || !follows)
     }
 }
 
-/// Says why none of the `candidates` is taken, and what to give in place of the table's folder.
+/// Says why none of the `candidates` is taken, and what to give in place of the table's folder. It names no file that may not have
+/// been committed.
 fn doubt(folder: &str, candidates: &[Candidate]) -> String {
     let tables = BTreeSet::from_iter(candidates.iter().filter_map(|it| it.table.as_ref()));
-    let cause = match tables.len() {
-        ..=1 => "a writer failed, lost a race or has yet to commit",
+    let describe = |it: &Candidate| Some(format!(" {} names {}.", it.confirmed_by.as_ref()?, it.name));
+    let pointers = Vec::from_iter(candidates.iter().filter_map(describe).take(MOST_NAMED));
+    let cause = match (pointers.len(), tables.len()) {
+        (0, _) => "nothing here shows whether its last write was committed",
+        (2.., _) => "the catalogues and hints near it disagree",
+        (_, ..=1) => "a writer failed, lost a race or has yet to commit",
         _ => "the table was created more than once in this folder",
     };
-    let describe = |it: &Candidate| match (it.pointer, it.is_sound) {
-        (Some(pointer), _) => format!("{}, which {} names", it.name, pointer.source),
-        (None, true) => it.name.to_owned(),
-        (None, false) => format!("{}, which is damaged or lacks its list of manifests", it.name),
-    };
-    let mut candidates = Vec::from_iter(candidates);
-    candidates.sort_by_key(|it| (it.pointer.is_none(), !it.is_sound));
-    let choices = Vec::from_iter(candidates.into_iter().take(MOST_NAMED).map(describe)).join("; or ");
     format!(
-        "{cause}, so only its catalogue knows which metadata is current. Give that file's path, {folder}/NAME, in place of the \
-         table's (in pyiceberg, `table.metadata_location`). NAME may be {choices}"
+        "{cause}, so only its catalogue knows which metadata is current. Ask that for the path, {folder}/….metadata.json, and give \
+         it in place of the table's: it is `table.metadata_location` in pyiceberg, the property `metadata_location` in Hive and Glue, \
+         and the last `file` of `TABLE.metadata_log_entries` in Spark.{}",
+        pointers.concat()
     )
 }

@@ -51,6 +51,14 @@ pub fn read(file: &str, storage: &Storage) -> Result<(TableMetadata, Vec<Schema>
         *part = to_raw_value(&specs)?;
         parts.insert("default-spec-id".into(), to_raw_value(&i32::MAX)?);
     }
+    if let Some(part) = parts.get_mut("snapshots").filter(|_| format > 1) {
+        // Those of the first format have no sequence number, and stay so when their table is upgraded.
+        let mut snapshots: Option<Vec<BTreeMap<String, Box<RawValue>>>> = serde_json::from_str(part.get())?;
+        for snapshot in snapshots.iter_mut().flatten() {
+            snapshot.entry("sequence-number".into()).or_insert(to_raw_value(&0)?);
+        }
+        *part = to_raw_value(&snapshots)?;
+    }
     Ok((serde_json::from_slice(&serde_json::to_vec(&parts)?)?, schemas))
 }
 

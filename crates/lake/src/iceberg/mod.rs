@@ -17,26 +17,29 @@ use iceberg::spec::{
 };
 use phantom_format::columns::Kind;
 
-use self::current::Current;
+pub use self::current::possibly_current;
 use self::manifest::Listed;
-pub use self::metadata::is_metadata;
-use self::values::{bounds_of, text_of, type_of};
+pub use self::metadata::{is_metadata, table_of};
+use self::values::{bounds_of, promoted, text_of, type_of};
+use crate::positions::{MOST_PAIRS, SharedPositions};
 use crate::storage::path_of;
 use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, range_at};
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
+const METADATA_FOLDER: &str = "write.metadata.path";
 const MANIFESTS_AT_ONCE: usize = 8;
-/// The most pairs of a data file and a file of equality deletes. Each is in the plan, and costs a reading of the deletes.
-const MOST_EQUALITY_PAIRS: usize = 200_000;
 
 pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
     manifest::allow_any_name();
     let current = match is_metadata(path) {
-        true => Current { path: path.to_owned(), is_confirmed: true },
+        true => path.to_owned(),
         false => current::find(path, version, storage)?,
     };
-    let root = metadata::table_of(&current.path);
-    let (metadata, schemas) = metadata::read(&current.path, storage)?;
+    let (metadata, schemas) = metadata::read(&current, storage)?;
+    // Metadata that is kept apart does not show where its table is.
+    let usual_folder = format!("{}/metadata", metadata.location().trim_end_matches('/'));
+    let is_usual = |folder: &String| folder.trim_end_matches('/') == usual_folder;
+    let root = table_of(&current).filter(|_| metadata.properties().get(METADATA_FOLDER).is_none_or(is_usual));
     let snapshot = match version {
         Some(id) => {
             Some(metadata.snapshot_by_id(id).ok_or_else(|| format!("it has no snapshot with the id {id}"))?)
@@ -68,13 +71,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         version: snapshot.map(|snapshot| snapshot.snapshot_id()),
         columns: schema.as_struct().fields().iter().map(column).collect(),
         files: snapshot.map(|snapshot| log.files(snapshot)).transpose()?.unwrap_or_default(),
-        warning: (!current.is_confirmed).then(|| {
-            format!(
-                "{path:.200} was read at its newest metadata, {:.100}, and no catalogue was found to confirm that; to be sure, \
-                 give the path that its catalogue has",
-                metadata::name_of(&current.path)
-            )
-        }),
+        ignores_capitals: false,
     })
 }
 
@@ -99,6 +96,8 @@ enum Entry {
     /// With its path as the log spells it, and its partition.
     Data(DataFile, String, Scope),
     Deletes(Deletion<String>, Scope),
+    /// A file of deleted positions that may be in any file of this partition.
+    SharedPositions(String, Scope),
 }
 
 impl Log<'_> {
@@ -110,6 +109,7 @@ impl Log<'_> {
         let list = ManifestList::parse_with_version(&list, self.metadata.format_version())?;
         let mut files = Vec::new();
         let mut deletes = HashMap::<_, Vec<_>>::new();
+        let mut positions = HashMap::<_, Vec<_>>::new();
         // A panic on another thread would not be contained by the caller.
         let read = |it: &_| {
             phantom_runtime::contain(|| self.entries(it))
@@ -123,11 +123,19 @@ impl Log<'_> {
                 Entry::Deletes(deletion, scope) => {
                     deletes.entry(scope).or_default().push((sequence, deletion))
                 }
+                Entry::SharedPositions(path, partition) => {
+                    positions.entry(partition).or_default().push((sequence, path))
+                }
             }
         }
+        let positions: HashMap<_, Arc<[_]>> =
+            positions.into_iter().map(|(partition, files)| (partition, files.into())).collect();
         let mut equality_pairs = 0;
         let with_deletions = |(written, mut file, spelled, partition): (i64, DataFile, String, Scope)| {
-            let scopes = [Scope::File(spelled.clone()), partition, Scope::Table];
+            let shared = positions.get(&partition).cloned();
+            file.shared_positions =
+                shared.map(|files| SharedPositions { files, written, spelled: spelled.clone() });
+            let scopes = [Scope::File(spelled), partition, Scope::Table];
             for (deleted, deletion) in scopes.iter().filter_map(|scope| deletes.get(scope)).flatten() {
                 let is_equality = matches!(deletion, Deletion::Equal(..));
                 // An upsert deletes a key and writes its new row in one commit.
@@ -135,15 +143,12 @@ impl Log<'_> {
                     continue;
                 }
                 equality_pairs += usize::from(is_equality);
-                file.deletions.push(match deletion {
-                    Deletion::Positions(path, _) => Deletion::Positions(path.clone(), spelled.clone()),
-                    other => other.clone(),
-                });
+                file.deletions.push(deletion.clone());
             }
             match equality_pairs {
-                ..=MOST_EQUALITY_PAIRS => Ok(file),
+                ..=MOST_PAIRS => Ok(file),
                 _ => Err(format!(
-                    "its equality deletes would have to be read more than {MOST_EQUALITY_PAIRS} times; compact the table first"
+                    "its equality deletes would have to be read more than {MOST_PAIRS} times; compact the table first"
                 )
                 .into()),
             }
@@ -170,17 +175,20 @@ impl Log<'_> {
         let spec = self.metadata.partition_spec_by_id(spec_id);
         let spec = spec.filter(|spec| spec.fields().len() == file.partition.fields().len());
         let spec = spec.ok_or("a manifest has an unknown partition spec")?;
-        let partition = Scope::Partition(spec_id, file.partition.clone());
-        let only_for = file.only_for.clone().map(Scope::File);
+        let partition = Scope::Partition(spec_id, file.partition.iter().map(|it| it.map(promoted)).collect());
         Ok(match (file.content, file.format) {
             _ if file.is_encrypted => return Err("it is encrypted".into()),
             (DataContentType::Data, DataFileFormat::Parquet) => {
                 Entry::Data(self.data_file(path, file, spec)?, file.path.clone(), partition)
             }
-            (DataContentType::PositionDeletes, DataFileFormat::Parquet) => {
-                Entry::Deletes(Deletion::Positions(path, String::new()), only_for.unwrap_or(partition))
-            }
+            (DataContentType::PositionDeletes, DataFileFormat::Parquet) => match file.only_for.clone() {
+                Some(spelled) => {
+                    Entry::Deletes(Deletion::Positions(path, spelled.clone()), Scope::File(spelled))
+                }
+                None => Entry::SharedPositions(path, partition),
+            },
             (DataContentType::PositionDeletes, DataFileFormat::Puffin) => {
+                let only_for = file.only_for.clone().map(Scope::File);
                 let ((offset, length), scope) =
                     file.place.zip(only_for).ok_or("a deletion vector has no place or no file")?;
                 Entry::Deletes(Deletion::Vector(path, range_at(offset, length)?), scope)

@@ -29,6 +29,12 @@ pub struct Pointer {
     pub name: String,
 }
 
+impl Pointer {
+    pub fn is_hint(&self) -> bool {
+        name_of(&self.source) == HINT
+    }
+}
+
 /// The pointers into a `folder` of metadata, in which files with these `names` were listed.
 pub fn find(folder: &str, names: &[&str], storage: &Storage) -> Result<Vec<Pointer>, Reason> {
     let mut pointers = Vec::new();
@@ -43,10 +49,11 @@ pub fn find(folder: &str, names: &[&str], storage: &Storage) -> Result<Vec<Point
 
     // A catalogue of SQLite's needs a disk.
     let Ok(folder) = Path::new(folder).canonicalize() else { return Ok(pointers) };
-    // Names are unique, so they still match once a table has moved. A file may also have been committed since the listing.
+    // Names with a UUID still match once a table has moved. A file may also have been committed since the listing.
     let is_ours = |location: &str| {
         let is_here = || path_of(location).is_ok_and(|path| Path::new(&path).parent() == Some(&folder));
-        is_metadata(location) && (names.binary_search(&name_of(location)).is_ok() || is_here())
+        let name = name_of(location);
+        is_metadata(name) && ((name.contains('-') && names.binary_search(&name).is_ok()) || is_here())
     };
     let above = folder.ancestors().skip(1).take(FOLDERS_SEARCHED);
     let databases = above.flat_map(|folder| storage.files_in(&folder.to_string_lossy(), may_be_catalogue));
@@ -60,10 +67,11 @@ pub fn find(folder: &str, names: &[&str], storage: &Storage) -> Result<Vec<Point
     Ok(pointers)
 }
 
-/// A hint has a file's name, with or without its ending, or only its number.
+/// A hint has a file's name, with or without its ending, or only its number as the name spells that. So `3` is `v3`, and never
+/// the `00003-…` of a catalogue that has since taken the table over and counts afresh.
 fn is_hinted(name: &str, hint: &str) -> bool {
-    let has_number = |number: u64| name.split('-').next().and_then(|it| it.parse().ok()) == Some(number);
-    name == hint || name.split('.').next() == Some(hint) || hint.parse().is_ok_and(has_number)
+    let stem = name.split('.').next().unwrap_or_default();
+    [Some(name), Some(stem), stem.trim_start_matches('v').split('-').next()].contains(&Some(hint))
 }
 
 fn may_be_catalogue(name: &str) -> bool {

@@ -25,6 +25,17 @@ pub fn type_of(declared: &spec::Type) -> Type {
     })
 }
 
+/// What is equal for one value of a partition, before and after its column was widened. Floats are compared by their bits.
+pub fn promoted(value: &Literal) -> Literal {
+    let bits = |float: f64| Literal::long(if float.is_nan() { f64::NAN } else { float }.to_bits() as i64);
+    match value.as_primitive_literal() {
+        Some(PrimitiveLiteral::Int(number)) => Literal::long(number),
+        Some(PrimitiveLiteral::Float(number)) => bits(number.0.into()),
+        Some(PrimitiveLiteral::Double(number)) => bits(number.0),
+        _ => value.clone(),
+    }
+}
+
 /// A value as a text file would have it. Bytes have no such form.
 pub fn text_of(value: &Literal, declared: &spec::Type) -> Option<String> {
     match (value.as_primitive_literal()?, declared.as_primitive_type()?) {

@@ -9,32 +9,40 @@ use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
 use crate::csv::value;
-use crate::{Error, Split, parquet};
+use crate::{Error, Split};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entry {
     /// What the table calls each of the file's columns. Most files share one list.
     pub names: Arc<Vec<String>>,
+    /// Those in which any 16 bytes are a UUID, whatever the file says.
+    pub uuids: Vec<String>,
     /// By column, the value of every row if the file lacks that column.
     constants: BTreeMap<String, Option<String>>,
     deletions: Vec<Deletion>,
 }
 
 impl Entry {
-    pub fn new(names: Arc<Vec<String>>, listed: &DataFile, storage: &Storage) -> Result<Self, Error> {
+    pub fn new(
+        names: Arc<Vec<String>>,
+        uuids: Vec<String>,
+        listed: &DataFile,
+        storage: &Storage,
+    ) -> Result<Self, Error> {
         let defaults = listed.defaults.iter().map(|(name, text)| (name.clone(), Some(text.clone())));
         // A stamp differs from machine to machine, and would make an unchanged file look new.
         let find = |path: &String| storage.find(path).map(|file| File { stamp: None, ..file });
         Ok(Self {
             names,
+            uuids,
             constants: defaults.chain(listed.partition.clone()).collect(),
             deletions: listed.deletions.iter().map(|it| it.try_map(find)).collect::<Result<_, _>>()?,
         })
     }
 
     /// That of a file whose columns have these `names`, and to which nothing else is added.
-    pub fn renaming(names: Vec<String>) -> Self {
-        Self { names: Arc::new(names), constants: BTreeMap::new(), deletions: Vec::new() }
+    pub fn renaming(names: Vec<String>, uuids: Vec<String>) -> Self {
+        Self { names: Arc::new(names), uuids, constants: BTreeMap::new(), deletions: Vec::new() }
     }
 
     /// The value of a `field` that its `file` lacks, as one row, if the log gives one.
@@ -63,7 +71,7 @@ impl Entry {
             match deletion {
                 Deletion::Inline(bytes) => rows |= read_inline_vector(bytes),
                 Deletion::Vector(file, range) => rows |= read_vector(file, *range)?,
-                Deletion::Positions(file, of) => rows |= read_positions(file.clone(), of, allowance)?,
+                Deletion::Positions(file, of) => rows |= super::positions::rows(file.clone(), of, allowance)?,
                 Deletion::Equal(file, key) => by_key.entry(key).or_default().push(file),
             }
         }
@@ -72,25 +80,6 @@ impl Entry {
         }
         Ok(rows)
     }
-}
-
-/// The rows that a `file` of Iceberg's deletes lists for the data file at one `path`.
-fn read_positions(file: File, path: &str, allowance: usize) -> Result<RowSet, Error> {
-    let fields = vec![Field::new("file_path", Kind::Text), Field::new("pos", Kind::Int)];
-    let mut rows = RowSet::new();
-    for columns in parquet::read_whole(file.clone(), file.open()?, fields, allowance)? {
-        let columns = columns?;
-        for pair in columns[0].iter().zip(columns[1].iter()) {
-            let (Value::String(of), Value::Int(row @ 0..)) = pair else {
-                return Err(Error::at(
-                    file,
-                    "it should list deleted rows by `file_path` and `pos`, and does not",
-                ));
-            };
-            rows.extend((of == path.as_bytes()).then_some(row as u64));
-        }
-    }
-    Ok(rows)
 }
 
 /// A value that a log gives as `text`, as one row of a `field`, if it fits.

@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use phantom_format::columns::{Column, Field, Value};
+use phantom_format::columns::{Column, Field, Kind, Value};
 use phantom_lake::{KeyColumn, RowSet};
 use phantom_store::file::File;
 
@@ -59,7 +59,9 @@ fn open_deletes(
         return Err(Error::at(file, format!("it should list deleted rows by `{name}`, and does not")));
     }
     let name = |&id| key.iter().find(|column| Some(column.id) == id).map(|column| column.name.clone());
-    let entry = Entry::renaming(ids.iter().map(|id| name(id).unwrap_or_default()).collect());
+    // A string is never stored with a fixed length, so text that is must be a UUID.
+    let uuids = key.iter().filter(|column| column.kind == Kind::Text).map(|column| column.name.clone());
+    let entry = Entry::renaming(ids.iter().map(|id| name(id).unwrap_or_default()).collect(), uuids.collect());
     let split = Split {
         file: file.clone(),
         format: Format::Logged(entry.into()),
@@ -80,7 +82,7 @@ fn rows_among(
     let mut table = Table { fields: fields.to_vec(), ..Table::default() };
     if !fields.iter().any(|field| entry.names.contains(&field.name)) {
         // A reader needs one column that the file has.
-        table.fields.push(split.table.fields[0].clone());
+        table.fields.extend(split.table.fields.iter().find(|it| entry.names.contains(&it.name)).cloned());
         table.chosen.clone_from(&split.table.chosen);
     }
     let reader = parquet::Reader::open(&Split { table: table.into(), ..split.clone() }, allowance)?;

@@ -5,6 +5,8 @@
 
 mod entry;
 mod equality;
+mod naming;
+mod positions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use phantom_store::file::File;
 
 pub use self::entry::Entry;
 use self::entry::value_of;
+use self::naming::Naming;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Survey, Weight};
 use crate::surveys::{SURVEY_THREADS, check_names, lacks_filtered};
@@ -50,10 +53,6 @@ impl LoggedTable {
         self.table.version
     }
 
-    pub fn warning(&self) -> Option<String> {
-        self.table.warning.clone()
-    }
-
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.table.columns.iter().map(|column| &column.name)
     }
@@ -80,7 +79,7 @@ impl LoggedTable {
     }
 
     /// A survey with the table's columns and no rows, and then one for each file. It must have the `ids` and what is `needed`.
-    pub fn survey(&self, ids: &[IdColumn], needed: &[&str]) -> Result<Vec<Survey>, Error> {
+    pub fn survey(&mut self, ids: &[IdColumn], needed: &[&str]) -> Result<Vec<Survey>, Error> {
         let whole = File::unpinned(self.path.clone(), 0);
         check_names(&whole, self.names(), ids)?;
         if let Some(name) = needed.iter().find(|&name| !self.names().any(|own| own == name)) {
@@ -100,6 +99,8 @@ impl LoggedTable {
             bytes: 0,
         }];
 
+        self.table
+            .place_positions(|path, is_wanted| positions::paths(self.storage.find(path)?, is_wanted))?;
         let naming = Naming::of(&self.table);
         let mut lists = BTreeSet::<Arc<Vec<String>>>::new();
         let survey_if_light = |listed: &DataFile| {
@@ -109,9 +110,11 @@ impl LoggedTable {
         for files in self.table.files.chunks(SURVEY_THREADS) {
             for (listed, outcome) in files.iter().zip(at_once(SURVEY_THREADS, files, survey_if_light)?) {
                 let footer = outcome.unwrap_or_else(|| self.footer(listed, &Weight::any()))?;
-                let names = Arc::new(naming.present_names(&footer));
+                let names = Arc::new(naming.present_names(&footer, listed)?);
+                let uuids = naming.bare_uuids(&footer.0, &names);
                 lists.insert(names.clone());
-                let entry = Entry::new(lists.get(&names).cloned().unwrap_or(names), listed, &self.storage)?;
+                let entry =
+                    Entry::new(lists.get(&names).cloned().unwrap_or(names), uuids, listed, &self.storage)?;
                 surveys.push(Survey {
                     format: Format::Logged(entry.into()),
                     columns: Vec::new(),
@@ -164,36 +167,4 @@ fn is_ruled_out(file: &DataFile, filter: &Filter, fields: &[Field]) -> bool {
         Vec::from_iter(fields.iter().filter(|field| constants.contains_key(&*field.name)).cloned());
     let predicate = filter.within(fields, &bounds).implied_on(&constant_fields).bind(&constant_fields);
     predicate.and_then(|it| it.select(1, |name| &constants[name])).is_ok_and(|passing| passing.count() == 0)
-}
-
-/// The present name of a column, by its field id and by its name in a file.
-struct Naming<'t> {
-    by_id: BTreeMap<i32, &'t String>,
-    by_name: BTreeMap<&'t String, &'t String>,
-}
-
-impl<'t> Naming<'t> {
-    fn of(table: &'t phantom_lake::Table) -> Self {
-        let columns = || table.columns.iter();
-        Self {
-            by_id: columns().filter_map(|column| Some((column.id?, &column.name))).collect(),
-            by_name: columns()
-                .flat_map(|it| it.stored_names.iter().map(|stored| (stored, &it.name)))
-                .collect(),
-        }
-    }
-
-    /// That of each of a file's columns. One that has been dropped has the empty name.
-    fn present_names(&self, (survey, ids): &Footer) -> Vec<String> {
-        let goes_by_ids = !self.by_id.is_empty() && ids.iter().any(Option::is_some);
-        let name = |(found, id): (&Found, &Option<i32>)| {
-            let name = if goes_by_ids {
-                id.and_then(|id| self.by_id.get(&id))
-            } else {
-                self.by_name.get(&found.name)
-            };
-            name.map(|&name| name.clone()).unwrap_or_default()
-        };
-        survey.columns.iter().zip(ids).map(name).collect()
-    }
 }

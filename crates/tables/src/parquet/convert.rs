@@ -63,6 +63,8 @@ pub struct Target {
     pub is_chosen: bool,
     /// Whether it is to be the [digits](decimal) of the file's column.
     pub is_digits: bool,
+    /// Whether its table's log says that it holds UUIDs.
+    pub is_uuid: bool,
 }
 
 /// `array`, which was decoded from `column`, as a column of the target's kind.
@@ -78,7 +80,7 @@ pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) 
             nanoseconds(times, name, target)?
         }
         (Type::FixedSizeBinary(16), Kind::Text | Kind::Bytes)
-            if column.logical_type_ref() == Some(&LogicalType::Uuid) =>
+            if target.is_uuid || column.logical_type_ref() == Some(&LogicalType::Uuid) =>
         {
             strings(array.as_fixed_size_binary().iter().map(|bytes| bytes.map(uuid)).collect(), kind)?
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use phantom_format::columns::{Bitmap, Column, Field, Value};
+use phantom_format::columns::{Bitmap, Column, Field, Kind, Value};
 use phantom_lake::RowSet;
 use phantom_runtime::memory::safe_point;
 use phantom_store::file::{File, Handle};
@@ -129,7 +129,9 @@ impl Reader {
                     chunk_rows: self.chunk_rows,
                 };
                 let is_chosen = self.open.split.table.chosen.contains(&field.name);
-                let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible() };
+                let is_uuid = field.kind == Kind::Text
+                    && self.open.split.entry().is_some_and(|entry| entry.uuids.contains(&field.name));
+                let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible(), is_uuid };
                 Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
             });
         self.columns = readers.collect();
@@ -160,10 +162,10 @@ impl Reader {
         rows
     }
 
-    /// Ids may be NULL only in rows that a filter is yet to remove.
+    /// Ids may be NULL only in rows that a filter is yet to remove. Those that a partition gives are filled in later.
     fn check_ids(&self, columns: &[Column]) -> Result<(), Error> {
         let table = &self.open.split.table;
-        let mut ids = columns[..table.ids].iter().zip(&table.fields);
+        let mut ids = (0..table.ids).filter(|&id| self.has(id)).map(|id| (&columns[id], &table.fields[id]));
         let Some((ids, field)) = ids.find(|(ids, _)| table.filter.is_none() && ids.null_count() > 0) else {
             return Ok(());
         };

@@ -1,0 +1,104 @@
+//! Which log a path leads to. A table that has moved from one format to the other may have both, of which one is out of date.
+
+use phantom_store::Error;
+use phantom_store::file::File;
+
+use crate::delta::LOG_FOLDER;
+use crate::{Reason, Storage, Table, delta, iceberg};
+
+/// The logs that can be read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Log {
+    /// Delta Lake.
+    Delta,
+    /// Apache Iceberg.
+    Iceberg,
+    /// One of each, which must agree.
+    Both,
+}
+
+impl Log {
+    /// How a user says which of a folder's logs counts.
+    pub const HOW_TO_CHOOSE: &str = "to read it as Delta, end its path in /_delta_log, and to read it as Iceberg, give the \
+                                     path of the .metadata.json that its catalogue names";
+
+    /// That of the table at `path`, if there is one. `files` are all at or below it.
+    pub fn at(path: &str, files: &[File]) -> Option<Self> {
+        let mut below = files.iter().map(|file| file.below(path));
+        if delta::table_of(path).is_some() {
+            return Some(Self::Delta);
+        }
+        let has_delta = below.clone().any(|below| below.split('/').next() == Some(LOG_FOLDER));
+        let is_metadata = |below: &str| match below.split_once('/') {
+            Some(("metadata", name)) => iceberg::is_metadata(name) && !name.contains('/'),
+            _ => below.is_empty() && iceberg::is_metadata(path),
+        };
+        match (has_delta, below.any(is_metadata)) {
+            (true, true) => Some(Self::Both),
+            (true, false) => Some(Self::Delta),
+            (false, true) => Some(Self::Iceberg),
+            (false, false) => None,
+        }
+    }
+
+    /// The folder of the table at `path`, which may name its `_delta_log` or a file of its metadata.
+    pub fn folder_of(path: &str) -> &str {
+        let of_metadata = || iceberg::table_of(path).filter(|_| iceberg::is_metadata(path));
+        delta::table_of(path).or_else(of_metadata).unwrap_or(path)
+    }
+
+    /// Reads one `version` of the table at `path`, or else the current one.
+    pub fn read(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Error> {
+        let path = path.trim_end_matches('/');
+        let read = || match self {
+            Self::Delta => delta::read(Self::folder_of(path), version, storage),
+            Self::Iceberg => iceberg::read(path, version, storage),
+            Self::Both => read_both(path, version, storage),
+        };
+        let format = match self {
+            Self::Delta => "Delta",
+            Self::Iceberg => "Iceberg",
+            Self::Both => "Delta and Iceberg",
+        };
+        // A user's file must not be able to end the process.
+        let table = phantom_runtime::contain(read).unwrap_or_else(|_| Err("its log is damaged".into()));
+        let mut table = table.map_err(|reason| {
+            let mut reason = format!("this {format} table cannot be read: {:.2000}", reason.to_string());
+            if self == Self::Both {
+                reason = format!("{reason}; {}", Self::HOW_TO_CHOOSE);
+            }
+            storage.failure().unwrap_or_else(|| Error::at(path, reason))
+        })?;
+        table.files.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(table)
+    }
+}
+
+fn read_both(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+    let table = delta::read(path, version, storage);
+    if version.is_some() {
+        // Delta counts its versions, and Iceberg draws them from 63 bits, so a version names its log.
+        return table.or_else(|_| iceberg::read(path, version, storage));
+    }
+    let table = table?;
+    let own = contents(&table);
+    for metadata in iceberg::possibly_current(path, storage)? {
+        let other = iceberg::read(&metadata, None, storage)?;
+        if contents(&other) != own {
+            return Err("its two logs disagree, so one is out of date".into());
+        }
+    }
+    Ok(table)
+}
+
+/// What is equal only for tables that have the same rows.
+fn contents(table: &Table) -> impl PartialEq + use<> {
+    let columns = Vec::from_iter(table.columns.iter().map(|column| (column.name.clone(), column.declared)));
+    let files = table.files.iter().map(|file| {
+        let place = phantom_store::of(&file.path).resolve(&file.path).unwrap_or_else(|_| (&file.path).into());
+        (place, file.defaults.clone(), file.deletions.clone(), file.shared_positions.is_some())
+    });
+    let mut files = Vec::from_iter(files);
+    files.sort();
+    (columns, files)
+}
