@@ -2,6 +2,7 @@
 
 import json
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
@@ -79,6 +80,23 @@ def test_dots_after_a_link_lead_where_the_file_system_says(cluster: phantom.Clus
     write_deltalake(tmp_path / "staging/payments", rows(1))
     write_deltalake(tmp_path / "payments", rows(2))
     assert payers(cluster, f"{tmp_path}/current/../payments") == [1]
+
+
+def test_a_spec_reads_one_version_of_a_table_that_it_names_twice(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    def commit(*numbers: int) -> None:
+        for number in numbers:
+            write_deltalake(tmp_path / "payments", rows(number), mode="overwrite")
+
+    commit(0)
+    spec = tmp_path / "graph.toml"
+    spec.write_text('[[edges]]\npath = "payments"\n' * 10)
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(commit, *range(1, 60))
+        while not writer.done():
+            assert cluster.load(uuid.uuid4().hex, spec=spec).vertices == 2
+        writer.result()
 
 
 def test_a_partition_goes_before_an_adopted_files_own_column(

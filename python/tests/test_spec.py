@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import duckdb
+import pandas as pd
 import pytest
 
 import phantom
@@ -96,3 +97,10 @@ def test_tables_that_contradict_each_other_are_refused(
 ) -> None:
     with pytest.raises(phantom.PhantomError, match=clue):
         cluster.load(name, spec=write(tmp_path, spec, watchlist=watchlist))
+
+
+def test_periods_of_two_lengths_are_refused(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
+    for period in ["2026-01", "1990-01-05"]:
+        pd.DataFrame({"src": [1], "dst": [2], "paid": [pd.Period(period)]}).to_parquet(tmp_path / period)
+    with pytest.raises(phantom.InvalidInput, match="counts periods of M here, but periods of D"):
+        cluster.load(name, tmp_path, edge_columns=["paid"])

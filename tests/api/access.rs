@@ -241,3 +241,13 @@ fn a_user_can_neither_remove_nor_forge_what_another_has_exported() -> Result<()>
     fs::write(site.path("exports/team/.owner-bob"), "")?;
     export(intruder, "2", "team/monday").succeed().map(drop)
 }
+
+#[test]
+fn a_users_partition_keeps_its_column_though_it_is_a_link() -> Result<()> {
+    let site = Site::start("")?;
+    fs::create_dir_all(site.path("open/day=9"))?;
+    fs::write(site.path("open/day=9/part.csv"), "src,dst\n1,2\n")?;
+    std::os::unix::fs::symlink("day=9", site.path("open/day=2"))?;
+    let load = site.command(&site.ann, "load linked --edge-where day=2");
+    load.path("--edges", site.path("open/day=2")).succeed().map(drop)
+}

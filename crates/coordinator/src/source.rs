@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
+use phantom_tables::{Input, Origin, Proof, READERS_VERSION, SpecTable, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
@@ -32,12 +32,12 @@ impl Request {
 #[derive(Clone)]
 pub struct Planned {
     pub source: Arc<Source>,
-    /// Two plans with the same fingerprint read the same rows.
+    /// Two plans with the same fingerprint and matching proofs read the same rows.
     pub fingerprint: Fingerprint,
     /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
     pub former_fingerprint: Fingerprint,
-    /// That of its files' stamps, which both fingerprints leave out.
-    pub stamps: Option<Identity>,
+    /// That of its files, which shows a change that has left their sizes and times as they were. Both fingerprints leave it out.
+    pub proof: Option<Proof>,
     pub asked: Asked,
     /// By split of the vertex table.
     pub identities: Arc<[Option<Identity>]>,
@@ -61,8 +61,8 @@ impl Planned {
         };
         let identities = source.vertex_identities().into();
         let origins = source.origins().into();
-        let stamps = if let Source::Files(plan) = &source { Some(plan.identity_of_stamps()) } else { None };
-        Self { source: Arc::new(source), fingerprint, former_fingerprint, stamps, asked, identities, origins }
+        let proof = if let Source::Files(plan) = &source { Some(plan.proof()) } else { None };
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, proof, asked, identities, origins }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use phantom_runtime::mounts::{LazyRoots, MountTable};
@@ -14,38 +15,34 @@ use serde::{Deserialize, Serialize};
 pub struct Roots(pub Vec<String>);
 
 impl Roots {
-    /// The paths with their links resolved, if they and everything in them lie under a root. Blocks on the disk, and
+    /// Fails unless the paths and everything in them lie under a root, wherever links lead. Blocks on the disk, and
     /// reads no folder twice.
     ///
     /// A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
-    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<Vec<String>, Error> {
+    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<(), Error> {
         let mut folders = BTreeSet::new();
         let roots = LazyRoots::existing(&self.0);
-        let admit = |path: &String| {
-            let admitted = match path.starts_with("s3://") {
-                true => self.holds_object(path).then(|| path.clone()),
-                false => Self::admit_on_disk(path, &roots, &mut folders),
-            };
-            admitted.ok_or_else(|| {
-                Error::at(path, Cause::Store("it is missing or outside the roots".into(), None))
-            })
+        let mut is_admitted = |path: &str| match path.starts_with("s3://") {
+            true => self.holds_object(path),
+            false => Self::admits_on_disk(path, &roots, &mut folders),
         };
-        paths.iter().map(admit).collect()
+        match paths.iter().find(|path| !is_admitted(path)) {
+            None => Ok(()),
+            Some(path) => {
+                Err(Error::at(path, Cause::Store("it is missing or outside the roots".into(), None)))
+            }
+        }
     }
 
     /// Of a glob only the folder that it starts in is judged here. Its listing keeps to the roots, as every listing does.
-    fn admit_on_disk(path: &str, roots: &LazyRoots, folders: &mut BTreeSet<PathBuf>) -> Option<String> {
-        if let Some((table, version)) = split_version(path).filter(|_| fs::symlink_metadata(path).is_err())
-            && let Some(table) = Self::resolve(Path::new(table), roots, 0, folders)
-        {
-            return Some(format!("{}@{version}", table.to_str()?));
+    fn admits_on_disk(path: &str, roots: &LazyRoots, folders: &mut BTreeSet<PathBuf>) -> bool {
+        if fs::symlink_metadata(path).is_ok() {
+            return Self::resolve(Path::new(path), roots, 0, folders).is_some();
         }
         let base = fixed_part(path);
-        let resolved = Self::resolve(Path::new(path), roots, 0, folders).or_else(|| {
-            let folder = Path::new(base).canonicalize().ok().filter(|it| roots.holding(it).is_some())?;
-            (base != path && fs::symlink_metadata(path).is_err()).then(|| folder.join(&path[base.len()..]))
-        })?;
-        resolved.to_str().map(str::to_owned)
+        split_version(path)
+            .is_some_and(|(table, _)| Self::resolve(Path::new(table), roots, 0, folders).is_some())
+            || (base != path && Path::new(base).canonicalize().is_ok_and(|it| roots.holding(&it).is_some()))
     }
 
     /// The `paths`, if all are spelled within the roots, and otherwise none. It asks no mount.
@@ -80,7 +77,12 @@ impl Roots {
         roots.holding(&path)?;
         if path.is_dir() && !admitted.contains(&path) {
             for entry in fs::read_dir(&path).ok()? {
-                Self::resolve(&entry.ok()?.path(), roots, depth + 1, admitted)?;
+                let entry = entry.ok()?.path();
+                let has_vanished =
+                    || fs::symlink_metadata(&entry).is_err_and(|it| it.kind() == ErrorKind::NotFound);
+                if Self::resolve(&entry, roots, depth + 1, admitted).is_none() && !has_vanished() {
+                    return None;
+                }
             }
             admitted.insert(path.clone());
         }
@@ -122,7 +124,7 @@ mod tests {
     use super::*;
 
     impl Roots {
-        fn admit(&self, path: &str) -> Result<Vec<String>, Error> {
+        fn admit(&self, path: &str) -> Result<(), Error> {
             self.admit_all(&[path.to_owned()])
         }
     }

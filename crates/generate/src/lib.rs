@@ -149,6 +149,7 @@ impl Spec {
             vertex_rows: vertices,
             property_bytes: vertices * self.row_bytes(Table::Vertices),
             checks: Default::default(),
+            contents: None,
             warnings: Vec::new(),
             versions: Default::default(),
             join: Default::default(),

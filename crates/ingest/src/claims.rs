@@ -31,6 +31,12 @@ pub fn of_rows(loader: &Loader, split: usize, rows: usize, shared: &[Column]) ->
     claims
 }
 
+/// A bit for each of the joined tables that is among a vertex's `claims`.
+pub fn tables(loader: &Loader, claims: &[u32]) -> u64 {
+    let first_words = claims.iter().take(2).rev().fold(0, |bits, &word| bits << WORD | u64::from(word));
+    first_words & u64::MAX >> (2 * WORD - loader.source.join().tables)
+}
+
 /// What is wrong with a vertex two of whose rows have these `bits` of one `word`.
 pub fn describe(loader: &Loader, word: usize, bits: u32) -> String {
     let join = loader.source.join();

@@ -39,6 +39,7 @@
 mod blocks;
 mod budget;
 mod carried;
+mod checks;
 mod claims;
 mod columns;
 mod copies;

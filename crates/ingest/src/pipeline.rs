@@ -99,7 +99,7 @@ async fn store_topology(
     if !edges.are_worth_keeping(loader) {
         edges.forget_ghosts();
     }
-    let read_ids = vertex_ids::read(loader, rounds, &tables);
+    let read_ids = vertex_ids::read(loader, rounds, &tables, &edges.findings);
     let requests = loader.reading(Table::Vertices, read_ids).await?;
     let recalled = match earlier {
         Some(earlier) => Some((&earlier.record, kept::recall(loader, rounds, earlier, &tables).await?)),

@@ -78,6 +78,7 @@ impl Source {
             edge_fields: whole.edge_fields.clone(),
             warnings: Vec::new(),
             versions: Default::default(),
+            checks: whole.checks.clone(),
             join: whole.join.clone(),
             ..*whole
         };
@@ -158,8 +159,8 @@ impl Source {
     }
 
     /// What must hold once all ids have been read.
-    pub(crate) fn checks(&self) -> Checks {
-        with_plan!(self, plan => plan.checks)
+    pub(crate) fn checks(&self) -> &Checks {
+        with_plan!(self, plan => &plan.checks)
     }
 
     /// How several vertex tables make one.

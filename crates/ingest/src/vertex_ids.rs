@@ -5,17 +5,18 @@
 //! where the vertex of each of its rows is.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Sums};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer};
 use phantom_format::columns::Column;
 use phantom_tables::Chunk;
 
 use crate::budget::Portion;
-use crate::claims;
 use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
+use crate::origins::Findings;
 use crate::reader::{self, ChunkId, SplitReader};
 use crate::source::{Columns, Table};
 use crate::vertices::VertexTables;
+use crate::{checks, claims};
 
 /// Requests that have yet to be answered.
 pub struct Requests {
@@ -34,7 +35,12 @@ pub struct RowLocations {
 
 /// Reads the ids, adds their vertices to `vertices`, which has the ends of all edges, and refuses an id that is repeated.
 /// Then it makes the plan's checks.
-pub async fn read(loader: &Loader, rounds: &mut Rounds, vertices: &VertexTables<'_>) -> Result<Requests> {
+pub async fn read(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    vertices: &VertexTables<'_>,
+    findings: &Findings,
+) -> Result<Requests> {
     let ends = vertices.sizes();
     let round = ReadIds {
         loader,
@@ -48,20 +54,20 @@ pub async fn read(loader: &Loader, rounds: &mut Rounds, vertices: &VertexTables<
         },
     };
     rounds.run(&round).await?;
-    let checks = loader.source.checks();
-    if checks.are_needed() {
-        let mut counts = vec![0; 3];
-        for (has_row, ends) in round.has_row.iter().zip(ends) {
-            let has_row = has_row.lock();
-            // Ordinals are given in order of arrival, so the ends have the first.
-            let rows_among = |first: usize| has_row.iter().take(first).filter(|&&has_row| has_row).count();
-            let own = [ends, rows_among(usize::MAX), rows_among(ends)];
-            counts.iter_mut().zip(own).for_each(|(count, own)| *count += own as u64);
-        }
-        let Sums(sums) = rounds.reduce(Sums(counts)).await?;
-        let [ends, rows, shared] = sums.try_into().map_err(|_| Error::malformed())?;
-        checks.judge(ends, rows, shared).map_err(|error| Error::Input(error.to_string()))?;
-    }
+    let has_row = Vec::from_iter(round.has_row.into_iter().map(Mutex::into_inner));
+    let claimed = Vec::from_iter(round.claimed.into_iter().map(Mutex::into_inner));
+    let words = claims::words(loader);
+    let describe = |local: usize, ordinal: usize| {
+        let tables = match words {
+            0 => u64::from(has_row[local][ordinal]),
+            _ => claims::tables(loader, &claimed[local][ordinal * words..][..words]),
+        };
+        // Ordinals are given in order of arrival, so the ends have the first.
+        (ordinal < ends[local], tables)
+    };
+    let of_shard = |local: usize| (0..has_row[local].len()).map(move |ordinal| describe(local, ordinal));
+    let own_ends = ends.iter().sum::<usize>() as u64;
+    checks::make(loader, rounds, findings, own_ends, || (0..has_row.len()).flat_map(of_shard)).await?;
     Ok(round.requests)
 }
 

@@ -3,6 +3,7 @@
 //! Every read is of the version that the plan found, or fails. Otherwise a file that is rewritten during a load would
 //! give a snapshot that is part old and part new.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
@@ -60,6 +61,19 @@ impl File {
     /// The same file with what tells most other copies of it apart at once. A listing leaves that out, since it opens nothing.
     pub fn with_ends(&self) -> Self {
         Self { stamp: self.stamp.map(|stamp| stamp.with_ends(&self.path, self.len)), ..self.clone() }
+    }
+
+    /// Whether an `other` look at the same file, by the same process, has found it unchanged.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        let stamp = |file: &Self| file.stamp.map(Stamp::version);
+        (self.len, &self.version) == (other.len, &other.version) && stamp(self) == stamp(other)
+    }
+
+    /// What is equal, at one path, only for the same bytes, if there is any such thing. Size and time alone are not, since any
+    /// program can set the time.
+    pub fn proof(&self) -> Option<impl Serialize> {
+        let is_proved = !self.version.is_empty() && self.stamp.is_none_or(|stamp| stamp.shows_changes());
+        is_proved.then(|| (self.len, &self.version, self.stamp.map(Stamp::version)))
     }
 
     /// Opens it. This or a later read fails if it has changed.
@@ -132,6 +146,12 @@ impl File {
 /// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
 pub fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_'])
+}
+
+/// The names such as `day=1` in a folder's `path`. Two paths to one folder give its files the same columns if these are equal.
+pub fn partitions_in(path: &str) -> String {
+    let names = BTreeSet::from_iter(path.split('/').filter(|name| name.contains('=')));
+    Vec::from_iter(names).join("/")
 }
 
 impl fmt::Display for File {

@@ -99,8 +99,13 @@ impl Stamp {
     }
 
     /// What is equal in all stamps of one version of one file, whenever they were taken.
-    pub fn version(self) -> impl Serialize {
+    pub fn version(self) -> impl Serialize + PartialEq {
         (self.inode, self.changed_at, self.ends, self.basis)
+    }
+
+    /// Whether any change to the file gives it another [`version`](Self::version). A mount may make up its inodes and times.
+    pub fn shows_changes(&self) -> bool {
+        self.is_local || self.is_shared || self.changed_at.1 != 0
     }
 
     /// Whether both were taken from one file system by one kernel, so that they differ only if the file does.

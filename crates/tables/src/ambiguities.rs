@@ -1,13 +1,13 @@
 //! Columns whose surveys could be read in two ways that give different answers. Each is refused with the flag that settles it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use phantom_format::columns::{Field, Kind};
 use phantom_store::file::File;
 
 use crate::csv::nulls;
 use crate::csv::sample::Sample;
-use crate::survey::{self, Evidence, Found, Survey};
+use crate::survey::{self, Evidence, Found};
 use crate::{Error, Input};
 
 /// A column of text with at least this many numbers for each other value was probably meant to hold numbers.
@@ -15,22 +15,28 @@ const NUMBERS_FOR_A_STRAY: u64 = 9;
 /// So many spellings of one name are compared.
 const MOST_SPELLINGS: usize = 50;
 
-/// Fails if one of a table's `properties` is in doubt.
-pub fn refuse_properties(input: &Input, surveys: &[Survey], properties: &[Field]) -> Result<(), Error> {
-    Units::default().add(surveys, properties)?;
-    for field in properties.iter().filter(|field| field.is_visible()) {
-        let columns = Vec::from_iter(survey::found(surveys, &field.name));
-        refuse_bare_uuids(&columns)?;
+/// Fails if one of the `properties` is in doubt, which are read from some of these `columns`.
+pub fn refuse_properties(
+    input: &Input,
+    columns: Vec<(&File, &Found)>,
+    properties: &[Field],
+) -> Result<(), Error> {
+    let read = BTreeMap::from_iter(properties.iter().map(|field| (&field.name, field.kind)));
+    for forms in survey::by_name(columns.iter().copied().filter(|(_, found)| read.contains_key(&found.name)))
+    {
+        refuse_other_units(&forms)?;
+        refuse_bare_uuids(&forms)?;
         let is_sampled = |(_, found): &(_, &Found)| matches!(found.kind, Evidence::Sampled(_));
-        if field.kind == Kind::Text
-            && !input.types.contains_key(&field.name)
-            && columns.iter().all(is_sampled)
-        {
-            let sample = survey::sampled(surveys, &field.name);
-            stray_words(&field.name, sample).map_or(Ok(()), |reason| Err(Error::at(columns[0].0, reason)))?;
-        }
+        let Some((file, Found { name, .. })) = forms.iter().copied().find(is_sampled) else { continue };
+        let doubt = match read[name] {
+            _ if input.types.contains_key(name) => None,
+            Kind::Text if forms.iter().all(is_sampled) => stray_words(name, survey::sampled(&forms)),
+            Kind::Float => survey::sampled(&forms).floats.doubt(name),
+            _ => None,
+        };
+        doubt.map_or(Ok(()), |reason| Err(Error::at(file, reason)))?;
     }
-    refuse_other_capitals(input, surveys, properties)
+    refuse_other_capitals(input, columns, |name| read.contains_key(name))
 }
 
 /// Why the column `name` may not be text, if only a few words make it so.
@@ -49,18 +55,19 @@ fn stray_words(name: &str, sample: Sample) -> Option<String> {
     ))
 }
 
-/// Fails if one file spells one of the `properties` in other capitals than another, which would make two columns of it.
-fn refuse_other_capitals(input: &Input, surveys: &[Survey], properties: &[Field]) -> Result<(), Error> {
+/// Fails if one file spells a column that is read in other capitals than another, which would make two columns of it.
+fn refuse_other_capitals(
+    input: &Input,
+    columns: Vec<(&File, &Found)>,
+    is_read: impl Fn(&String) -> bool,
+) -> Result<(), Error> {
     fn folded(name: &str) -> impl Iterator<Item = char> {
         name.chars().flat_map(char::to_lowercase)
     }
-    let read = BTreeSet::from_iter(properties.iter().map(|field| &field.name));
-    let columns =
-        surveys.iter().flat_map(|survey| survey.columns.iter().map(|found| (&found.name, &survey.file)));
-    let mut columns = Vec::from_iter(columns);
+    let mut columns = Vec::from_iter(columns.into_iter().map(|(file, found)| (&found.name, file)));
     columns.sort_by(|(a, _), (b, _)| folded(a).cmp(folded(b)));
     let refusal = |alike: &[(&String, &File)]| {
-        let (name, file) = alike.iter().find(|(name, _)| read.contains(name))?;
+        let (name, file) = alike.iter().find(|(name, _)| is_read(name))?;
         let is_in_file = |other| alike.iter().any(|(name, place)| name == other && place == file);
         let is_typed = |name| input.types.contains_key(name);
         let mut others = alike.iter().take(MOST_SPELLINGS);
@@ -106,27 +113,15 @@ pub fn may_be_integers(columns: &[(&File, &Found)]) -> bool {
         && !columns.iter().map(sample).any(|(_, has_fraction)| has_fraction)
 }
 
-/// By column, the unit of its durations, and the first file that has some.
-#[derive(Default)]
-pub struct Units(BTreeMap<String, (&'static str, File)>);
-
-impl Units {
-    /// Notes the units of some `fields` in these files, and fails if any differs from an earlier one.
-    pub fn add(&mut self, surveys: &[Survey], fields: &[Field]) -> Result<(), Error> {
-        for (file, Found { name, kind }) in
-            fields.iter().flat_map(|field| survey::found(surveys, &field.name))
-        {
-            let &Evidence::Duration(unit) = kind else { continue };
-            let (its_unit, first) = self.0.entry(name.clone()).or_insert_with(|| (unit, file.clone()));
-            if unit != *its_unit {
-                return Err(Error::at(
-                    file,
-                    format!("`{name}` counts {unit} here, but {its_unit} in {first}"),
-                ));
-            }
-        }
-        Ok(())
-    }
+/// Fails if the `forms` of one column count time in different units.
+fn refuse_other_units(forms: &[(&File, &Found)]) -> Result<(), Error> {
+    let mut units = forms.iter().filter_map(|(file, Found { name, kind })| match kind {
+        Evidence::Duration(unit) => Some((file, name, unit)),
+        _ => None,
+    });
+    let Some((first, _, its_unit)) = units.next() else { return Ok(()) };
+    let Some((file, name, unit)) = units.find(|(_, _, unit)| *unit != its_unit) else { return Ok(()) };
+    Err(Error::at(file, format!("`{name}` counts {unit} here, but {its_unit} in {first}")))
 }
 
 /// Fails if some of the `columns` that become one hold UUIDs, which are spelled out, and others bytes, which are not.

@@ -1,10 +1,11 @@
 //! What becomes of the edge table's rows: which of their columns are kept, and whether each is given both ways.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use phantom_format::columns::{Field, decimal};
 use serde::{Deserialize, Serialize};
 
+use crate::findings::Findings;
+use crate::survey::by_name;
 use crate::{Chunk, Chunks, Error};
 
 /// A row is held whole, and so is a piece of every column for each thread of a load.
@@ -46,22 +47,16 @@ impl EdgeRows {
     }
 }
 
-/// The fields with these `names`, and then their decimals' digits. The edge table has `fields`, its ends first, and has
-/// the `skipped` columns in types that cannot be held.
-pub(crate) fn choose(
-    names: &[String],
-    (fields, skipped): (Vec<Field>, Vec<String>),
-) -> Result<Vec<Field>, Error> {
+/// Fails unless the edge `tables` have columns with these `names` that may be kept.
+pub(crate) fn check(names: &[String], tables: &[Findings]) -> Result<(), Error> {
     let refuse = |reason: String| Err(Error::Options(format!("--edge-columns: {reason}")));
     if names.len() > MOST_COLUMNS {
         return refuse(format!("at most {MOST_COLUMNS} can be kept"));
     }
-    let (ends, fields) = fields.split_at(2);
-    let by_name = BTreeMap::from_iter(fields.iter().map(|field| (field.name.as_str(), field)));
+    let offered = || tables.iter().flat_map(Findings::offered);
     let mut seen = BTreeSet::new();
-    let mut kept = Vec::new();
     for name in names {
-        if ends.iter().any(|end| end.name == *name) {
+        if tables.iter().flat_map(|table| &table.ids).any(|end| end.name == name) {
             return refuse(format!("`{name:.200}` holds ids, which are always kept; leave it out"));
         }
         if name == "src" || name == "dst" {
@@ -72,18 +67,12 @@ pub(crate) fn choose(
         if !seen.insert(name) {
             return refuse(format!("`{name:.200}` is named twice"));
         }
-        if skipped.contains(name) {
-            return refuse(format!("`{name:.200}` is of a type that cannot be held, such as a list"));
-        }
-        let Some(&field) = by_name.get(name.as_str()).filter(|field| field.is_visible()) else {
-            let visible = fields.iter().filter(|field| field.is_visible()).take(20);
-            let known = Vec::from_iter(visible.map(|field| format!("`{:.100}`", field.name)));
+        if !offered().any(|(_, found)| found.name == *name) {
+            let known = by_name(offered()).into_iter().take(20);
+            let known = Vec::from_iter(known.map(|forms| format!("`{:.100}`", forms[0].1.name)));
             let known = if known.is_empty() { "only its ids".to_owned() } else { known.join(", ") };
             return refuse(format!("there is no column `{name:.200}`; the edge table has {known}"));
         };
-        kept.push(field.clone());
     }
-    let digits = names.iter().filter_map(|name| by_name.get(decimal::digits_name(name).as_str()));
-    kept.extend(digits.map(|&field| field.clone()));
-    Ok(kept)
+    Ok(())
 }

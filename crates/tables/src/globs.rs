@@ -6,8 +6,10 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use globset::{GlobBuilder, GlobSet};
-use phantom_store::file::{File, is_hidden};
+use phantom_store::file::{File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Outage, Walk};
+
+use crate::finds::identity;
 
 const WILDCARDS: [char; 4] = ['*', '?', '[', '{'];
 const ANY_FOLDERS: &str = "**";
@@ -122,12 +124,12 @@ impl Search<'_> {
         Ok(matches)
     }
 
-    /// The `folders` and all below them. Links may lead to one in many ways, or in a loop, and it is taken once.
+    /// The `folders` and all below them. Links may lead to one in many ways, or in a loop, and it is taken once in each partition.
     fn with_all_below(&mut self, mut folders: Vec<String>) -> Result<Vec<String>, Error> {
         let mut seen = BTreeSet::new();
         let mut all = Vec::new();
         while !folders.is_empty() {
-            folders.retain(|it| seen.insert(phantom_store::of(it).resolve(it).unwrap_or_else(|_| it.into())));
+            folders.retain(|it| seen.insert((identity(it), partitions_in(it))));
             let matches = self.matches_in(&folders, "*")?;
             folders = subfolders(&matches).collect();
             all.extend(matches.into_iter().map(|found| found.folder));

@@ -13,7 +13,12 @@ pub struct Identity([u64; 2]);
 impl Identity {
     /// Hashes a description's JSON. If its form changes between releases, files are only read again.
     pub fn of(description: &impl Serialize) -> Self {
-        let json = serde_json::to_vec(&(READERS_VERSION, description)).expect("it is JSON");
+        Self::lasting(&(READERS_VERSION, description))
+    }
+
+    /// The same for what does not depend on the readers.
+    pub(crate) fn lasting(description: &impl Serialize) -> Self {
+        let json = serde_json::to_vec(description).expect("it is JSON");
         let hash = blake3::hash(&json);
         let (words, _) = hash.as_bytes().as_chunks();
         Self([words[0], words[1]].map(u64::from_le_bytes))
@@ -32,19 +37,11 @@ pub(crate) fn of_spec(splits: &[Split]) -> BTreeMap<usize, Identity> {
 }
 
 impl Plan {
-    /// That of its files' stamps, which show a change that has left a file's size and time as they were.
-    pub fn identity_of_stamps(&self) -> Identity {
-        let stamps = self.edges.iter().chain(&self.vertices).filter_map(|split| split.file.stamp);
-        Identity::of(&Vec::from_iter(stamps.map(|stamp| stamp.version())))
-    }
-
     /// That of each split of the vertex table. One has none if nothing would show that its file has changed.
     pub fn vertex_identities(&self) -> Vec<Option<Identity>> {
         let tables = of_tables(&self.vertices);
         let identity = |split @ Split { file, format, range, table: _ }: &Split| {
-            let description =
-                (&file.path, file.len, &file.version, format, range, tables[&split.table_number()]);
-            (!file.version.is_empty()).then(|| Identity::of(&description))
+            Some(Identity::of(&(&file.path, file.proof()?, format, range, tables[&split.table_number()])))
         };
         self.vertices.iter().map(identity).collect()
     }

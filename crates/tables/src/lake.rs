@@ -93,7 +93,7 @@ fn refusal(place: &str, table: &str) -> Error {
 }
 
 /// The kind of table in which a file or a folder has this name.
-fn table_marked_by(name: &str) -> Option<&'static str> {
+pub fn table_marked_by(name: &str) -> Option<&'static str> {
     let is_numbered = |prefix: &str, least_digits: usize| {
         let digits = name.strip_prefix(prefix).map(|rest| rest.bytes().take_while(u8::is_ascii_digit));
         digits.is_some_and(|digits| digits.count() >= least_digits)
@@ -124,7 +124,7 @@ fn is_iceberg_manifest(name: &str) -> bool {
     stem.starts_with("snap-") || stem.trim_end_matches(|letter: char| letter.is_ascii_digit()).ends_with("-m")
 }
 
-fn starts_with_uuid(name: &str) -> bool {
+pub fn starts_with_uuid(name: &str) -> bool {
     let is_hex = |part: &&str| part.bytes().all(|byte| byte.is_ascii_hexdigit());
     name.split('-').take(5).filter(is_hex).map(str::len).eq([8, 4, 4, 4, 12])
 }

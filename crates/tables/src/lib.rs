@@ -4,19 +4,24 @@
 //!
 //! 1. [`Input::plan`] runs once. `listing` finds the files, and `logged` those that a Delta or Iceberg log lists. `lake` refuses any other folder that needs a log, as
 //!    `unfinished` does those that are still being written.
-//!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
-//!    into [`Split`]s, and `ambiguities` refuses columns that could be read in two ways.
+//!    Each file's footer or samples make a `survey`. On the `findings` of all tables, `ids` and `schema` settle the columns,
+//!    and `ambiguities` refuses those that could be read in two ways. `plan` then cuts the files into [`Split`]s.
 //! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
 //!    `phantom_store` fetches the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
 //!    that was planned, and [`Notes`] keep it for each process. Machines that may have
 //!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
 
 mod ambiguities;
+mod checks;
 mod csv;
 mod edge_columns;
 mod extents;
+mod findings;
+mod finds;
+mod folders;
 mod globs;
 mod identity;
+mod ids;
 mod lake;
 mod listing;
 mod logged;
@@ -28,6 +33,8 @@ mod packed;
 mod parquet;
 mod partitions;
 mod plan;
+mod proof;
+mod schema;
 mod spec;
 mod split;
 mod survey;
@@ -43,15 +50,17 @@ use serde::{Deserialize, Serialize};
 pub use self::parquet::{
     ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, result_label,
 };
+pub use checks::{Check, Checks};
 pub use extents::Extents;
 pub use globs::fixed_part;
 pub use identity::Identity;
-pub use lake::{LOG_NAMES, logged_table_among};
+pub use lake::{LOG_NAMES, logged_table_among, table_marked_by};
 pub use notes::Notes;
 pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
 pub use phantom_lake::{path_of, split_version};
 pub use phantom_store::{Digest, Error};
+pub use proof::Proof;
 pub use spec::{Join, SpecTable};
 pub use split::Split;
 pub use text_options::TextOptions;
@@ -164,36 +173,8 @@ pub struct Plan<S = Split> {
     pub join: Join,
     /// By path, the version that is read of each table that has a log.
     pub versions: BTreeMap<String, i64>,
-}
-
-/// Mistakes that only all of a graph's ids together can show.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checks {
-    /// Whether some edge must pass the filter.
-    pub keeps_an_edge: bool,
-    /// Whether, if there are edges and vertices, one of those must be an end.
-    pub shares_an_id: bool,
-}
-
-impl Checks {
-    /// Whether there is anything to check.
-    pub fn are_needed(self) -> bool {
-        self.keeps_an_edge || self.shares_an_id
-    }
-
-    /// Fails unless they hold of a graph whose edges have so many `ends` and whose vertex table has so many `rows`, of
-    /// which so many are `shared`.
-    pub fn judge(self, ends: u64, rows: u64, shared: u64) -> Result<(), Error> {
-        let reason = if self.keeps_an_edge && ends == 0 {
-            "--edge-where keeps none of the edge table's rows; if the graph is to have no edges, pass --allow-empty"
-        } else if self.shares_an_id && ends > 0 && rows > 0 && shared == 0 {
-            "no id in the vertex table is an end of any edge; name the column that has the same ids, spelled the same way, \
-             with --id, or pass --allow-unmatched"
-        } else {
-            return Ok(());
-        };
-        Err(Error::Options(reason.to_owned()))
-    }
+    /// A hash of all its files' bytes, if the [`Proof`] is to have one.
+    pub contents: Option<Identity>,
 }
 
 /// A column of ids.

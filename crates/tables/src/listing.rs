@@ -3,16 +3,18 @@
 //! A listing first gathers every file below a path, hidden ones included, so that [`lake`] can see the logs
 //! that mark a folder as more than a set of files. Only then are the hidden names left out.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use phantom_lake::{Log, split_version};
-use phantom_store::file::{File, is_hidden};
+use phantom_store::file::{CHANGED, File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Walk};
 
-use crate::globs::{self, Match};
+use crate::finds::{Find, Shared, identity};
+use crate::globs;
 use crate::lake::{self, Logs};
-use crate::logged::LoggedTable;
+use crate::logged::{LoggedTable, Mention};
 use crate::unfinished::{self, Drafts};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
@@ -21,45 +23,31 @@ const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz
 /// Hadoop stands in for a folder in S3 with an empty object whose name ends in this.
 const FOLDER_MARKER: &str = "_$folder$";
 
-/// The data files at or below each of `paths`, which may be globs. A file that several paths or links lead to is listed once.
+/// The data files of each of an input's `tables`, which are at or below its paths. Those may be globs. All tables see one
+/// version of whatever several of them name.
+///
 /// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
 /// data get a line in `warnings`.
-pub fn list(paths: &[String], roots: Option<&[String]>, warnings: &mut Vec<String>) -> Result<Listed, Error> {
-    let mut listing = Listing { walk: Walk::within(roots), roots, ..Listing::default() };
-    // As a `Path`, each is the same with more slashes and dots.
-    let mut listed = BTreeSet::new();
-    for path in paths.iter().filter(|&path| listed.insert(Path::new(path))) {
-        // A file or a folder may have such a name itself.
-        if let Some((table, version)) = split_version(path)
-            && !globs::exists(path)?
-        {
-            let files = phantom_store::of(table).files_below(table, &mut listing.walk)?;
-            let log = Log::at(table, &files);
-            let log = log
-                .ok_or_else(|| Error::at(table, "it is no Delta or Iceberg table, so it has no versions"))?;
-            listing.add_table(log, table, Some(version), files)?;
-            continue;
-        }
-        let found = match globs::expand(path, &listing.walk)? {
-            Some(matches) => listing.add_matches(matches)?,
-            None => {
-                let files = phantom_store::of(path).files_below(path, &mut listing.walk)?;
-                listing.add(path, files, true)?
-            }
-        };
-        if found == 0 {
-            listing.emptied.iter().try_for_each(refuse_emptied)?;
-            // A folder that has not been mounted here looks the same.
-            return Err(Error::at(path, Cause::Store("there are no files here".into(), None)));
-        }
+pub fn list(
+    tables: &[&[String]],
+    roots: Option<&[String]>,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<Listed>, Error> {
+    let mut shared = Shared::among(tables);
+    let mut all = Vec::new();
+    for paths in tables {
+        let mut listing =
+            Listing { walk: Walk::within(roots), roots, shared, earlier: &all, ..Listing::default() };
+        // As a `Path`, each is the same with more slashes and dots.
+        let mut added = BTreeSet::new();
+        paths
+            .iter()
+            .filter(|&path| added.insert(Path::new(path)))
+            .try_for_each(|path| listing.add_path(path))?;
+        shared = std::mem::take(&mut listing.shared);
+        all.push(listing.finish(warnings)?);
     }
-    listing.emptied.extend(emptied_beside(&listing.empty, &listing.files)?);
-    listing.passed_over.retain(|file| !listing.seen.contains(&identity(&file.path)));
-    warnings.extend(listing.passed_over.first().map(|first| {
-        let count = listing.passed_over.len();
-        format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
-    }));
-    Ok(Listed { files: listing.files, emptied: listing.emptied, tables: listing.tables })
+    Ok(all)
 }
 
 /// The files of one table.
@@ -67,20 +55,29 @@ pub struct Listed {
     pub files: Vec<File>,
     /// Those that have no bytes though their format needs some. Each must be [refused](refuse_emptied) unless it is ruled out.
     pub emptied: Vec<File>,
+    /// For each file that links put in several partitions, its path in each. Any other is listed once, however many lead to it.
+    pub spellings: Vec<Vec<String>>,
     /// The tables with logs that are part of it. Their files are not among the others.
     pub tables: Vec<LoggedTable>,
+    /// By [`identity`], the number of a file among the `files`.
+    numbers: BTreeMap<PathBuf, usize>,
 }
 
 #[derive(Default)]
 struct Listing<'a> {
     roots: Option<&'a [String]>,
+    shared: Shared,
+    /// The input's other tables, as far as they have been listed.
+    earlier: &'a [Listed],
     tables: Vec<LoggedTable>,
     walk: Walk,
     drafts: Drafts,
     logs: Logs,
     files: Vec<File>,
-    /// The [`identity`] of each of those.
-    seen: BTreeSet<PathBuf>,
+    /// By [`identity`], the number of the first of those.
+    numbers: BTreeMap<PathBuf, usize>,
+    /// By that number, and by the partitions in them, the paths of a file that has several.
+    spellings: BTreeMap<usize, BTreeMap<String, String>>,
     /// The data files that have no bytes.
     empty: Vec<File>,
     emptied: Vec<File>,
@@ -89,6 +86,50 @@ struct Listing<'a> {
 }
 
 impl Listing<'_> {
+    fn add_path(&mut self, path: &str) -> Result<(), Error> {
+        // A file or a folder may have such a name itself.
+        if let Some((table, version)) = split_version(path)
+            && !globs::exists(path)?
+        {
+            let files = phantom_store::of(table).files_below(table, &mut self.walk)?;
+            let log = Log::at(table, &files);
+            let log = log
+                .ok_or_else(|| Error::at(table, "it is no Delta or Iceberg table, so it has no versions"))?;
+            return self.add_table(log, table, Some(version), files);
+        }
+        let mut found = 0;
+        for Find { folder, files, is_whole } in self.shared.find(path, &mut self.walk)? {
+            if !is_whole {
+                self.logs.refuse_enclosed(&files[0].path)?;
+            }
+            found += self.add(&folder, files, is_whole)?;
+        }
+        if found == 0 {
+            self.emptied.iter().try_for_each(refuse_emptied)?;
+            // A folder that has not been mounted here looks the same.
+            return Err(Error::at(path, Cause::Store("there are no files here".into(), None)));
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, warnings: &mut Vec<String>) -> Result<Listed, Error> {
+        self.emptied.extend(emptied_beside(&self.empty, &self.files)?);
+        self.passed_over.retain(|file| !self.numbers.contains_key(&identity(&file.path)));
+        warnings.extend(self.passed_over.first().map(|first| {
+            let count = self.passed_over.len();
+            format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
+        }));
+        let spellings = self.spellings.into_values().filter(|paths| paths.len() > 1);
+        let spellings = spellings.map(|paths| paths.into_values().collect()).collect();
+        Ok(Listed {
+            files: self.files,
+            emptied: self.emptied,
+            spellings,
+            tables: self.tables,
+            numbers: self.numbers,
+        })
+    }
+
     /// Adds one `version` of the table at `path`, at or below which these `files` are.
     fn add_table(
         &mut self,
@@ -98,41 +139,18 @@ impl Listing<'_> {
         files: Vec<File>,
     ) -> Result<(), Error> {
         lake::refuse_other_logs(path, &files)?;
-        let table = LoggedTable::read(log, path, version, files, self.roots)?;
-        let identity = |path| identity(Log::folder_of(path));
-        if self.seen.insert(identity(path)) {
-            self.tables.push(table);
-        } else if self
-            .tables
-            .iter()
-            .any(|it| it.version() != table.version() && identity(&it.path) == identity(path))
-        {
-            return Err(Error::at(path, "it is named at two versions; choose one"));
+        let mention = Mention::new(log, path, version);
+        let mut known = self.earlier.iter().flat_map(|listed| &listed.tables).chain(&self.tables);
+        let table = match known.find_map(|table| table.if_meant_by(path, &mention)) {
+            Some(table) => table,
+            None => LoggedTable::read(path, mention, files, self.roots)?,
+        };
+        match self.tables.iter().find(|other| other.is_same_table(&table)) {
+            None => self.tables.push(table),
+            Some(other) if other.version() == table.version() => {}
+            Some(_) => return Err(Error::at(path, "it is named at two versions; choose one")),
         }
         Ok(())
-    }
-
-    /// Adds what a glob has matched, and returns how many data files that is. A folder is judged as if it had been named, and
-    /// files together with the hidden names beside them, which may show that others are still being written.
-    fn add_matches(&mut self, matches: Vec<Match>) -> Result<usize, Error> {
-        let mut found = 0;
-        for Match { folder, children, hidden } in matches {
-            let mut files = Vec::new();
-            for (path, known) in children {
-                let mut list = || phantom_store::of(&path).files_below(&path, &mut self.walk);
-                let mut below = known.map_or_else(&mut list, |file| Ok(vec![file]))?;
-                match &below[..] {
-                    [file] if file.path == path => files.append(&mut below),
-                    _ => found += self.add(&path, below, true)?,
-                }
-            }
-            if let Some(first) = files.first() {
-                self.logs.refuse_enclosed(&first.path)?;
-                files.extend(hidden);
-                found += self.add(&folder, files, false)?;
-            }
-        }
-        Ok(found)
     }
 
     /// Adds the data among `files`, which were found at or below `path`, and returns how many those are. Unless the folder
@@ -147,6 +165,7 @@ impl Listing<'_> {
         unfinished::refuse_replaced(&files, &self.walk)?;
         for file in without_bytes(path, &files) {
             if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension))
+                || unfinished::has_checksums(file, &files)
             {
                 self.emptied.push(file.clone());
             } else {
@@ -159,7 +178,9 @@ impl Listing<'_> {
         // Consoles stand in for folders with empty objects. Only a file on a disk has a stamp.
         files.retain(|file| file.len > 0 || file.stamp.is_some() || file.below(path).is_empty());
         let found = files.len();
-        files.retain(|file| self.seen.insert(identity(&file.path)));
+        let before = self.files.len();
+        files.into_iter().try_for_each(|file| self.add_file(file))?;
+        let mut files = self.files.split_off(before);
         files
             .iter_mut()
             .try_for_each(|file| self.walk.confine(file))
@@ -167,6 +188,27 @@ impl Listing<'_> {
         self.refuse_linked(path, &files)?;
         self.files.append(&mut files);
         Ok(found)
+    }
+
+    /// Adds a `file`, unless it is listed already, and in the same partitions.
+    fn add_file(&mut self, file: File) -> Result<(), Error> {
+        let place = identity(&file.path);
+        let mut elsewhere =
+            self.earlier.iter().filter_map(|listed| Some(&listed.files[*listed.numbers.get(&place)?]));
+        if elsewhere.any(|other| !other.is_same_version(&file)) {
+            return Err(Error::at(file, CHANGED));
+        }
+        let number = *self.numbers.entry(place).or_insert(self.files.len());
+        if let Some(File { path: first, .. }) = self.files.get(number) {
+            let paths = self
+                .spellings
+                .entry(number)
+                .or_insert_with(|| [(partitions_above(first), first.clone())].into());
+            let Entry::Vacant(new) = paths.entry(partitions_above(&file.path)) else { return Ok(()) };
+            new.insert(file.path.clone());
+        }
+        self.files.push(file);
+        Ok(())
     }
 
     /// Judges the places to which links below `path` have led, as if they had been named themselves.
@@ -188,9 +230,8 @@ impl Listing<'_> {
     }
 }
 
-/// Something that is equal for all spellings of one path.
-fn identity(path: &str) -> PathBuf {
-    phantom_store::of(path).resolve(path).unwrap_or_else(|_| path.into())
+fn partitions_above(file: &str) -> String {
+    partitions_in(file.rsplit_once('/').unwrap_or_default().0)
 }
 
 /// The data files among the sorted `files` that have no bytes, apart from objects that stand in for folders.
@@ -231,7 +272,7 @@ pub fn refuse_emptied(file: &File) -> Result<(), Error> {
     if !phantom_store::of(&file.path).has(&file.path).map_err(|error| Error::at(file, error))? {
         return Ok(());
     }
-    let reason = "it has no bytes, so it was cut short: a file of this format has some even without rows";
+    let reason = "it has no bytes, so it was cut short: its format needs some even without rows, or its .crc file shows that it had some";
     Err(Error::at(file, format!("{reason}; write it again or remove it")))
 }
 

@@ -12,7 +12,7 @@ use phantom_filter::Filter;
 use phantom_format::columns::{Column, Field};
 
 use crate::split::{Format, Table};
-use crate::{Extents, Identity, Plan, Split, partitions};
+use crate::{Extents, Identity, Plan, Split};
 
 /// The most origins that a table has.
 pub const MOST_ORIGINS: usize = 128;
@@ -88,14 +88,14 @@ fn origins_of_table(splits: &[Split], first: usize, most: usize) -> Vec<Origin> 
         end += files.iter().map(|splits| splits.len()).sum::<usize>();
         let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
         let describe = |Split { file, format, range: _, table: _ }: &Split| {
-            Identity::of(&(&file.path, file.len, &file.version, without_own_names(format)))
+            Some(Identity::of(&(&file.path, file.proof()?, without_own_names(format))))
         };
-        let identity = Identity::of(&(reading, Vec::from_iter(files.iter().copied().map(describe))));
+        let described: Option<Vec<_>> = files.iter().copied().map(describe).collect();
         Origin {
             splits: start..end,
             first_split: start,
             bytes: files.iter().map(|split| split.file.len).sum(),
-            identity: files.iter().all(|split| !split.file.version.is_empty()).then_some(identity),
+            identity: described.map(|files| Identity::of(&(reading, files))),
             folders: table.extents_of_folders(&files),
         }
     };
@@ -156,7 +156,7 @@ impl Table {
         let mut extents = Extents::default();
         for file in files {
             let value = |field: &&Field| {
-                let constant = partitions::constant(file.path(), field).ok().flatten();
+                let constant = self.partitions.constant(file.path(), field, true).ok().flatten();
                 constant.unwrap_or_else(|| Column::nulls(field.kind, 1))
             };
             let values = Vec::from_iter(fields.iter().map(value));

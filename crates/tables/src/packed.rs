@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{Checks, IdKind, Join, Plan, Split};
+use crate::{Checks, IdKind, Identity, Join, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -28,6 +28,7 @@ struct PackedPlan {
     warnings: Vec<String>,
     versions: BTreeMap<String, i64>,
     join: Join,
+    contents: Option<Identity>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -109,10 +110,11 @@ impl Serialize for Plan {
             edge_rows: self.edge_rows,
             vertex_rows: self.vertex_rows,
             property_bytes: self.property_bytes,
-            checks: self.checks,
+            checks: self.checks.clone(),
             warnings: self.warnings.clone(),
             versions: self.versions.clone(),
             join: self.join.clone(),
+            contents: self.contents,
         };
         packed.serialize(serializer)
     }
@@ -133,6 +135,7 @@ impl<'de> Deserialize<'de> for Plan {
             warnings,
             versions,
             join,
+            contents,
         } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
@@ -149,6 +152,7 @@ impl<'de> Deserialize<'de> for Plan {
             warnings,
             versions,
             join,
+            contents,
         })
     }
 }

@@ -1,24 +1,22 @@
 //! A graph that is made of several kinds of table.
 //!
-//! Each is planned as if it were the only one. Its splits then get a [`Shape`], which gives their rows the prefixes and the
+//! The splits of each have a [`Shape`], which gives their rows the prefixes and the
 //! columns of the whole. Rows of different vertex tables may have the same id, and are [joined](Join) by whoever loads them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::repeat_n;
-use std::sync::Arc;
 
-use phantom_format::columns::{Column, Field, Kind, Strings};
+use phantom_format::columns::{Column, Field, Strings};
 use serde::{Deserialize, Serialize};
 
-use crate::ambiguities::Units;
-use crate::split::{Format, Table};
-use crate::{Checks, Chunk, Error, IdKind, Ids, Input, Plan, Split};
+use crate::schema::Properties;
+use crate::{Chunk, Error, IdKind, Ids, Input};
 
 /// The most tables that a spec may list.
 const MOST_TABLES: usize = 64;
 const LONGEST_TEXT: usize = 256;
 /// The column that has an edge table's `type`.
-const TYPE: &str = "type";
+pub(crate) const TYPE: &str = "type";
 
 /// One table of a spec.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,13 +45,21 @@ pub struct Join {
 pub(crate) struct Shape {
     /// Its place among the edge tables, or among the vertex tables.
     pub number: usize,
-    prefixes: Vec<Option<String>>,
+    /// For each column of ids, if those of the whole are strings.
+    prefixes: Option<Vec<String>>,
     edge_type: Option<String>,
     /// The columns of the whole. Those that the table lacks are NULL.
     pub fields: Vec<Field>,
 }
 
 impl Shape {
+    /// That of a `table` in a graph that has these `ids` and `fields`.
+    pub fn new(table: &SpecTable, number: usize, ids: IdKind, fields: &[Field]) -> Self {
+        let prefixes =
+            (ids == IdKind::Text).then(|| (0..2).map(|column| table.prefix(column).to_owned()).collect());
+        Self { number, prefixes, edge_type: table.edge_type.clone(), fields: fields.to_vec() }
+    }
+
     /// Reshapes a chunk whose columns are the first of the table's `own` fields.
     pub fn apply(&self, chunk: Chunk, own: &[Field]) -> Chunk {
         let widen = |columns: Vec<Column>, rows: usize| {
@@ -77,99 +83,59 @@ impl Shape {
     }
 
     fn prefixed(&self, column: usize, ids: Ids) -> Ids {
-        let (Some(prefix), Ids::Text(bare)) = (&self.prefixes[column], &ids) else { return ids };
-        let whole = Vec::from_iter((0..bare.len()).map(|row| [prefix.as_bytes(), bare.get(row)].concat()));
+        let Some(prefix) = self.prefixes.as_ref().map(|prefixes| &prefixes[column]) else { return ids };
+        let whole: Vec<_> = match &ids {
+            Ids::Text(_) if prefix.is_empty() => return ids,
+            Ids::Text(bare) => bare.iter().map(|id| [prefix.as_bytes(), id].concat()).collect(),
+            Ids::Int(bare) => bare.iter().map(|id| format!("{prefix}{id}").into_bytes()).collect(),
+        };
         Ids::Text(Strings::from_iter(whole.iter().map(Vec::as_slice)))
     }
 }
 
-/// What has been found in the tables that are planned so far.
-#[derive(Default)]
-pub(crate) struct Findings {
-    /// The columns that `--type` names, and that none of them has.
-    pub unused_types: BTreeSet<String>,
-    pub edge_units: Units,
-    pub vertex_units: Units,
-}
-
-/// One table, and its plan.
-struct Planned<'a> {
-    table: &'a SpecTable,
-    input: Input,
-    plan: Plan,
-}
-
 impl SpecTable {
-    fn has_edges(&self) -> bool {
+    pub(crate) fn has_edges(&self) -> bool {
         self.ids.len() == 2
     }
+
+    /// What goes before each id in one of its columns of ids.
+    pub(crate) fn prefix(&self, column: usize) -> &str {
+        self.ids.get(column).and_then(|(_, prefix)| prefix.as_deref()).unwrap_or_default()
+    }
 }
 
-impl Planned<'_> {
-    fn place(&self) -> &str {
-        &self.table.paths[0]
-    }
-
-    /// The columns that it gives the whole.
-    fn fields(&self) -> Vec<Field> {
-        let mut fields = [&self.plan.fields[..], &self.plan.edge_fields].concat();
-        fields.extend(self.table.edge_type.as_ref().map(|_| Field::new(TYPE, Kind::Text)));
-        fields
+impl Join {
+    /// That of some vertex `tables`, which together have these `fields`.
+    pub(crate) fn of(fields: &[Field], tables: &[Properties]) -> Self {
+        let mut owners = BTreeMap::<_, usize>::new();
+        for field in tables.iter().flat_map(|table| &table.kept) {
+            *owners.entry(&field.name).or_default() += 1;
+        }
+        let shared = (0..fields.len()).filter(|&number| owners[&fields[number].name] > 1).collect();
+        Self { tables: if tables.len() > 1 { tables.len() } else { 0 }, shared }
     }
 }
 
 impl Input {
-    pub(crate) fn plan_spec(&self) -> Result<Plan, Error> {
-        self.check_spec().map_err(|reason| Error::Options(format!("--spec: {reason}")))?;
-        let mut findings =
-            Findings { unused_types: self.types.keys().cloned().collect(), ..Findings::default() };
-        let mut tables = Vec::new();
-        for table in &self.spec {
-            let input = self.for_only(table);
-            tables.push(Planned { table, plan: input.plan_tables(Some(&mut findings))?, input });
+    /// Its tables, with those of edges first. Without a spec, its flags describe one of each kind.
+    pub(crate) fn tables(&self) -> Result<Vec<SpecTable>, Error> {
+        if !self.spec.is_empty() {
+            self.check_spec().map_err(|reason| Error::Options(format!("--spec: {reason}")))?;
+            let mut tables = self.spec.clone();
+            tables.sort_by_key(|table| !table.has_edges());
+            return Ok(tables);
         }
-        if let Some(name) = findings.unused_types.first() {
-            return Err(Error::Options(format!("--type: there is no column `{name}`")));
+        if self.edges.is_empty() {
+            return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
-        let fields = unite(tables.iter().filter(|it| !it.table.has_edges()))?;
-        let edge_fields = self.kept_among(unite(tables.iter().filter(|it| it.table.has_edges()))?)?;
-        let with_text = tables.iter().find(|it| it.plan.ids == IdKind::Text).map(|it| it.place().to_owned());
-        for table in &mut tables {
-            conform(
-                table,
-                with_text.as_deref(),
-                if table.table.has_edges() { &edge_fields } else { &fields },
-            )?;
-        }
-
-        let of_vertices = || tables.iter().filter(|it| !it.table.has_edges());
-        let mut owners = BTreeMap::<_, usize>::new();
-        of_vertices()
-            .flat_map(|it| &it.plan.fields)
-            .for_each(|field| *owners.entry(&field.name).or_default() += 1);
-        let shared = (0..fields.len()).filter(|&number| owners[&fields[number].name] > 1).collect();
-        let mut whole = Plan {
-            ids: if with_text.is_some() { IdKind::Text } else { IdKind::Int },
-            join: Join {
-                tables: Some(of_vertices().count()).filter(|&count| count > 1).unwrap_or(0),
-                shared,
-            },
-            fields,
-            edge_fields,
-            edges: Vec::new(),
-            vertices: Vec::new(),
-            edge_rows: 0,
-            vertex_rows: 0,
-            property_bytes: 0,
-            checks: Checks::default(),
-            warnings: Vec::new(),
-            versions: BTreeMap::new(),
+        let edges = SpecTable {
+            paths: self.edges.clone(),
+            ids: vec![(self.src.clone(), None), (self.dst.clone(), None)],
+            edge_type: None,
+            filter: self.edge_filter.clone(),
         };
-        let (edges, vertices): (Vec<_>, Vec<_>) = tables.into_iter().partition(|it| it.table.has_edges());
-        for (number, table) in edges.into_iter().enumerate().chain(vertices.into_iter().enumerate()) {
-            whole.add(number, table);
-        }
-        Ok(whole)
+        let ids = vec![(self.id.clone(), None)];
+        Ok(vec![edges, SpecTable { paths: self.vertices.clone(), ids, ..SpecTable::default() }])
     }
 
     fn check_spec(&self) -> Result<(), String> {
@@ -187,106 +153,5 @@ impl Input {
         } else {
             Ok(())
         }
-    }
-
-    /// The input that has only one of the tables.
-    fn for_only(&self, table: &SpecTable) -> Self {
-        let has_prefix = self.spec.iter().flat_map(|it| &it.ids).any(|(_, prefix)| prefix.is_some());
-        let mut input = Self { spec: Vec::new(), string_ids: self.string_ids || has_prefix, ..self.clone() };
-        let name = |column: usize| table.ids.get(column).and_then(|(name, _)| name.clone());
-        input.edge_columns.retain(|name| table.has_edges() && (name != TYPE || table.edge_type.is_none()));
-        match table.has_edges() {
-            true => Self {
-                edges: table.paths.clone(),
-                src: name(0),
-                dst: name(1),
-                edge_filter: table.filter.clone(),
-                ..input
-            },
-            false => Self { vertices: table.paths.clone(), id: name(0), ..input },
-        }
-    }
-
-    /// The edge columns in the order in which they were asked for, and then their decimals' digits.
-    fn kept_among(&self, fields: Vec<Field>) -> Result<Vec<Field>, Error> {
-        // No column has the empty name, so the ends are never chosen.
-        let ends = vec![Field::new("", Kind::Int); 2];
-        crate::edge_columns::choose(&self.edge_columns, ([ends, fields].concat(), Vec::new()))
-    }
-}
-
-/// Every column of some tables, in order of first appearance.
-fn unite<'a>(tables: impl Iterator<Item = &'a Planned<'a>>) -> Result<Vec<Field>, Error> {
-    let mut all: Vec<Field> = Vec::new();
-    let mut known = BTreeMap::new();
-    for table in tables {
-        for field in table.fields() {
-            let (number, first) = known.entry(field.name.clone()).or_insert((all.len(), table.place()));
-            match all.get_mut(*number) {
-                None => all.push(field),
-                Some(_) if field.is_untyped => {}
-                Some(earlier) if earlier.is_untyped => (*earlier, *first) = (field, table.place()),
-                Some(earlier) if earlier.kind == field.kind => earlier.is_float32 &= field.is_float32,
-                Some(Field { name, kind, .. }) => {
-                    let reason = format!(
-                        "`{name}` is {} here, but {kind} in {first}; --type gives it one",
-                        field.kind
-                    );
-                    return Err(Error::at(table.place(), reason));
-                }
-            }
-        }
-    }
-    all.sort_by_key(|field| !field.is_visible());
-    Ok(all)
-}
-
-/// Plans a table again if the others settle what its own files leave open: that its ids are text, as in the table `with_text`, or
-/// the kind of a column in which no value was seen.
-fn conform(table: &mut Planned, with_text: Option<&str>, fields: &[Field]) -> Result<(), Error> {
-    let before = table.input.clone();
-    if let Some(other) = with_text.filter(|_| table.plan.ids == IdKind::Int) {
-        if table
-            .plan
-            .edges
-            .iter()
-            .chain(&table.plan.vertices)
-            .any(|split| !matches!(split.format, Format::Csv(_)))
-        {
-            return Err(Error::Options(format!(
-                "ids are integers in {} but strings in {other}; --string-ids reads them all as strings",
-                table.place()
-            )));
-        }
-        table.input.string_ids = true;
-    }
-    for own in table.fields().into_iter().filter(|own| own.is_untyped) {
-        let typed = fields.iter().find(|field| field.name == own.name && !field.is_untyped);
-        table.input.types.extend(typed.map(|field| (own.name, field.kind)));
-    }
-    if table.input != before {
-        table.plan = table.input.plan_tables(Some(&mut Default::default()))?;
-    }
-    Ok(())
-}
-
-impl Plan {
-    fn add(&mut self, number: usize, Planned { table, plan, .. }: Planned) {
-        self.edge_rows = self.edge_rows.saturating_add(plan.edge_rows);
-        self.vertex_rows = self.vertex_rows.saturating_add(plan.vertex_rows);
-        self.property_bytes = self.property_bytes.saturating_add(plan.property_bytes);
-        self.checks.keeps_an_edge |= plan.checks.keeps_an_edge;
-        self.checks.shares_an_id |= plan.checks.shares_an_id;
-        self.warnings.extend(plan.warnings);
-        self.versions.extend(plan.versions);
-        let (splits, all, fields) = match table.has_edges() {
-            true => (plan.edges, &mut self.edges, &self.edge_fields),
-            false => (plan.vertices, &mut self.vertices, &self.fields),
-        };
-        let Some(first) = splits.first() else { return };
-        let prefixes = table.ids.iter().map(|(_, prefix)| prefix.clone()).collect();
-        let shape = Shape { number, prefixes, edge_type: table.edge_type.clone(), fields: fields.clone() };
-        let shaped = Arc::new(Table { shape: Some(shape), ..Table::clone(&first.table) });
-        all.extend(splits.into_iter().map(|split| Split { table: shaped.clone(), ..split }));
     }
 }

@@ -9,8 +9,9 @@ use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
 use crate::edge_columns::EdgeRows;
+use crate::folders::Folders;
 use crate::logged::Entry;
-use crate::partitions::{self, Filled};
+use crate::partitions::Filled;
 use crate::spec::Shape;
 use crate::{Chunk, Chunks, Error, Excerpt, Extents, Identity, Ids, Notes, Plan, Stream, csv, parquet};
 use phantom_filter::{Filter, Predicate};
@@ -50,10 +51,10 @@ pub(crate) struct Table {
     pub chosen: BTreeSet<String>,
     /// The words for NULL in text.
     pub nulls: Vec<String>,
-    /// Whether ids are strings of which some are integers, so that `2.0` may be meant as `2`.
-    pub doubts_points: bool,
+    /// The columns of string ids among which some are integers, so that `2.0` may be meant as `2`.
+    pub doubts_points: BTreeSet<String>,
     /// The columns that a file which lacks them takes from the names of its folders.
-    pub partitions: BTreeSet<String>,
+    pub partitions: Folders,
     /// Those of them that no file of the edge table has.
     pub in_folders: BTreeSet<String>,
     /// Present if it is one table of a spec.
@@ -170,10 +171,11 @@ impl Split {
         };
         let constant = |field: &Field| match self.entry() {
             Some(entry) => entry.constant(&self.file, field),
-            None if self.table.partitions.contains(&field.name) => {
-                partitions::constant(&self.file.path, field)
-            }
-            None => Ok(None),
+            None => self.table.partitions.constant(
+                &self.file.path,
+                field,
+                self.table.chosen.contains(&field.name),
+            ),
         };
         let batches = Filled::wrap(batches, &self.table.fields, constant)?;
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
@@ -223,7 +225,7 @@ impl Table {
             filter: filter.clone(),
             chosen: chosen.clone(),
             nulls: nulls.clone(),
-            doubts_points: *doubts_points,
+            doubts_points: doubts_points.clone(),
             edge_rows: self.edge_rows,
             partitions: self.partitions.clone(),
             in_folders: self.in_folders.clone(),
@@ -248,6 +250,7 @@ impl Table {
 
     /// Applies the filter to a batch, and separates its ids from its properties.
     fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Predicate>) -> Result<Chunk, String> {
+        self.fields.iter().zip(&columns).try_for_each(|(field, column)| check_width(field, column))?;
         let kept = if self.ids == 1 { columns.len() } else { self.ids + self.edge_rows.columns };
         if let Some(filter) = filter {
             let position = |name: &str| self.fields.iter().position(|field| field.name == name);
@@ -276,6 +279,17 @@ impl Table {
     }
 }
 
+/// Fails if a column of 32-bit floats has a value that is none, which a file of another type has given it.
+fn check_width(Field { name, is_float32, .. }: &Field, column: &Column) -> Result<(), String> {
+    let (true, Column::Float(floats)) = (is_float32, column) else { return Ok(()) };
+    let is_wider = |float: &f64| f64::from(*float as f32) != *float && !float.is_nan();
+    let Some(float) = floats.iter().flatten().find(is_wider) else { return Ok(()) };
+    Err(format!(
+        "`{name}` is {float}, which the 32-bit floats that other files have there cannot hold; write them in one type, or pass \
+         --type {name}=float to read all as doubles, among which a 32-bit 0.7 is less than 0.7"
+    ))
+}
+
 impl Plan {
     /// Which files are read, and for what. It leaves out warnings, estimates and cuts, and is the same on any machine. Its
     /// hash is stored, so its JSON must not change from one release to the next.
@@ -284,11 +298,17 @@ impl Plan {
             let mut files = Vec::from_iter(splits);
             files.dedup_by_key(|split| (&split.file, split.table_number()));
             let of_spec = crate::identity::of_spec(splits);
-            // A log or a spec can change a file's rows and leave the file as it is.
-            let version = |split: &Split| match (split.entry(), of_spec.get(&split.table_number())) {
-                (None, None) => split.file.version.clone(),
-                more => format!("{} {:?}", split.file.version, Identity::of(&more)),
+            // A log, a spec or the path that names it can change a file's rows and leave the file as it is.
+            let folders = |split: &Split| {
+                Some(split.table.partitions.texts_of(split.path()))
+                    .filter(|it| !it.is_empty())
+                    .map(|it| Identity::of(&it))
             };
+            let version =
+                |split: &Split| match (split.entry(), of_spec.get(&split.table_number()), folders(split)) {
+                    (None, None, None) => split.file.version.clone(),
+                    more => format!("{} {:?}", split.file.version, Identity::of(&more)),
+                };
             let files = Vec::from_iter(files.into_iter().map(|it| (&it.file.path, it.file.len, version(it))));
             let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
                 Format::Csv(dialect) => Some(&dialect.names),

@@ -1,6 +1,6 @@
 //! What is learned of each file before any is read in full.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -77,7 +77,7 @@ pub enum Evidence {
     /// The file declares floats of 32 bits or fewer.
     Float32,
     /// The file declares integers, and its writer says that they count this unit of time.
-    Duration(&'static str),
+    Duration(String),
     /// The file declares UUIDs, which are read as text.
     Uuid,
     /// Values were sampled; there may have been none.
@@ -99,11 +99,18 @@ impl<'a> IdColumn<'a> {
     }
 }
 
-/// Every column's name, in order of first appearance.
-pub fn names(surveys: &[Survey]) -> Vec<&str> {
-    let mut seen = BTreeSet::new();
-    let all = surveys.iter().flat_map(|survey| &survey.columns).map(|column| column.name.as_str());
-    all.filter(|name| seen.insert(*name)).collect()
+/// Some `columns`, in a list for each name, in order of first appearance.
+pub fn by_name<'a>(columns: impl Iterator<Item = (&'a File, &'a Found)>) -> Vec<Vec<(&'a File, &'a Found)>> {
+    let mut lists = Vec::<Vec<_>>::new();
+    let mut numbers = BTreeMap::new();
+    for column in columns {
+        let number = *numbers.entry(&column.1.name).or_insert(lists.len());
+        match lists.get_mut(number) {
+            None => lists.push(vec![column]),
+            Some(list) => list.push(column),
+        }
+    }
+    lists
 }
 
 /// The column called `name` in each file that is the first to have it in some form.
@@ -113,10 +120,10 @@ pub fn found<'a>(surveys: &'a [Survey], name: &'a str) -> impl Iterator<Item = (
         .filter_map(move |survey| Some((&survey.file, survey.columns.iter().find(|c| c.name == name)?)))
 }
 
-/// All that was sampled of the column called `name`.
-pub fn sampled(surveys: &[Survey], name: &str) -> Sample {
+/// All that was sampled of one column, in any of its `forms`.
+pub fn sampled(forms: &[(&File, &Found)]) -> Sample {
     let mut all = Sample::default();
-    for (_, found) in found(surveys, name) {
+    for (_, found) in forms {
         if let Evidence::Sampled(sample) = &found.kind {
             all.merge(sample);
         }

@@ -8,14 +8,17 @@ use std::hash::{BuildHasher, RandomState};
 use std::mem::discriminant;
 use std::sync::Arc;
 
+use crate::folders::Folders;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight, found};
-use crate::{Error, csv, parquet, partitions};
+use crate::{Error, MissingHeader, csv, parquet};
 use phantom_store::at_once;
 use phantom_store::file::File;
 
 /// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
 const SAMPLE_BYTES: u64 = 32 << 20;
+/// How many are read of a file of which only the header is wanted.
+const HEADER_SAMPLE_BYTES: u64 = 16 << 10;
 /// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
 pub const SURVEY_THREADS: usize = 16;
 /// What the columns of a load's tables may take. One heavy survey fits beside this in the 128 MiB of a load's request.
@@ -23,21 +26,31 @@ pub const MOST_COLUMN_BYTES: usize = 40 << 20;
 /// What a short string takes apart from its letters.
 const STRING_BYTES: usize = size_of::<String>() + 16;
 
-/// Surveys the files that have anything in them. `is_read` says whether a column other than the ids is wanted, and a
-/// file with rows must have those that are `needed`, unless its folder gives them. Some of the table's folders give
-/// those `in_folders`. What their columns take is subtracted from `room`.
+/// What is asked of one table's files.
+pub struct Needs<'a> {
+    /// Whether a column is wanted.
+    pub is_read: &'a dyn Fn(&str) -> bool,
+    /// The columns that a file with rows must have, unless its folder gives them.
+    pub needed: &'a [&'a str],
+    pub folders: &'a Folders,
+    /// The columns of the tables with logs that are part of the table.
+    pub in_logs: BTreeSet<&'a str>,
+}
+
+/// Surveys those `files` that have anything in them. They are what a filter has left of the `listed`. What their columns take is
+/// subtracted from `room`. Also returns whether a file that lacks a header has found one that it could share.
 pub fn survey_table(
     files: &[File],
+    listed: &[File],
     reading: &Reading,
-    is_read: impl Fn(&str) -> bool,
-    (needed, in_folders): (&[&str], &BTreeSet<String>),
+    needs: &Needs,
     room: &mut usize,
-) -> Result<Vec<Survey>, Error> {
+) -> Result<(Vec<Survey>, bool), Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
     let survey = |file: &File, weight: &Weight| {
         let file = &file.with_ends();
-        if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
+        if is_parquet(file)? {
             parquet::survey(file, weight).map(Some)
         } else {
             csv::survey(file, reading, if is_small { share.max(file.len) } else { share }, weight)
@@ -54,8 +67,10 @@ pub fn survey_table(
         for (file, outcome) in files.iter().zip(outcomes) {
             let Some(survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
             if survey.format == Format::Parquet {
-                check_names(file, survey.columns.iter().map(|column| &column.name), reading.ids)?;
-                check_needed(&survey, survey.columns.iter().map(|column| &column.name), needed, &mut lacking);
+                let ids =
+                    reading.ids.iter().filter(|id| needs.folders.text_of(&file.path, id.name).is_none());
+                check_names(file, survey.columns.iter().map(|column| &column.name), ids)?;
+                check_needed(&survey, survey.columns.iter().map(|column| &column.name), needs, &mut lacking);
             }
             *room = room.checked_sub(folded.add(survey)).ok_or_else(|| {
                 let advice = "give them the same header, or fewer columns or shorter names";
@@ -68,7 +83,9 @@ pub fn survey_table(
     }
     let mut surveys = folded.surveys;
     csv::agree_on_quotes(&mut surveys);
-    csv::headers::settle(&mut surveys, reading, is_read)?;
+    let lacks_header = surveys.iter().any(|survey| unnamed_width(survey).is_some());
+    let ruled_out = if lacks_header { headers_ruled_out(files, listed, reading)? } else { Vec::new() };
+    let has_found_header = csv::headers::settle(&mut surveys, &ruled_out, reading, needs.is_read)?;
     let mut checked = BTreeSet::new();
     for Survey { file, format, .. } in &surveys {
         if let Format::Csv(dialect) = format
@@ -79,14 +96,52 @@ pub fn survey_table(
     }
     for survey in &surveys {
         if let Format::Csv(dialect) = &survey.format {
-            check_needed(survey, dialect.names.iter(), needed, &mut lacking);
+            check_needed(survey, dialect.names.iter(), needs, &mut lacking);
         }
     }
     // A column that no file has is a mistake in the filter, and is reported as one.
-    match lacking.filter(|(_, name)| found(&surveys, name).next().is_some() || in_folders.contains(*name)) {
+    let is_known = |name| {
+        found(&surveys, name).next().is_some() || needs.folders.has(name) || needs.in_logs.contains(name)
+    };
+    match lacking.filter(|&(_, name)| is_known(name)) {
         Some((file, name)) => Err(lacks_filtered(&file, name)),
-        None => Ok(surveys),
+        None => Ok((surveys, has_found_header)),
     }
+}
+
+fn is_parquet(file: &File) -> Result<bool, Error> {
+    Ok(file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1")
+}
+
+/// Surveys with the headers of `listed` files that are not `kept`, one of which may be meant for a kept file that has none.
+/// Unless the user says that a header is shared, only the table's first file is opened, where a cut would have left it.
+fn headers_ruled_out(kept: &[File], listed: &[File], reading: &Reading) -> Result<Vec<Survey>, Error> {
+    let count = match reading.missing_header {
+        Some(MissingHeader::Positions) => 0,
+        Some(MissingHeader::Shared) => listed.len(),
+        None => 1,
+    };
+    let kept = BTreeSet::from_iter(kept.iter().map(|file| &file.path));
+    let mut folded = Folded::default();
+    let mut bytes = 0;
+    for file in
+        listed.iter().filter(|file| file.len > 0).take(count).filter(|file| !kept.contains(&file.path))
+    {
+        let survey = is_parquet(file).and_then(|is_parquet| match is_parquet {
+            true => Ok(None),
+            false => csv::survey(file, reading, HEADER_SAMPLE_BYTES, &Weight::any()),
+        });
+        match survey {
+            Err(error) if error.outage().is_some() => return Err(error),
+            Ok(Some(survey)) if unnamed_width(&survey).is_none() => bytes += folded.add(survey),
+            // A file that is ruled out need not be sound.
+            _ => {}
+        }
+        if bytes > MOST_COLUMN_BYTES / 4 {
+            return Err(Error::at(file, "the table's files have too many different headers to share one"));
+        }
+    }
+    Ok(folded.surveys)
 }
 
 /// The error for a file or a table that has no column with this `name`, though others have.
@@ -102,11 +157,11 @@ pub fn lacks_filtered(place: &str, name: &str) -> Error {
 fn check_needed<'a, 'n>(
     survey: &Survey,
     names: impl Iterator<Item = &'a String> + Clone,
-    needed: &[&'n str],
+    Needs { needed, folders, .. }: &Needs<'n>,
     lacking: &mut Option<(String, &'n str)>,
 ) {
     if lacking.is_none() && survey.rows > 0 {
-        let is_in_folder = |name| partitions::text_of(&survey.file.path, name).is_some();
+        let is_in_folder = |name| folders.text_of(&survey.file.path, name).is_some();
         let name =
             needed.iter().find(|&needed| !names.clone().any(|name| name == needed) && !is_in_folder(needed));
         *lacking = name.map(|&name| (survey.file.path.clone(), name));
@@ -189,14 +244,14 @@ impl Found {
 pub fn check_names<'a>(
     file: &File,
     names: impl Iterator<Item = &'a String>,
-    ids: &[IdColumn],
+    ids: impl IntoIterator<Item = &'a IdColumn<'a>>,
 ) -> Result<(), Error> {
     let names: Vec<_> = names.map(String::as_str).collect();
     let mut seen = BTreeSet::new();
     if let Some(name) = names.iter().find(|&&name| !seen.insert(name)) {
         return Err(Error::at(file, format!("two columns are called `{name}`")));
     }
-    match ids.iter().find(|id| !seen.contains(id.name)) {
+    match ids.into_iter().find(|id| !seen.contains(id.name)) {
         None => Ok(()),
         Some(IdColumn { flag, name }) => Err(Error::at(
             file,

@@ -3,9 +3,10 @@
 //! A job keeps its drafts in a hidden folder beside the data, and removes that folder before it writes `_SUCCESS`. An
 //! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use phantom_store::file::{File, is_hidden};
@@ -14,6 +15,9 @@ use serde::Deserialize;
 
 use crate::lake;
 
+const SUCCESS: &str = "_SUCCESS";
+/// A copy of a folder gives its files new times in any order, so one that is only this much later shows nothing.
+const COPYING: Duration = Duration::from_secs(10);
 const DRAFTS: &str = "_temporary";
 /// How the folders of other committers' drafts begin.
 const STAGED_DRAFTS: [&str; 3] = [".spark-staging-", ".hive-staging", "__magic"];
@@ -57,7 +61,57 @@ pub fn refuse(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Err
             offset += name.len() + 1;
         }
     }
+    refuse_failed_appends(files)?;
     refuse_unfinished_partition(path, files, drafts)
+}
+
+/// Fails if a `_SUCCESS` among the sorted `files` follows the parts of one of Spark's jobs, and all parts of another came later.
+fn refuse_failed_appends(files: &[File]) -> Result<(), Error> {
+    let is_listed = |path: &str| files.binary_search_by(|file| file.path.as_str().cmp(path)).is_ok();
+    // By the nearest marker and by job, when its first part was written, and which that is.
+    let mut markers = BTreeMap::<String, BTreeMap<&str, (SystemTime, &File)>>::new();
+    for file in files.iter().filter(|file| file.stamp.is_some()) {
+        let Some(job) = job_of(file) else { continue };
+        let mut above =
+            file.path.rmatch_indices('/').map(|(end, _)| format!("{}/{SUCCESS}", &file.path[..end]));
+        if let Some(marker) = above.find(|marker| is_listed(marker))
+            && let Some(written) = modified(file.path.as_ref())
+        {
+            let first = markers.entry(marker).or_default().entry(job).or_insert((written, file));
+            *first = (written, file).min(*first);
+        }
+    }
+    for (marker, jobs) in markers {
+        let Some(success) = modified(marker.as_ref()) else { continue };
+        if let Some((_, file)) =
+            jobs.values().find(|(written, _)| written.duration_since(success).is_ok_and(|lag| lag > COPYING))
+            && jobs.values().any(|&(written, _)| written <= success)
+        {
+            let reason = format!(
+                "its job wrote after {marker} was made, so it may have failed halfway; remove that job's files, or if the data \
+                 is complete, touch or remove `{SUCCESS}`"
+            );
+            return Err(Error::at(file, reason));
+        }
+    }
+    Ok(())
+}
+
+/// The id of the job that wrote a `file`, if it is named as Spark's are: `part-00000-UUID-c000.csv`.
+fn job_of(file: &File) -> Option<&str> {
+    let (_task, rest) = file.path.rsplit('/').next()?.strip_prefix("part-")?.split_once('-')?;
+    rest.get(..36).filter(|id| lake::starts_with_uuid(id))
+}
+
+/// Whether Hadoop has left checksums of some bytes of a `file` among the sorted `files`.
+pub fn has_checksums(file: &File, files: &[File]) -> bool {
+    const HEADER_BYTES: u64 = 8;
+    let (folder, name) = file.path.rsplit_once('/').unwrap_or_default();
+    let path = format!("{folder}/.{name}.crc");
+    // A walk does not look at hidden files.
+    let len =
+        |number: usize| fs::symlink_metadata(&path).map_or(files[number].len, |metadata| metadata.len());
+    files.binary_search_by(|file| file.path.cmp(&path)).is_ok_and(|number| len(number) > HEADER_BYTES)
 }
 
 fn is_partial(name: &str) -> bool {
@@ -172,7 +226,7 @@ fn is_left_over(folder: &Path, files: &[File]) -> io::Result<bool> {
 
 /// When the `_SUCCESS` of a `folder` on a disk was written, if none of the data among `files` is newer.
 fn success_after<'a>(folder: &Path, files: impl Iterator<Item = &'a File>) -> Option<SystemTime> {
-    let success = modified(&folder.join("_SUCCESS"))?;
+    let success = modified(&folder.join(SUCCESS))?;
     let mut data = files.filter(|file| !file.version.is_empty()).map(|file| Path::new(&file.path));
     data.all(|path| modified(path).is_some_and(|time| time <= success)).then_some(success)
 }

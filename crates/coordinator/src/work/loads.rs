@@ -139,7 +139,7 @@ impl Load {
             asked_at: now,
             input,
             id,
-            plan: Identity::of(&(&planned.former_fingerprint, planned.stamps, &request.load.user)),
+            plan: Identity::of(&(&planned.former_fingerprint, planned.proof, &request.load.user)),
             nodes: Vec::new(),
             losses: 0,
             division: None,

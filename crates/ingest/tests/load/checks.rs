@@ -1,7 +1,7 @@
 //! A load is refused if its ids together show a mistake that no single row does.
 
 use phantom_ingest::{Error, Source};
-use phantom_tables::Input;
+use phantom_tables::{Input, SpecTable};
 
 use crate::common::SMALL;
 
@@ -12,7 +12,27 @@ async fn load(edges: &str, vertices: &str, input: Input) -> Result<u64, String> 
         std::fs::write(folder.path().join(name), text).unwrap();
         vec![folder.path().join(name).display().to_string()]
     };
-    let input = Input { edges: file("e", edges), vertices: file("v", vertices), ..input };
+    outcome(Input { edges: file("e", edges), vertices: file("v", vertices), ..input }).await
+}
+
+/// The same for a spec of some `tables`. Those of edges keep the rows whose source is above 5.
+async fn load_spec(tables: &[&str]) -> Result<u64, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let table = |(number, text): (usize, &&str)| {
+        let path = folder.path().join(format!("table{number}"));
+        std::fs::write(&path, text).unwrap();
+        let has_edges = !text.starts_with("id");
+        SpecTable {
+            paths: vec![path.display().to_string()],
+            ids: vec![(None, None); 1 + usize::from(has_edges)],
+            filter: has_edges.then(|| "src > 5".into()),
+            edge_type: None,
+        }
+    };
+    outcome(Input { spec: tables.iter().enumerate().map(table).collect(), ..Input::default() }).await
+}
+
+async fn outcome(input: Input) -> Result<u64, String> {
     match SMALL.load(&Source::Files(input.plan().unwrap())).await {
         Ok(snapshot) => Ok(snapshot.summary.vertices),
         Err(Error::Input(reason)) => Err(reason),
@@ -44,4 +64,13 @@ async fn a_filter_must_keep_an_edge_if_there_are_any() {
     assert_eq!(load("1,2", "id\n1", Input { allow_empty: true, ..filtered() }).await, Ok(1));
     assert_eq!(load("src,dst", "id\n1", filtered()).await, Ok(1));
     assert_eq!(load("1,2\n7,7", "", filtered()).await, Ok(1));
+}
+
+#[tokio::test]
+async fn no_table_of_a_spec_hides_anothers_mistake() {
+    assert!(load_spec(&["7,8", "1,2"]).await.unwrap_err().contains("table1 keeps none"));
+    assert!(load_spec(&["1,2", "7,8"]).await.unwrap_err().contains("table0 keeps none"));
+    assert!(load_spec(&["7,8", "id\n7", "id\n3"]).await.unwrap_err().contains("table2 is an end"));
+    assert!(load_spec(&["7,8", "id\n7", "id\n3", "id\n3"]).await.is_err());
+    assert_eq!(load_spec(&["7,8", "9,9", "id\n7\n3", "id\n3", "id"]).await, Ok(4));
 }

@@ -11,7 +11,7 @@ use rustix::fs::{Mode, OFlags};
 
 use super::name_of;
 use crate::Error;
-use crate::file::{File, OUTSIDE, is_hidden};
+use crate::file::{File, OUTSIDE, is_hidden, partitions_in};
 
 /// Symbolic links can form a loop, so a walk stops at this depth.
 const DEEPEST_FOLDER: usize = 32;
@@ -19,13 +19,17 @@ const DEEPEST_FOLDER: usize = 32;
 /// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
 const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
 
+/// How many names may be listed a further time because links put their folders in several partitions.
+const MOST_RELISTED: usize = 100_000;
+
 /// What the listings of one table's paths share: the folders that may be listed, and those that have been, by their inodes.
 #[derive(Default)]
 pub struct Walk {
     /// If these are given, no folder outside them is listed, since an error might show the names in it.
     roots: Option<LazyRoots>,
-    /// For the current path.
-    now: BTreeSet<(u64, u64)>,
+    /// For the current path, each with the partitions that it was listed in.
+    now: BTreeMap<(u64, u64), BTreeSet<String>>,
+    relisted: usize,
     /// For how many paths in all.
     times: BTreeMap<(u64, u64), usize>,
 }
@@ -50,7 +54,8 @@ impl Walk {
         self.add(path, 0, &mut files).map(|()| files)
     }
 
-    /// Adds the files at or below `path`. Links can lead to one folder in exponentially many ways, so each is listed once.
+    /// Adds the files at or below `path`. Links can lead to one folder in exponentially many ways, so each is listed once
+    /// in each partition.
     fn add(&mut self, path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
         let failed = |error| Error::at(path, error);
         let metadata = fs::metadata(path).map_err(failed)?;
@@ -62,14 +67,24 @@ impl Walk {
             return Err(Error::at(path, "it is neither a file nor a folder"));
         }
         let inode = (metadata.dev(), metadata.ino());
-        if self.now.contains(&inode) {
+        let partitions = partitions_in(path);
+        if self.now.get(&inode).is_some_and(|listed| listed.contains(&partitions)) {
             return Ok(());
         }
         if depth == DEEPEST_FOLDER {
             return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
         }
+        let names = self.names_in(path).map_err(failed)?;
+        let is_relisted = self.now.contains_key(&inode);
+        self.relisted += if is_relisted { 1 + names.len() } else { 0 };
+        if self.relisted > MOST_RELISTED {
+            return Err(Error::at(
+                path,
+                "links put too many files in several partitions at once; name each folder once",
+            ));
+        }
         // In order, so that a folder with two names is always listed under the same one.
-        for name in self.names_in(path).map_err(failed)? {
+        for name in names {
             let child = Path::new(path).join(&name).to_string_lossy().into_owned();
             if is_hidden(&name) {
                 files.push(File::unpinned(child, 0));
@@ -77,9 +92,9 @@ impl Walk {
                 self.add(&child, depth + 1, files)?;
             }
         }
-        self.now.insert(inode);
+        self.now.entry(inode).or_default().insert(partitions);
         let times = self.times.entry(inode).or_default();
-        *times += 1;
+        *times += usize::from(!is_relisted);
         if *times > MOST_WALKS {
             let reason = format!("more than {MOST_WALKS} of the paths lead here; name each folder once");
             return Err(Error::at(path, reason));

@@ -18,6 +18,7 @@ pub struct Target<'a> {
     is_chosen: bool,
     /// Whether it holds a decimal's digits.
     is_digits: bool,
+    doubts_points: bool,
 }
 
 impl<'a> Target<'a> {
@@ -29,6 +30,7 @@ impl<'a> Target<'a> {
             is_id: number < table.ids,
             is_chosen: table.chosen.contains(&field.name),
             is_digits: !field.is_visible(),
+            doubts_points: table.doubts_points.contains(&field.name),
         };
         table.fields.iter().enumerate().map(target).collect()
     }
@@ -37,7 +39,7 @@ impl<'a> Target<'a> {
     #[inline]
     pub fn push(&self, cell: Cell, column: &mut ColumnBuilder) -> Result<(), String> {
         if self.is_id {
-            column.push(id(cell, self.field, self.is_chosen, &self.nulls, self.table)?);
+            column.push(id(cell, self)?);
         } else if self.nulls.has(cell) {
             column.push(Value::Null);
         } else if self.is_digits {
@@ -53,7 +55,6 @@ impl<'a> Target<'a> {
     pub fn push_run(&self, run: &Run, position: usize, column: &mut ColumnBuilder) -> Result<(), usize> {
         // Most cells are of a few forms that no rule of `push` has anything to say of.
         let has_no_null_words = self.table.nulls.is_empty() && !self.is_digits;
-        let doubts_points = self.is_id && self.table.doubts_points;
         match self.field.kind {
             Kind::Int if has_no_null_words => {
                 let mut integers = Vec::with_capacity(run.rows());
@@ -68,7 +69,7 @@ impl<'a> Target<'a> {
             Kind::Text if has_no_null_words && run.is_utf8() => {
                 self.push_each(run, 0, position, column, |row| {
                     let text = run.cell(row, position).text;
-                    let may_be_float = || doubts_points && text.iter().any(|byte| b".+".contains(byte));
+                    let may_be_float = || self.doubts_points && text.iter().any(|byte| b".+".contains(byte));
                     (nulls::is_surely_not_null(text) && !may_be_float()).then_some(Value::String(text))
                 })
             }
@@ -97,20 +98,15 @@ impl<'a> Target<'a> {
 }
 
 #[inline]
-fn id<'a>(
-    cell: Cell<'a>,
-    field: &Field,
-    is_chosen: bool,
-    nulls: &Nulls,
-    table: &Table,
-) -> Result<Value<'a>, String> {
+fn id<'a>(cell: Cell<'a>, target: &Target) -> Result<Value<'a>, String> {
+    let &Target { table, field, ref nulls, is_chosen, doubts_points, .. } = target;
     let Field { name, kind, .. } = field;
     // No vertex is meant by `""`, which would join all the edges that lack an end.
     let id = match kind {
         _ if cell.text.is_empty() || nulls.has(cell) => Value::Null,
         Kind::Int => integer_id(cell.text, name, is_chosen)?,
         _ if nulls.doubts_id(cell) => return Err(nulls::doubt(name, &excerpt(cell.text))),
-        _ if table.doubts_points && value::whole_float(cell.text).is_some() => {
+        _ if doubts_points && value::whole_float(cell.text).is_some() => {
             return Err(format!(
                 "`{name}` is {}, which as a string is another id than that number without a point; if ids are numbers, \
                  pass --type {name}=integer, and if they differ, --type {name}=text",

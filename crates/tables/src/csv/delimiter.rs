@@ -1,6 +1,7 @@
 //! Which character parts a file's fields, if its first lines leave no doubt.
 
 use super::line::Line;
+use super::value;
 use crate::survey::IdColumn;
 
 /// Tabs, commas, semicolons, bars and control characters, such as Hive's byte 1. A space is a delimiter only if it must be.
@@ -43,6 +44,14 @@ pub fn find(lines: &[&[u8]], quote: Option<u8>, ids: &[IdColumn]) -> Result<u8, 
         lines.take_while(|line| !line.is_open).all(|line| line.fields.len() == width)
     };
     let has_tab = candidates.contains(&b'\t');
+    // `ann bob<TAB>5` may be two ids and a weight.
+    let may_end_in_weight = || {
+        let [by_tab, by_space] = [b'\t', b' '].map(|delimiter| first(delimiter).fields);
+        by_tab.len() == 2 && by_space.len() == 3 && value::is_number(by_tab[1]) && cuts_evenly(&b' ')
+    };
+    if has_tab && ids.len() == 2 && may_end_in_weight() {
+        return Err(candidates);
+    }
     let mut rivals = candidates.clone();
     rivals.retain(|&delimiter| delimiter != b' ' || !has_tab);
     if rivals.iter().any(|delimiter| *delimiter != b' ' && cuts_evenly(delimiter)) {

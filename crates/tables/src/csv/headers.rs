@@ -230,14 +230,16 @@ fn positions(names: &[impl AsRef<[u8]>], ids: &[IdColumn]) -> Option<Vec<usize>>
 }
 
 /// Names the columns of each file that has no header beside files that have one, and as many columns.
-/// `is_read` says whether a column other than the ids is wanted.
+/// Those may be `ruled_out` by a filter. `is_read` says whether a column other than the ids is wanted.
+/// Returns whether there was such a file.
 pub fn settle(
     surveys: &mut [Survey],
+    ruled_out: &[Survey],
     reading: &Reading,
     is_read: impl Fn(&str) -> bool,
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let mut headers = BTreeMap::<usize, BTreeMap<Arc<Vec<String>>, String>>::new();
-    for survey in surveys.iter() {
+    for survey in surveys.iter().chain(ruled_out) {
         if let Format::Csv(dialect) = &survey.format
             && dialect.has_header
         {
@@ -292,7 +294,7 @@ pub fn settle(
         settled.insert(names.len(), names.clone());
         Arc::make_mut(dialect).names = names;
     }
-    Ok(())
+    Ok(!settled.is_empty())
 }
 
 /// Fails if `--header` would take numbers for one file's header though another file's is words. The flag is then as likely

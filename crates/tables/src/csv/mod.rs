@@ -13,6 +13,7 @@ mod compression;
 mod convert;
 mod delimiter;
 mod doubts;
+mod floats;
 pub mod headers;
 mod line;
 pub mod nulls;

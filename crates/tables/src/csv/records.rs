@@ -27,6 +27,8 @@ const LIGHT_RECORD: usize = 256 << 10;
 const RECORD_COPIES: usize = 4;
 /// Half of a disk's sector of zeros, which is more than a padded field has.
 const HOLE: [u8; 256] = [0; 256];
+/// As many zeros as the shortest edge has bytes.
+const SHORT_HOLE: [u8; 4] = [0; 4];
 
 /// One field of the current record.
 #[derive(Clone, Copy)]
@@ -368,9 +370,15 @@ impl Records {
 }
 
 /// Whether a `line` has zeros where a crash or an unfinished download has left rows out: within it, or up to the file's end.
+/// Padding ends a field, so even a few zeros are a hole if a word or a number goes on after them.
 #[inline]
 fn has_hole(line: &[u8]) -> bool {
-    line.last() == Some(&0) || (line.len() >= HOLE.len() && memchr::memmem::find(line, &HOLE).is_some())
+    let Some(first) = memchr::memchr(0, line) else { return false };
+    let goes_on =
+        |bytes: &[u8]| bytes.starts_with(&SHORT_HOLE) && bytes[SHORT_HOLE.len()].is_ascii_alphanumeric();
+    line.last() == Some(&0)
+        || memchr::memmem::find(line, &HOLE).is_some()
+        || line[first..].windows(SHORT_HOLE.len() + 1).any(goes_on)
 }
 
 /// The refusal of a `line` that starts with the mark of a comment, and could be a row.

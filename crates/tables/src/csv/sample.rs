@@ -2,6 +2,7 @@
 
 use phantom_format::columns::{Kind, time};
 
+use super::floats::Floats;
 use super::nulls::spells_null;
 use super::records::excerpt;
 use super::value::{is_plain_integer, is_whole, is_zero_padded, parse, parse_int, whole_float};
@@ -25,6 +26,7 @@ pub struct Sample {
     pub has_integer: bool,
     /// Whether one was a number that is not whole.
     pub has_fraction: bool,
+    pub floats: Floats,
     /// Whether one was a whole number with a plus sign, as a telephone number is.
     has_plus: bool,
     /// Whether one was a whole number that is not [written as it is printed](is_plain_integer).
@@ -46,6 +48,9 @@ impl Sample {
             self.has_fraction = self.has_fraction || (!is_integer && whole_float(text).is_none());
             self.has_plus |= is_integer && text[0] == b'+';
             self.has_odd_integer |= is_integer && !is_plain_integer(text);
+            if !is_integer {
+                self.floats.add_number(text);
+            }
             // A whole number too long for an int64 is a code too, and a float would lose its last digits.
             if is_zero_padded(text) || (is_integer && kind == Kind::Float) {
                 self.has_code = true;
@@ -53,6 +58,7 @@ impl Sample {
             }
         } else {
             self.others += 1;
+            self.floats.add_word(text);
             self.stray.get_or_insert_with(|| excerpt(text));
         }
         self.widen(Some(kind));
@@ -74,6 +80,7 @@ impl Sample {
         self.others += other.others;
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         self.spelled_null = self.spelled_null.take().or_else(|| other.spelled_null.clone());
+        self.floats.merge(&other.floats);
         self.has_code |= other.has_code;
         self.has_integer |= other.has_integer;
         self.has_fraction |= other.has_fraction;

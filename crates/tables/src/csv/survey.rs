@@ -325,7 +325,7 @@ impl<'a> Sampler<'a> {
         }
     }
 
-    fn into_survey(self, file: &File, dialect: Dialect) -> Survey {
+    fn into_survey(mut self, file: &File, dialect: Dialect) -> Survey {
         let is_compressed = dialect.syntax.compression.is_some();
         let ranges = if is_compressed || self.saw_open_quote {
             std::iter::once(dialect.first_row..u64::MAX).collect()
@@ -336,6 +336,10 @@ impl<'a> Sampler<'a> {
         // Compression shrinks digits to about a third.
         let bytes = if is_compressed { file.len * 3 } else { file.len };
         let rows = (bytes as f64 * self.rows as f64 / self.bytes.max(1) as f64) as u64;
+        let has_decimal_commas = self.columns.iter().any(|column| column.floats.has_decimal_comma);
+        for column in &mut self.columns {
+            column.floats.conclude(dialect.syntax.delimiter, has_decimal_commas, column.has_integer);
+        }
         let found =
             |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
         Survey {

@@ -65,9 +65,10 @@ pub fn short_float(text: &[u8]) -> Option<f64> {
     Some(if digits.len() < text.len() { -float } else { float })
 }
 
-/// Whether the whole float `text` may be a thousand times as much, as `4.000` is in much of Europe.
+/// Whether the float `text` may be a thousand times as much, as `4.000` is in much of Europe.
 pub fn may_be_thousands(text: &[u8]) -> bool {
-    unsigned(text).strip_suffix(b".000").is_some_and(|thousands| thousands.len() <= 3 && thousands != b"0")
+    let Some((thousands, [b'.', units @ ..])) = unsigned(text).split_last_chunk::<4>() else { return false };
+    matches!(thousands, [b'1'..=b'9', ..]) && thousands.len() <= 3 && units.iter().all(u8::is_ascii_digit)
 }
 
 #[inline]

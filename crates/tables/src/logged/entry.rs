@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use phantom_format::columns::{Column, Field, Kind, Value, decimal};
+use phantom_format::columns::{Column, Field, Value, decimal};
 use phantom_lake::{DataFile, Deletion, RowSet, Storage, read_inline_vector, read_vector};
 use phantom_store::file::File;
 use serde::{Deserialize, Serialize};

@@ -9,6 +9,7 @@ mod naming;
 mod positions;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use phantom_filter::Filter;
@@ -20,17 +21,37 @@ use phantom_store::file::File;
 pub use self::entry::Entry;
 use self::entry::value_of;
 use self::naming::Naming;
+use crate::finds::identity;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Survey, Weight};
 use crate::surveys::{SURVEY_THREADS, check_names, lacks_filtered};
 use crate::{Error, parquet};
 
 /// One version of one table.
+#[derive(Clone)]
 pub struct LoggedTable {
     /// As its user gave it, without the version.
     pub path: String,
+    mention: Mention,
     table: phantom_lake::Table,
     storage: Storage,
+}
+
+/// What a path asks for, however it is spelled.
+#[derive(Clone, PartialEq)]
+pub struct Mention {
+    log: Log,
+    folder: PathBuf,
+    /// The file of metadata or the folder that names an Iceberg table.
+    named_by: Option<PathBuf>,
+    version: Option<i64>,
+}
+
+impl Mention {
+    pub fn new(log: Log, path: &str, version: Option<i64>) -> Self {
+        let named_by = (log == Log::Iceberg).then(|| identity(path));
+        Self { log, folder: identity(Log::folder_of(path)), named_by, version }
+    }
 }
 
 /// The survey of a file, and the field id of each of its columns.
@@ -39,14 +60,33 @@ type Footer = (Survey, Vec<Option<i32>>);
 impl LoggedTable {
     /// Reads the log of the table at `path`, at or below which these `files` are.
     pub fn read(
-        log: Log,
         path: &str,
-        version: Option<i64>,
+        mention: Mention,
         files: Vec<File>,
         roots: Option<&[String]>,
     ) -> Result<Self, Error> {
         let storage = Storage::new(files, roots);
-        Ok(Self { path: path.to_owned(), table: log.read(path, version, &storage)?, storage })
+        Ok(Self {
+            path: path.to_owned(),
+            table: mention.log.read(path, mention.version, &storage)?,
+            mention,
+            storage,
+        })
+    }
+
+    /// The same version under a `path`, if that `mention` asks for what this one's did.
+    pub fn if_meant_by(&self, path: &str, mention: &Mention) -> Option<Self> {
+        let is_meant =
+            self.mention == *mention || (self.path == path && self.mention.version == mention.version);
+        is_meant.then(|| Self { path: path.to_owned(), ..self.clone() })
+    }
+
+    pub fn is_same_table(&self, other: &Self) -> bool {
+        self.mention.folder == other.mention.folder
+    }
+
+    pub fn is_at_named_version(&self) -> bool {
+        self.mention.version.is_some()
     }
 
     pub fn version(&self) -> Option<i64> {

@@ -231,7 +231,7 @@ pub fn survey_with_ids(file: &File, weight: &Weight) -> Result<(Survey, Vec<Opti
             DataType::Null => Evidence::Sampled(Sample::default()),
             DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
             DataType::Float16 | DataType::Float32 => Evidence::Float32,
-            DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number]),
+            DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number].clone()),
             _ if flat
                 .get(field.name().as_str())
                 .is_some_and(|leaf| leaf.logical_type_ref() == Some(&LogicalType::Uuid)) =>

@@ -143,6 +143,7 @@ fn takes_any_value(footer: &Footer, position: usize, field: &Field) -> bool {
     let is_gregorian = !calendar::is_hybrid(file, column.physical_type());
     match (footer.schema.field(file.schema_descr().get_column_root_idx(position)).data_type(), field.kind) {
         _ if !field.is_visible() => false,
+        (stored, _) if field.is_float32 => matches!(stored, Float16 | Float32),
         (Boolean, Kind::Bool)
         | (Int8 | Int16 | Int32 | UInt8 | UInt16 | UInt32, Kind::Int | Kind::Float)
         | (Int64, Kind::Int)

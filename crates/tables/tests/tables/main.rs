@@ -1,16 +1,21 @@
 //! Files are read as their authors meant them, and a bad one is an error that says where.
 
+mod arrangements;
 mod csv;
+mod damage;
 mod decimals;
 mod excerpts;
 mod folders;
 mod forged_errors;
 mod globs;
 mod guesses;
+mod links;
 mod nulls;
+mod numbers;
 mod parquet;
 mod parquet_types;
 mod partitions;
+mod proofs;
 mod runs;
 mod samples;
 mod specs;

@@ -1,9 +1,9 @@
 //! Folders such as `day=1` give columns, and a filter on those rules files out unopened.
 
 use phantom_format::columns::Kind;
-use phantom_tables::Input;
+use phantom_tables::{Input, MissingHeader};
 
-use crate::{Files, assert_refused, rows};
+use crate::{Files, assert_refused, assert_settled, rows};
 
 /// No reader takes this, so a load that opens it fails.
 const TORN: &[u8] = b"PAR1 torn";
@@ -78,7 +78,7 @@ fn a_file_that_has_lost_its_bytes_is_refused_unless_it_is_ruled_out() {
 fn a_filter_that_rules_out_every_file_must_still_keep_an_edge() {
     let files = Files::new(&[("e/day=1/a.csv", b"src,dst\n"), ("e/day=2/a.csv", b"src,dst\n1,2")]);
     let input = filtered(&files, "day = 3");
-    assert!(rows(&input).unwrap().is_empty() && input.plan().unwrap().checks.keeps_an_edge);
+    assert!(rows(&input).unwrap().is_empty() && !input.plan().unwrap().checks.keeps_an_edge.is_empty());
 }
 
 #[test]
@@ -98,4 +98,54 @@ fn a_file_outside_the_partitions_is_not_dropped_in_silence() {
     for filter in ["day = 1", "day = 2"] {
         assert_refused(&filtered(&files, filter), "b.csv: it has no column `day`");
     }
+}
+
+/// A vertex table with one folder for each of the `values` of the key `k`.
+fn by_k(values: &[&str]) -> Files {
+    let paths = Vec::from_iter(values.iter().map(|value| format!("v/k={value}/a.csv")));
+    let vertices = paths.iter().map(|path| (path.as_str(), &b"id\n1"[..]));
+    Files::new(&Vec::from_iter(vertices.chain([("e", &b"src,dst\n"[..])])))
+}
+
+#[test]
+fn a_folders_value_loses_nothing() {
+    for (values, expected) in [
+        (&["004501", "203040"][..], &["1 '004501'", "1 '203040'"][..]),
+        (&["01", "48"], &["1 '01'", "1 '48'"]),
+        (&["+1", "+44"], &["1 '+1'", "1 '+44'"]),
+        (&["", "web"], &["1 ''", "1 'web'"]),
+        (&["", "7", "NULL", "__HIVE_DEFAULT_PARTITION__"], &["1 ''", "1 '7'", "1 'NULL'", "1 NULL"]),
+        (&["7", "NULL"], &["1 7", "1 NULL"]),
+    ] {
+        assert_eq!(rows(&by_k(values).input()).unwrap(), expected);
+    }
+    assert_settled(by_k(&["NULL", "web"]).input(), "--null=NULL", &["1 NULL", "1 'web'"]);
+    assert_settled(by_k(&["NULL", "web"]).input(), "--null=", &["1 'NULL'", "1 'web'"]);
+    let beside_integers =
+        Files::new(&[("e", b"src,dst\n"), ("v/a.csv", b"id,k\n1,5"), ("v/k=007/a.csv", b"id\n2")]);
+    assert_settled(beside_integers.input(), "--type=k=text", &["1 '5'", "2 '007'"]);
+}
+
+#[test]
+fn a_folder_above_one_path_gives_nothing_though_another_path_has_its_key() {
+    let files = Files::new(&[("run=7/t/a.csv", b"src,dst\n1,0"), ("other/run=8/a.csv", b"src,dst\n2,0")]);
+    let edges = vec![files.path("run=7/t"), files.path("other")];
+    let input = Input { edges, edge_columns: vec!["run".into()], ..Input::default() };
+    assert_eq!(rows(&input).unwrap(), ["1 0 NULL", "2 0 8"]);
+}
+
+#[test]
+fn folders_must_spell_a_key_alike() {
+    let files = Files::new(&[("e", b"1,2"), ("v/Day=2/a.csv", b"id\n1"), ("v/day=1/a.csv", b"id\n2")]);
+    assert_refused(&files.input(), "spell them alike");
+}
+
+#[test]
+fn a_header_counts_though_its_file_is_ruled_out() {
+    let files =
+        Files::new(&[("e/day=1/a.csv", b"dst,src\n2,1"), ("e/day=2/a.csv", b"6,5"), ("e/day=3/a", TORN)]);
+    assert_refused(&filtered(&files, "day = 2"), "--missing-header");
+    let shared = Input { missing_header: Some(MissingHeader::Shared), ..filtered(&files, "day = 2") };
+    assert_eq!(rows(&shared).unwrap(), ["5 6"]);
+    assert_refused(&Input { edges: vec![files.path("e/day=2")], ..shared }, "to share");
 }

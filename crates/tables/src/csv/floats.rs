@@ -1,0 +1,84 @@
+//! Numbers that a float's parser takes, and that may have been meant as something else: `1.200` as twelve hundred, and `12E3` as a code.
+
+use super::records::excerpt;
+use super::value::may_be_thousands;
+
+/// What the sampled fields of a column show of that.
+#[derive(Clone, Debug, Default)]
+pub struct Floats {
+    /// The first number whose point may part thousands.
+    thousands: Option<Box<str>>,
+    /// Whether one of those ends in a zero.
+    has_last_zero: bool,
+    /// Whether a number has a point that cannot part thousands.
+    has_decimal_point: bool,
+    /// Whether a field is a number as much of Europe writes it, such as `0,5` or `1.200.000`.
+    pub has_decimal_comma: bool,
+    /// The first number that has an exponent, and neither a point nor a sign.
+    code: Option<Box<str>>,
+    /// Whether any other number is no integer.
+    has_other: bool,
+}
+
+impl Floats {
+    /// Adds a number that is not written as an integer.
+    pub fn add_number(&mut self, text: &[u8]) {
+        if text[0].is_ascii_digit() && text.iter().all(u8::is_ascii_alphanumeric) {
+            self.code.get_or_insert_with(|| excerpt(text).into());
+            return;
+        }
+        self.has_other = true;
+        if may_be_thousands(text) {
+            self.thousands.get_or_insert_with(|| excerpt(text).into());
+            self.has_last_zero |= text.ends_with(b"0");
+        } else {
+            self.has_decimal_point |= text.contains(&b'.');
+        }
+    }
+
+    /// Adds a field that is no number to a float's parser.
+    pub fn add_word(&mut self, text: &[u8]) {
+        let is_digits = |part: &[u8]| !part.is_empty() && part.iter().all(u8::is_ascii_digit);
+        let mut parts = text.strip_prefix(b"-").unwrap_or(text).splitn(2, |&byte| byte == b',');
+        let groups = parts.next().unwrap_or_default().split(|&byte| byte == b'.');
+        if groups.clone().all(is_digits) && groups.clone().skip(1).all(|group| group.len() == 3) {
+            // `1,200` may be English, and four groups may be an address.
+            self.has_decimal_comma |= match parts.next() {
+                Some(fraction) => is_digits(fraction) && (fraction.len() != 3 || groups.count() > 1),
+                None => groups.count() == 3,
+            };
+        }
+    }
+
+    /// Ends one file's column. Its points are doubted only if something suggests a writer for whom they part thousands. One
+    /// sign is `1.200` beside `7`, since a program prints floats with a fixed number of places or with no last zero.
+    pub fn conclude(&mut self, delimiter: u8, file_has_decimal_commas: bool, has_integer: bool) {
+        let is_unlike_floats = delimiter != b',' && self.has_last_zero && has_integer;
+        if delimiter != b';' && !file_has_decimal_commas && !is_unlike_floats {
+            self.thousands = None;
+            self.has_decimal_point = false;
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.thousands = self.thousands.take().or_else(|| other.thousands.clone());
+        self.code = self.code.take().or_else(|| other.code.clone());
+        self.has_decimal_point |= other.has_decimal_point;
+        self.has_other |= other.has_other;
+    }
+
+    /// Why the column `name` may not be one of floats.
+    pub fn doubt(&self, name: &str) -> Option<String> {
+        if let Some(number) = self.thousands.as_ref().filter(|_| !self.has_decimal_point) {
+            return Some(format!(
+                "`{name:.200}` has {number:?}, whose point may part thousands; if it does, write the numbers without separators, \
+                 and if it is a decimal point, pass --type {name:.200}=float"
+            ));
+        }
+        let code = self.code.as_ref().filter(|_| !self.has_other)?;
+        Some(format!(
+            "`{name:.200}` has {code:?}, which may be a code or a number with an exponent; pass --type {name:.200}=text or \
+             --type {name:.200}=float"
+        ))
+    }
+}

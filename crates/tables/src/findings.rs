@@ -1,0 +1,184 @@
+//! All that is found out about an input's tables before anything is judged.
+
+use std::collections::BTreeSet;
+
+use phantom_filter::Filter;
+use phantom_format::columns::{Kind, decimal};
+use phantom_store::file::File;
+
+use crate::csv::headers;
+use crate::listing::{self, Listed};
+use crate::logged::LoggedTable;
+use crate::partitions::{Partitions, Pruning};
+use crate::spec::TYPE;
+use crate::split::{Format, bad_filter};
+use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found};
+use crate::surveys::{MOST_COLUMN_BYTES, Needs, survey_table};
+use crate::{Error, Input, MissingHeader, SpecTable};
+
+/// What has been found of one table.
+pub struct Findings<'a> {
+    pub table: &'a SpecTable,
+    pub ids: Vec<IdColumn<'a>>,
+    pub filter: Option<Filter>,
+    pub partitions: Partitions,
+    /// The tables with logs that are part of it.
+    pub logs: Vec<LoggedTable>,
+    pub surveys: Vec<Survey>,
+    pub pruning: Pruning,
+    /// Whether a file of it that lacks a header has found one that it could share.
+    has_found_header: bool,
+    /// The column that its `type` gives it, as if a file had that.
+    edge_type: Option<(File, Found)>,
+}
+
+impl<'a> Findings<'a> {
+    /// Lists all `tables` of an `input`, and then surveys them.
+    pub fn gather(
+        input: &Input,
+        tables: &'a [SpecTable],
+        warnings: &mut Vec<String>,
+    ) -> Result<Vec<Self>, Error> {
+        let mut all = tables.iter().map(|table| Self::new(input, table)).collect::<Result<Vec<_>, _>>()?;
+        let marks = input.text.marks()?;
+        let paths = Vec::from_iter(tables.iter().map(|table| &table.paths[..]));
+        let mut listings = listing::list(&paths, input.roots.as_deref(), warnings)?;
+        for (findings, listed) in all.iter_mut().zip(&mut listings) {
+            findings.partitions = Partitions::of(&findings.table.paths, &listed.files, input)?;
+            findings.logs = std::mem::take(&mut listed.tables);
+        }
+        let survey_files = |all: &mut [Self], has_no_headers| {
+            let Input { missing_header, ref text, undirected: is_undirected, .. } = *input;
+            let reading = Reading { ids: &[], missing_header, text, marks, has_no_headers, is_undirected };
+            let mut room = MOST_COLUMN_BYTES;
+            all.iter_mut().for_each(|findings| findings.surveys = Vec::new());
+            all.iter_mut()
+                .zip(&listings)
+                .try_for_each(|(it, listed)| it.survey_files(input, listed, &reading, &mut room))
+        };
+        survey_files(&mut all, false)?;
+        let lacks_header =
+            |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
+        if input.text.header == Some(false) && !all.iter().flat_map(|it| &it.surveys).any(lacks_header) {
+            // The flag is for no other file, so it is for those whose first lines name the ids.
+            survey_files(&mut all, true)?;
+        }
+        all.iter_mut().try_for_each(|findings| findings.survey_logs(input))?;
+        let mut surveys = all.iter().flat_map(|it| &it.surveys);
+        headers::refuse_numbers_beside_words(surveys.clone())?;
+        if input.missing_header == Some(MissingHeader::Shared)
+            && !all.iter().any(|it| it.has_found_header)
+            && let Some(Survey { file, .. }) = surveys.find(|survey| lacks_header(survey))
+        {
+            let reason = "it has no header, and no file of its table has one with as many columns to share; name that file \
+                          too, or if its ids come first, pass --missing-header positions";
+            return Err(Error::at(file, reason));
+        }
+        Ok(all)
+    }
+
+    fn new(input: &Input, table: &'a SpecTable) -> Result<Self, Error> {
+        let flags = if table.has_edges() { &["src", "dst"][..] } else { &["id"] };
+        let name = |column: usize| table.ids.get(column).map_or(&None, |(name, _)| name);
+        let ids =
+            Vec::from_iter(flags.iter().zip(0..).map(|(flag, column)| IdColumn::new(flag, name(column))));
+        if let [src, dst] = &ids[..]
+            && src.name == dst.name
+        {
+            return Err(Error::Options(format!("--src and --dst are both `{}`", src.name)));
+        }
+        if let Some(column) = ids.iter().find(|column| decimal::owner(column.name).is_some()) {
+            return Err(Error::Options(format!("--{}: a column of that name cannot hold ids", column.flag)));
+        }
+        let filter = table.filter.as_deref().map(Filter::parse).transpose();
+        let column = Found { name: TYPE.to_owned(), kind: Evidence::Declared(Kind::Text) };
+        Ok(Self {
+            table,
+            ids,
+            filter: filter.map_err(|error| input.bad_filter(table, error))?,
+            partitions: Partitions::default(),
+            logs: Vec::new(),
+            surveys: Vec::new(),
+            pruning: Pruning::default(),
+            has_found_header: false,
+            edge_type: table.edge_type.as_ref().map(|_| (File::unpinned(table.paths[0].clone(), 0), column)),
+        })
+    }
+
+    /// Whether one of its files has a column with this `name`.
+    pub fn has(&self, name: &str) -> bool {
+        found(&self.surveys, name).next().is_some()
+    }
+
+    /// The columns of its files, apart from the ids.
+    pub fn properties(&self) -> impl Iterator<Item = (&File, &Found)> {
+        let all =
+            self.surveys.iter().flat_map(|survey| survey.columns.iter().map(|found| (&survey.file, found)));
+        all.filter(|(_, found)| self.ids.iter().all(|id| id.name != found.name))
+    }
+
+    /// Whether its `type` takes the place of a column with this `name`.
+    pub fn overrides(&self, name: &str) -> bool {
+        self.edge_type.is_some() && name == TYPE
+    }
+
+    /// The columns that it can give the graph.
+    pub fn offered(&self) -> impl Iterator<Item = (&File, &Found)> {
+        let edge_type = self.edge_type.iter().map(|(file, found)| (file, found));
+        self.properties().filter(|(_, found)| !self.overrides(&found.name)).chain(edge_type)
+    }
+
+    /// Surveys the files that no log lists. What their columns take is subtracted from `room`.
+    fn survey_files(
+        &mut self,
+        input: &Input,
+        listed: &Listed,
+        reading: &Reading,
+        room: &mut usize,
+    ) -> Result<(), Error> {
+        let reading = Reading { ids: &self.ids, ..*reading };
+        let mut read = BTreeSet::from_iter(self.filter.iter().flat_map(Filter::columns));
+        read.extend(input.edge_columns.iter().map(String::as_str).chain(self.ids.iter().map(|id| id.name)));
+        let is_read = |name: &str| !self.table.has_edges() || read.contains(name);
+        let needs = Needs {
+            is_read: &is_read,
+            needed: &needed_by(&self.filter),
+            folders: &self.partitions.folders,
+            in_logs: self.logs.iter().flat_map(LoggedTable::names).map(String::as_str).collect(),
+        };
+        let before = *room;
+        (self.surveys, self.pruning) =
+            self.partitions.survey(listed, self.filter.as_ref(), is_read, |kept| {
+                *room = before;
+                let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
+                self.has_found_header = has_found_header;
+                Ok(surveys)
+            })?;
+        Ok(())
+    }
+
+    fn survey_logs(&mut self, input: &Input) -> Result<(), Error> {
+        for log in &mut self.logs {
+            self.pruning.is_pruned |=
+                self.filter.as_ref().is_some_and(|filter| log.prune(filter, &input.types));
+            self.pruning.in_folders.clear();
+            self.surveys.extend(log.survey(&self.ids, &needed_by(&self.filter))?);
+        }
+        Ok(())
+    }
+}
+
+/// The columns that every file must have. A filter that asks whether one is NULL says what becomes of a file that lacks it.
+fn needed_by(filter: &Option<Filter>) -> Vec<&str> {
+    filter.iter().flat_map(|it| it.columns().into_iter().filter(|name| !it.asks_for_null(name))).collect()
+}
+
+impl Input {
+    /// The error of a filter that does not suit its `table`.
+    pub(crate) fn bad_filter(&self, table: &SpecTable, error: phantom_filter::Error) -> Error {
+        match self.spec.is_empty() {
+            true => bad_filter(error),
+            false => Error::Options(format!("--spec: the `where` of {:.200}: {error}", table.paths[0])),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Asks a store what a path names, and asks only once, however many of an input's tables name it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use phantom_store::file::File;
+use phantom_store::{Error, Walk};
+
+use crate::globs::{self, Match};
+
+/// Some files that a path names, hidden ones included.
+#[derive(Clone)]
+pub struct Find {
+    /// They are all at or below this.
+    pub folder: String,
+    pub files: Vec<File>,
+    /// If not, a glob has picked the first of them. The hidden names beside those follow, and may show that others are still
+    /// being written.
+    pub is_whole: bool,
+}
+
+/// The paths that more than one table names.
+#[derive(Default)]
+pub struct Shared {
+    /// The [`identity`] of each.
+    places: BTreeMap<String, PathBuf>,
+    /// By identity, how it was spelled when it was listed, and what was found.
+    finds: BTreeMap<PathBuf, (String, Vec<Find>)>,
+}
+
+impl Shared {
+    pub fn among(tables: &[&[String]]) -> Self {
+        let mut places = BTreeMap::new();
+        let mut named_by = BTreeMap::<_, BTreeSet<_>>::new();
+        let tables = Vec::from_iter(tables.iter().filter(|paths| !paths.is_empty()));
+        for (number, paths) in tables.iter().enumerate().filter(|_| tables.len() > 1) {
+            for path in paths.iter() {
+                let place = places.entry(path.clone()).or_insert_with(|| identity(path));
+                named_by.entry(place.clone()).or_default().insert(number);
+            }
+        }
+        places.retain(|_, place| named_by[place].len() > 1);
+        Self { places, finds: BTreeMap::new() }
+    }
+
+    /// What `path` names, or named when it was first asked for.
+    pub fn find(&mut self, path: &str, walk: &mut Walk) -> Result<Vec<Find>, Error> {
+        let Some(place) = self.places.get(path) else { return find(path, walk) };
+        match self.finds.get(place).map(|(first, finds)| (first, &finds[..])) {
+            Some((first, finds)) if first == path => Ok(finds.to_vec()),
+            Some((first, [Find { folder, files, .. }])) if folder == first => {
+                let respelled = |file: &File| match file.below(folder) {
+                    "" => File { path: path.to_owned(), ..file.clone() },
+                    below => File { path: format!("{}/{below}", path.trim_end_matches('/')), ..file.clone() },
+                };
+                Ok(vec![Find {
+                    folder: path.to_owned(),
+                    files: files.iter().map(respelled).collect(),
+                    is_whole: true,
+                }])
+            }
+            _ => {
+                let finds = find(path, walk)?;
+                self.finds.insert(place.clone(), (path.to_owned(), finds.clone()));
+                Ok(finds)
+            }
+        }
+    }
+}
+
+/// A folder that a glob matches is found as if it had been named.
+fn find(path: &str, walk: &mut Walk) -> Result<Vec<Find>, Error> {
+    let Some(matches) = globs::expand(path, walk)? else {
+        let files = phantom_store::of(path).files_below(path, walk)?;
+        return Ok(vec![Find { folder: path.to_owned(), files, is_whole: true }]);
+    };
+    let mut finds = Vec::new();
+    for Match { folder, children, hidden } in matches {
+        let mut picked = Vec::new();
+        for (path, known) in children {
+            let list = || phantom_store::of(&path).files_below(&path, walk);
+            let mut files = known.map_or_else(list, |file| Ok(vec![file]))?;
+            match &files[..] {
+                [file] if file.path == path => picked.append(&mut files),
+                _ => finds.push(Find { folder: path, files, is_whole: true }),
+            }
+        }
+        if !picked.is_empty() {
+            picked.extend(hidden);
+            finds.push(Find { folder, files: picked, is_whole: false });
+        }
+    }
+    Ok(finds)
+}
+
+/// Something that is equal for all spellings of one path.
+pub fn identity(path: &str) -> PathBuf {
+    phantom_store::of(path).resolve(path).unwrap_or_else(|_| path.into())
+}
