@@ -16,6 +16,7 @@ import argparse
 import itertools
 import json
 import random
+import shutil
 import subprocess
 import tempfile
 import time
@@ -82,6 +83,7 @@ def measure(cluster, jobs_file, cores):
 def verify(cluster, verifier, tables, jobs, scratch):
     """Fails unless these jobs of the latest batch have the right answers."""
     ids = {job["name"]: job["id"] for job in cluster.run("jobs")}
+    shutil.rmtree(scratch / "results", ignore_errors=True)
     for job in jobs:
         cluster.run("result", ids[job["name"]], "--out", scratch / "results" / job["name"])
     sample = write_jobs(scratch / "sample.jsonl", jobs)

@@ -133,6 +133,7 @@ class Night:
         """Downloads the results of the compared jobs that are done, and gives their names."""
         compared = {job["name"] for job in self.batch[: self.options.compared]}
         done = [job for job in cluster.run("jobs") if job["name"] in compared and job["state"] == "done"]
+        shutil.rmtree(out, ignore_errors=True)
         for job in done:
             cluster.run("result", job["id"], "--out", out / job["name"])
         return {job["name"] for job in done}

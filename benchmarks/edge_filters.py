@@ -61,7 +61,7 @@ def main() -> None:
             print(f"{name:18} {times} {sent:7.0f} MB {passes:4} passes {peak:6.0f} MiB", flush=True)
         for name in chosen if args.verify else []:
             out = Path(folder, "out")
-            cluster.run("submit", "graph", Path(folder, name), "--out", out, *cluster.one_group)
+            cluster.run("submit", "graph", Path(folder, name), "--out", out, "--replace", *cluster.one_group)
             tables = ["--edges", args.data / "edges", "--vertices", args.data / "vertices"]
             cluster.run("verify", Path(folder, name), "--results", out, *tables, "--edge-columns=amount,ts")
             print(name, "is right")

@@ -68,7 +68,7 @@ def measure(graph: list[str], size: int, mirroring: str, folder: Path, scratch: 
     peaks = {part: max(report[f"{part}_bytes"] for report in reports) for part in parts}
     print("  GB:", ", ".join(f"{part} {peak / 1e9:.2f}" for part, peak in peaks.items()), flush=True)
     for job in jobs:
-        phantom("result", job["id"], "--out", folder / job["name"])
+        phantom("result", job["id"], "--out", folder / job["name"], "--replace")
     with (folder / "jobs.jsonl").open("a") as all_jobs:
         all_jobs.write(lines)
 

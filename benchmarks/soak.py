@@ -146,7 +146,7 @@ def verify_earliest(cluster, graph, folder):
     jobs = [json.loads(line) for line in (graph / "jobs.jsonl").read_text().splitlines()][::VERIFY_EVERY]
     earliest = {job["name"]: job["id"] for job in reversed(cluster.run("jobs"))}
     for job in jobs:
-        cluster.run("result", earliest[job["name"]], "--out", folder / "results" / job["name"])
+        cluster.run("result", earliest[job["name"]], "--out", folder / "results" / job["name"], "--replace")
     sample = folder / "sample.jsonl"
     sample.write_text("".join(json.dumps(job) + "\n" for job in jobs))
     tables = ["--edges", graph / "edges", "--vertices", graph / "vertices"]

@@ -75,7 +75,7 @@ class Attacker:
 
     def export(self, job: int, folder: Path) -> Answer:
         """Returns when the export has ended."""
-        request = {"key": self.workload.new_name("key"), "jobs": [job], "to": str(folder)}
+        request = {"key": self.workload.new_name("key"), "jobs": [job], "to": str(folder), "replace": True}
         return self._follow("/v1/exports", request, "running")
 
     def _follow(self, path: str, request: dict, unfinished: str) -> Answer:
@@ -331,7 +331,7 @@ def reuse_download_folder(target: Target):
         folder.mkdir(parents=True)
         for where in "id > 0", "no_such_column > 0":
             (folder / "jobs.jsonl").write_text(line("nightly", where=where))
-            call = user.client.execute("submit", user.graph, folder / "jobs.jsonl", "--out", folder / "out")
+            call = user.client.execute("submit", user.graph, folder / "jobs.jsonl", "--out", folder / "out", "--replace")
             states = [job["state"] for job in call["reply"].get("jobs", [])]
             files = [file.name for file in folder.glob("out/nightly/*")]
             user.record.write("reused folder", states=states, files=files)

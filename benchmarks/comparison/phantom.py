@@ -118,5 +118,5 @@ class Cluster:
     def verify(self, edges, jobs):
         results = self.folder / "results"
         for job in jobs:
-            self.ask("result", self.ids[job["name"]], "--out", results / job["name"])
+            self.ask("result", self.ids[job["name"]], "--out", results / job["name"], "--replace")
         execute([self.binary, "verify", self.batch_file(jobs), "--edges", edges, "--results", results])

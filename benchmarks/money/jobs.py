@@ -52,7 +52,7 @@ def run(host: Host, rows: int, runs: int, only: str, with_peers: bool, ibm: Path
 def beside_duckdb(host: Host, job: Job, runs: int, is_checked: bool) -> float:
     ours, theirs = [], []
     submit = ["submit", "graph", host.batch([job]), "--wait", "--groups=1"]
-    host.run(*submit, "--out", host.folder / "out")
+    host.run(*submit, "--out", host.folder / "out", "--replace")
     for flags in [["--no-sharing"]] + [[]] * runs:
         ours.append(host.measure(*submit, *flags)[1])
         if is_checked:

@@ -29,7 +29,7 @@ def submit(host: Host, graph: str, *flags: object) -> Job:
 
 def export_and_check(host: Host, batch: Job, tables: list[object], verified_analysts: int) -> None:
     out = host.folder / "export"
-    _, cost = host.measure("export", "--batch", batch["id"], "--to", out)
+    _, cost = host.measure("export", "--batch", batch["id"], "--to", out, "--replace")
     print(f"  export: {cost}, {megabytes(out):.0f} MB", flush=True)
 
     jobs = jobs_of(host)

@@ -72,7 +72,8 @@ def features(context: dg.AssetExecutionContext, snapshot: str) -> str:
     """One table with a row for each account. The `key` makes a retry find the first try's batch."""
     batch = phantom.connect().submit(snapshot, JOBS, key=context.run.root_run_id or context.run.run_id)
     folder = lake(f"features/night={context.partition_key}")
-    batch.rerun().export(folder, join=True)
+    # A night that is materialized again is a new batch, whose table takes the place of the first.
+    batch.rerun().export(folder, join=True, replace=True)
     return folder
 
 

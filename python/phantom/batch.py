@@ -104,24 +104,27 @@ class Batch(Mapping[str, Job]):
         frame["id"] = table["id"].to_pandas()
         return frame
 
-    def save(self, out: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
-        """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none."""
+    def save(self, out: StrPath, *, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
+        """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none.
+
+        An earlier table there refuses it, unless that is to be deleted with `replace`.
+        """
         with contextlib.suppress(JobFailed):
             self.wait()
         try:
-            self._command("result", batch=self.id, out=out, **{"with": listed(with_columns)})
+            self._command("result", batch=self.id, out=out, replace=replace, **{"with": listed(with_columns)})
         except Conflict:
             # This says which job has no result, and why.
             self.wait()
             raise
 
-    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
+    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
         """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
 
         With `join` they write one table into `to`, with a row for every vertex and every job's columns.
-        `_SUCCESS` is written last in each folder, and calling this again is safe.
+        `_SUCCESS` is written last in each folder, and calling this again is safe. `replace` is as for `save`.
         """
-        self._command("export", batch=self._checked_id(), to=to, join=join, **{"with": listed(with_columns)})
+        self._command("export", batch=self._checked_id(), to=to, join=join, replace=replace, **{"with": listed(with_columns)})
 
     def cancel(self) -> None:
         """Cancels the jobs that have not ended."""

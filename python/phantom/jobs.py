@@ -136,12 +136,13 @@ class Job:
         """Its time, supersteps, bytes and memory, as `phantom report --json` gives them."""
         return dict(self._command("report", self._checked_id()))
 
-    def save(self, out: StrPath, **rows: Unpack[Rows]) -> None:
+    def save(self, out: StrPath, *, replace: bool = False, **rows: Unpack[Rows]) -> None:
         """Waits, then writes the result as Parquet to a folder or an `s3://` prefix.
 
         The nodes can pick a few rows, in order: the `top` so many, those of some `ids`, or the `path_to` a
         vertex from a source. `with_columns` adds vertex properties.
-        `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
+        `_SUCCESS` is written last. An earlier table in `out` refuses it. With `replace` that is deleted
+        instead, even if this job fails.
         """
         top, ids, path_to, with_columns = map(
             checked(rows, Rows).get, ("top", "ids", "path_to", "with_columns")
@@ -167,13 +168,13 @@ class Job:
         except (JobFailed, JobCancelled):
             # The command fails too, but it first removes what an earlier job left in `out`.
             with contextlib.suppress(PhantomError):
-                self._command("result", self.id, **options)
+                self._command("result", self.id, replace=replace, **options)
             raise
-        self._command("result", self.id, **options)
+        self._command("result", self.id, replace=replace, **options)
 
-    def export(self, to: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
+    def export(self, to: StrPath, *, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
         """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
-        self._command("export", self._checked_id(), to=to, **{"with": listed(with_columns)})
+        self._command("export", self._checked_id(), to=to, replace=replace, **{"with": listed(with_columns)})
 
     def to_arrow(self, **rows: Unpack[Rows]) -> pa.Table:
         """Waits, then downloads the result. The arguments are those of `save`."""

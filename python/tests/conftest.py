@@ -20,6 +20,12 @@ def cluster():
         yield cluster
 
 
+@pytest.fixture(autouse=True)
+def replacing(monkeypatch):
+    """Tests use their folders again and again."""
+    monkeypatch.setenv("PHANTOM_REPLACE", "1")
+
+
 @pytest.fixture
 def name(request):
     """A snapshot name that no other test has."""

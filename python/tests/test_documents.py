@@ -11,7 +11,8 @@ ROOT = Path(__file__).parents[2]
 
 
 @pytest.mark.parametrize("document", ["README.md", "docs/python.md"])
-def test_the_python_in_a_document_runs(document, tmp_path):
+def test_the_python_in_a_document_runs(document, tmp_path, monkeypatch):
+    monkeypatch.delenv("PHANTOM_REPLACE")
     runnable = (ROOT / document).read_text().partition("## Other clusters")[0]
     blocks = re.findall(r"^```python\n(.*?)^```", runnable, re.DOTALL | re.MULTILINE)
     assert blocks

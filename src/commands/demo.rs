@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::batch_file::BatchFile;
+use super::job_folders::JobFolders;
 use super::{generate, load, report, submit};
 use crate::console::Console;
 use crate::local::{Cluster, Shape};
@@ -97,10 +98,12 @@ impl Args {
                 checkpoint_every: None,
                 no_sharing: false,
                 groups: None,
+                repeat_only: false,
                 user: None,
             })
             .await?;
-        let batch = submit::follow(&client, batch, Some(&results), console).await?;
+        let folders = JobFolders { parent: &results, replace: Default::default() };
+        let batch = submit::follow(&client, batch, Some(folders), console).await?;
         file.report_failures(&batch)?;
         console.note(format!(
             "Ran {} jobs, stored each result on two machines, and downloaded it.",

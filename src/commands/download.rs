@@ -1,7 +1,7 @@
 //! Downloads results, for `result` and `submit --out`.
 //!
 //! The client's `results` module turns a manifest's blobs into a table. This adds what a command needs around that:
-//! checking the destination, removing a table that is stale, and renewing the manifest when that is needed.
+//! checking the destination, and renewing the manifest when that is needed.
 
 use std::path::{Path, PathBuf};
 
@@ -9,7 +9,22 @@ use anyhow::{Context, Result};
 use phantom_api::{Blob, ErrorKind, JobId, JobStatus, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Fetch, Resuming, label};
-use phantom_publish::output::{self, Origin};
+use phantom_publish::output::{self, Origin, Publisher};
+
+/// The flag of every command that writes tables.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Replace {
+    /// Delete the tables that earlier downloads or exports have left where the new ones go
+    #[arg(long, env = "PHANTOM_REPLACE", value_parser = clap::builder::BoolishValueParser::new())]
+    pub replace: bool,
+}
+
+impl Replace {
+    /// The command as one that downloads some `rows` of a `job`.
+    pub fn publisher(self, job: &JobStatus, rows: &RowsRequest) -> Publisher {
+        Publisher { table: Origin::labelled(&label(job, rows)), replace: self.replace }
+    }
+}
 
 /// Parses the folder that a command writes to.
 pub fn destination(text: &str) -> Result<PathBuf> {
@@ -49,18 +64,18 @@ pub async fn on_own_thread<T: Send + 'static>(download: impl AsyncFnOnce() -> T 
         .expect("a download does not panic")
 }
 
-/// Tells the tables of all other jobs from those of `job`. A copy of its own result may be the last one there is.
-pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<> {
-    let own = Some((job.id.0, job.submitted_at));
-    move |origin| origin.job != own
-}
-
 /// Writes a job's result to `out`, whole or not at all, in the place of an earlier one. Returns its number of rows.
-pub async fn download(client: &Client, job: &JobStatus, with: &[String], out: &Path) -> Result<u64> {
+pub async fn download(
+    client: &Client,
+    job: &JobStatus,
+    with: &[String],
+    out: &Path,
+    Replace { replace }: Replace,
+) -> Result<u64> {
     let manifest = client.manifest(job.id, with).await?;
     let label =
         &checked_label(client, job, &RowsRequest { with: with.to_vec(), ..Default::default() }).await?;
-    let destination = Destination { folder: out, label };
+    let destination = Destination { folder: out, label, replace };
     phantom_client::results::download(&manifest, with, &blobs_of(client, job.id, with), destination).await?;
     Ok(manifest.rows)
 }

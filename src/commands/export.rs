@@ -6,10 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus, ON_SEVERAL_SNAPSHOTS};
+use phantom_api::{
+    BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus, MAX_BATCH_JOBS, ON_SEVERAL_SNAPSHOTS,
+};
 use phantom_client::{Client, fresh_key};
 use serde_json::json;
 
+use super::download::Replace;
 use crate::console::Console;
 
 #[derive(clap::Args)]
@@ -30,6 +33,8 @@ pub struct Args {
     /// Write one table into DIR, with a row for every vertex and the columns of all the jobs
     #[arg(long)]
     join: bool,
+    #[command(flatten)]
+    replace: Replace,
 }
 
 impl Args {
@@ -53,7 +58,7 @@ impl Args {
         }
 
         let bar = console.progress("Exporting", 1000);
-        let export = async |jobs: &[JobStatus], before: usize| {
+        let send = async |jobs: &[JobStatus], before: usize, check_only: bool| {
             let share = jobs.len() as f64;
             let Self { to, with, join, .. } = &self;
             let request = ExportRequest {
@@ -62,6 +67,8 @@ impl Args {
                 to: to.clone(),
                 with: with.clone(),
                 join: *join,
+                replace: self.replace.replace,
+                check_only,
                 submitted_at: jobs.first().map(|job| job.submitted_at),
                 ..Default::default()
             };
@@ -71,6 +78,13 @@ impl Args {
             };
             client.export(&request, watch).await
         };
+        // The jobs are exported as they end, and none may be if a later one would be refused for want of the flag.
+        if !self.replace.replace {
+            for jobs in wanted.chunks(MAX_BATCH_JOBS) {
+                send(jobs, 0, true).await?;
+            }
+        }
+        let export = async |jobs: &[JobStatus], before: usize| send(jobs, before, false).await;
         let mut ended = Vec::new();
         for mut pending in by_batch.into_values() {
             while !pending.is_empty() {

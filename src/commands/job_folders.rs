@@ -1,4 +1,4 @@
-//! The folders of `submit --out`, and the earlier tables in them.
+//! The folders of `submit --out` and `result --batch`, and the earlier tables in them.
 //!
 //! An earlier table may be the only copy of its result, and yet must not pass for this batch's, wherever the command stops.
 //! So it is set aside while its job is awaited, and removed only once that job has failed or its result is whole.
@@ -7,37 +7,60 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use phantom_api::JobStatus;
-use phantom_publish::output::{self, Origin, Shape};
+use phantom_api::{JobStatus, RowsRequest};
+use phantom_format::jobs::check_name;
+use phantom_publish::output::{self, Origin, Publisher};
 
-use super::download::in_folder;
+use super::download::{Replace, in_folder};
 use crate::console::Console;
 
 pub const FOLDERS_AT_ONCE: usize = 8;
 
 /// The folder that holds one for each job.
 #[derive(Clone, Copy)]
-pub struct JobFolders<'a>(pub &'a Path);
+pub struct JobFolders<'a> {
+    pub parent: &'a Path,
+    pub replace: Replace,
+}
 
 impl JobFolders<'_> {
-    /// Fails if a job of one of these `names` could not be downloaded. It removes nothing.
+    /// Fails if a new job of one of these `names` could not be downloaded. It removes nothing.
     pub async fn prepare(self, names: impl Iterator<Item = &str>) -> Result<()> {
-        in_folder(self.0, output::create_parent).await?;
-        let check = async |name| {
-            in_folder(&self.0.join(name), |folder| output::check(folder, Shape::Downloaded)).await
-        };
-        all(names.map(check)).await.into_iter().collect()
+        self.check(names.map(|name| (name, self.next_publisher())), output::check).await
     }
 
-    /// Sets aside the table under each job's name, if that job's test says that it is stale, and returns those names. A table
-    /// that cannot be moved stays until its job has ended.
-    pub async fn set_aside<'n>(
+    /// Fails if saving the `rows` of these `jobs` would take `--replace`. Any other obstacle fails only its own job.
+    pub async fn prepare_for(self, jobs: &[JobStatus], rows: &RowsRequest) -> Result<()> {
+        let jobs = jobs.iter().filter(|job| check_name(&job.name).is_ok());
+        let publishers = jobs.map(|job| (job.name.as_str(), self.replace.publisher(job, rows)));
+        self.check(publishers, output::check_is_asked_for).await
+    }
+
+    async fn check(
         self,
-        tests: impl Iterator<Item = (&'n str, impl Fn(&Origin) -> bool + Send + 'static)>,
+        publishers: impl Iterator<Item = (&str, Publisher)>,
+        check: fn(&str, Publisher) -> Result<(), phantom_store::Error>,
+    ) -> Result<()> {
+        in_folder(self.parent, output::create_parent).await?;
+        let check = async |(name, publisher)| {
+            in_folder(&self.parent.join(name), move |folder| check(folder, publisher)).await
+        };
+        all(publishers.map(check)).await.into_iter().collect()
+    }
+
+    /// Sets aside the earlier table under each job's name.
+    pub async fn empty(self, jobs: &[JobStatus], console: &Console) {
+        self.set_aside(jobs.iter().map(|job| (job.name.as_str(), self.publisher(job))), console).await;
+    }
+
+    /// Returns the names whose tables it has set aside. A table that cannot be moved stays until its job has ended.
+    async fn set_aside<'n>(
+        self,
+        publishers: impl Iterator<Item = (&'n str, Publisher)>,
         console: &Console,
     ) -> Vec<&'n str> {
-        let set_aside = async |(name, is_stale)| match in_folder(&self.0.join(name), move |folder| {
-            output::set_aside(folder, is_stale)
+        let set_aside = async |(name, publisher)| match in_folder(&self.parent.join(name), move |folder| {
+            output::set_aside(folder, publisher)
         })
         .await
         {
@@ -58,10 +81,10 @@ impl JobFolders<'_> {
         names: impl Iterator<Item = &str>,
         console: &Console,
     ) -> Result<T> {
-        let moved = self.set_aside(names.map(|name| (name, |_: &Origin| true)), console).await;
+        let moved = self.set_aside(names.map(|name| (name, self.next_publisher())), console).await;
         accepted.await.inspect_err(|_| {
             for name in moved {
-                let aside = output::aside(&self.0.join(name).to_string_lossy());
+                let aside = output::aside(&self.parent.join(name).to_string_lossy());
                 console.note(format!("The earlier table of {name:?} is kept in {aside}."));
             }
         })
@@ -69,26 +92,27 @@ impl JobFolders<'_> {
 
     /// Removes what was set aside for a job whose result is now in its folder.
     pub async fn forget_earlier(self, job: &JobStatus) -> Result<()> {
-        let is_stale = is_superseded_by(job);
-        let forget = move |folder: &str| output::forget_aside(folder, is_stale);
-        in_folder(&self.0.join(&job.name), forget).await
+        let publisher = self.publisher(job);
+        in_folder(&self.parent.join(&job.name), move |folder| output::forget_aside(folder, publisher)).await
     }
 
     /// Removes the earlier tables of a job that has no result. Such a job has no folder.
     pub async fn withdraw(self, job: &JobStatus) -> Result<()> {
-        let is_stale = is_superseded_by(job);
+        let publisher = self.publisher(job);
         let withdraw = move |folder: &str| {
-            output::withdraw_with_folder(folder, is_stale)?;
-            output::forget_aside(folder, is_stale)
+            output::withdraw_with_folder(folder, publisher)?;
+            output::forget_aside(folder, publisher)
         };
-        in_folder(&self.0.join(&job.name), withdraw).await
+        in_folder(&self.parent.join(&job.name), withdraw).await
     }
-}
 
-/// Tells the tables that `job` supersedes from its own, and from those of a later run that has overtaken it.
-pub fn is_superseded_by(job: &JobStatus) -> impl Fn(&Origin) -> bool + Copy + Send + use<> {
-    let own = (job.id.0, job.submitted_at);
-    move |origin| origin.is_superseded_by(own)
+    fn publisher(self, job: &JobStatus) -> Publisher {
+        self.replace.publisher(job, &RowsRequest::default())
+    }
+
+    fn next_publisher(self) -> Publisher {
+        Publisher { table: Origin::of_next_job(), replace: self.replace.replace }
+    }
 }
 
 /// Works on several folders at once. One that fails does not stop the others.

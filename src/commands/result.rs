@@ -10,14 +10,12 @@ use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
 use phantom_format::jobs::check_name;
-use phantom_publish::output::{self, Shape};
+use phantom_publish::output;
 use serde_json::json;
 
 use super::batch_file::has_no_result;
-use super::download::{
-    blobs_of, checked_label, destination, download, in_folder, is_of_another, on_own_thread,
-};
-use super::job_folders::FOLDERS_AT_ONCE;
+use super::download::{Replace, blobs_of, checked_label, destination, download, in_folder, on_own_thread};
+use super::job_folders::{FOLDERS_AT_ONCE, JobFolders};
 use crate::console::{Console, table};
 use crate::units::count;
 
@@ -48,11 +46,13 @@ pub struct Args {
     /// Vertex properties to add, separated by commas
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     with: Vec<String>,
+    #[command(flatten)]
+    replace: Replace,
 }
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let Self { id, batch, out, top, ids, whole_ids, path_to, with } = self;
+        let Self { id, batch, out, top, ids, whole_ids, path_to, with, replace } = self;
         let ids: Vec<_> = ids.into_iter().chain(whole_ids).map(Into::into).collect();
         let request = RowsRequest {
             user: None,
@@ -63,7 +63,9 @@ impl Args {
         };
         let id = match (id, batch, &out) {
             (Some(meant), ..) => find(client, &meant, batch).await?,
-            (None, Some(batch), Some(out)) => return save_batch(client, batch, &request, out, console).await,
+            (None, Some(batch), Some(out)) => {
+                return save_batch(client, batch, &request, out, replace, console).await;
+            }
             _ => bail!("name one of the batch's jobs, or give --out for all of them"),
         };
         let Some(out) = &out else {
@@ -73,7 +75,7 @@ impl Args {
             print(&rows, if are_edges { iso_8601 } else { format_timestamp }, console);
             return Ok(());
         };
-        let rows = save(client, &client.job(id).await?, &request, out).await?;
+        let rows = save(client, &client.job(id).await?, &request, out, replace).await?;
         let text = format!("Wrote {} rows to {}.", count(rows), out.display());
         console.answer(&json!({ "id": id, "rows": rows, "out": out }), text);
         Ok(())
@@ -81,23 +83,25 @@ impl Args {
 }
 
 /// Writes the rows that `request` asks for to `out`, and returns their number.
-async fn save(client: &Client, job: &JobStatus, request: &RowsRequest, out: &Path) -> Result<u64> {
+async fn save(
+    client: &Client,
+    job: &JobStatus,
+    request: &RowsRequest,
+    out: &Path,
+    replace: Replace,
+) -> Result<u64> {
     let is_whole = matches!(request, RowsRequest { top: None, ids: None, path_to: None, .. });
     // An earlier table stays until its replacement is whole, unless there will be none.
-    if has_no_result(job) {
-        let is_stale = is_of_another(job);
-        in_folder(out, move |folder| output::withdraw(folder, is_stale)).await?;
-    } else {
-        let shape = if is_whole { Shape::Downloaded } else { Shape::Chosen };
-        in_folder(out, move |folder| output::check(folder, shape)).await?;
-    }
+    let prepare = if has_no_result(job) { output::withdraw } else { output::check };
+    let publisher = replace.publisher(job, request);
+    in_folder(out, move |folder| prepare(folder, publisher)).await?;
     if is_whole {
-        return download(client, job, &request.with, out).await;
+        return download(client, job, &request.with, out, replace).await;
     }
     let chosen = chosen_rows(client, job.id, request).await?;
     let label = checked_label(client, job, request).await?;
     let rows = chosen.columns[0].len() as u64;
-    chosen.save(Destination { folder: out, label: &label }).await?;
+    chosen.save(Destination { folder: out, label: &label, replace: replace.replace }).await?;
     Ok(rows)
 }
 
@@ -107,17 +111,18 @@ async fn save_batch(
     batch: BatchId,
     request: &RowsRequest,
     out: &Path,
+    replace: Replace,
     console: &Console,
 ) -> Result<()> {
     let jobs = client.jobs_of(batch).await?;
-    in_folder(out, output::create_parent).await?;
+    JobFolders { parent: out, replace }.prepare_for(&jobs, request).await?;
     let save_job = async |job: JobStatus| {
         // An earlier release took names that are no folder's.
         check_name(&job.name).map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let client = client.clone();
         let request = request.clone();
         let folder = out.join(&job.name);
-        on_own_thread(async move || save(&client, &job, &request, &folder).await).await
+        on_own_thread(async move || save(&client, &job, &request, &folder, replace).await).await
     };
     let outcomes: Vec<_> = stream::iter(jobs).map(save_job).buffered(FOLDERS_AT_ONCE).collect().await;
     let rows = outcomes.into_iter().sum::<Result<u64>>()?;

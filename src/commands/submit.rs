@@ -3,19 +3,19 @@
 //! Each result is downloaded as soon as its job is done, while the rest of the batch runs.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::channel::mpsc;
 use futures::{StreamExt, stream};
-use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
+use phantom_api::{Batch, ErrorKind, JobState, JobStatus, RowsRequest, Submission};
 use phantom_client::{Client, fresh_key};
 
 use super::batch_file::{BatchFile, has_no_result};
-use super::download::{destination, download, on_own_thread};
-use super::job_folders::{FOLDERS_AT_ONCE, JobFolders, is_superseded_by};
+use super::download::{Replace, destination, download, on_own_thread};
+use super::job_folders::{FOLDERS_AT_ONCE, JobFolders};
 use crate::console::Console;
 
 const LOAD_POLL: Duration = Duration::from_millis(100);
@@ -36,6 +36,8 @@ pub struct Args {
     /// Wait, and download each result to DIR/<name>/; DIR may be s3://BUCKET/PREFIX
     #[arg(long, value_name = "DIR", value_parser = destination)]
     out: Option<PathBuf>,
+    #[command(flatten)]
+    replace: Replace,
     /// Supersteps between checkpoints [default: adapts to their cost]
     #[arg(long, value_name = "STEPS", value_parser = value_parser!(u64).range(1..))]
     checkpoint_every: Option<u64>,
@@ -70,11 +72,21 @@ impl Args {
             checkpoint_every,
             no_sharing,
             groups,
+            repeat_only: false,
             user: None,
         };
-        let folders = self.out.as_deref().map(JobFolders);
-        if let Some(folders) = folders {
-            folders.prepare(file.names()).await?;
+        let folders = self.out.as_deref().map(|parent| JobFolders { parent, replace: self.replace });
+        if let Some(folders) = folders
+            && let Err(refusal) = folders.prepare(file.names()).await
+        {
+            if !may_be_repeat {
+                return Err(refusal);
+            }
+            // No new batch could be saved there, but the tables may be those of this command's first try.
+            match client.submit(&Submission { repeat_only: true, ..submission.clone() }).await {
+                Err(error) if error.kind == ErrorKind::NotFound => return Err(refusal),
+                first => folders.prepare_for(&first?.jobs, &RowsRequest::default()).await?,
+            }
         }
         let mut batch = match (client.submit(&submission).await, self.await_load) {
             (Err(error), Some(patience)) if may_await_load(&error) && !patience.is_zero() => {
@@ -90,10 +102,9 @@ impl Args {
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             if let Some(folders) = folders {
-                let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_superseded_by(job)));
-                folders.set_aside(tests, console).await;
+                folders.empty(&batch.jobs, console).await;
             }
-            batch = follow(client, batch, self.out.as_deref(), console).await?;
+            batch = follow(client, batch, folders, console).await?;
             warn_of_unconverged_jobs(&batch, console);
         }
         let unfailed = batch.jobs.iter().filter(|job| !has_no_result(job)).count();
@@ -158,7 +169,12 @@ fn millis(time: Duration) -> u64 {
 }
 
 /// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done.
-pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: &Console) -> Result<Batch> {
+pub async fn follow(
+    client: &Client,
+    batch: Batch,
+    out: Option<JobFolders<'_>>,
+    console: &Console,
+) -> Result<Batch> {
     let bar = console.progress("Running", batch.jobs.len() as u64);
     let (send_done, done) = mpsc::unbounded();
     let bar = &bar;
@@ -189,9 +205,9 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
     let fetch = async |job: JobStatus| match out {
         Some(out) if job.state == JobState::Done => {
             download_job(client, &job, out).await?;
-            JobFolders(out).forget_earlier(&job).await
+            out.forget_earlier(&job).await
         }
-        Some(out) => JobFolders(out).withdraw(&job).await,
+        Some(out) => out.withdraw(&job).await,
         None => Ok(()),
     };
     let downloads = done.map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>();
@@ -206,11 +222,12 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
 }
 
 /// Downloads a result to its folder in `out`.
-async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()> {
+async fn download_job(client: &Client, job: &JobStatus, out: JobFolders<'_>) -> Result<()> {
     let client = client.clone();
     let id = job.id;
     let own_job = job.clone();
-    let folder = out.join(&job.name);
-    let outcome = on_own_thread(async move || download(&client, &own_job, &[], &folder).await).await;
+    let folder = out.parent.join(&job.name);
+    let replace = out.replace;
+    let outcome = on_own_thread(async move || download(&client, &own_job, &[], &folder, replace).await).await;
     outcome.map(drop).with_context(|| format!("cannot download {:?}; try `phantom result {id}`", job.name))
 }

@@ -36,14 +36,17 @@ fn a_night_that_gives_no_result_leaves_none_under_the_jobs_name() -> Result<()> 
     fixture.write("out/near/notes.txt", "mine")?;
     search(&fixture, "monday")?.succeed()?;
     assert_eq!(names(&folder), ["_SUCCESS", "notes.txt", "result.parquet"]);
-    fixture.write("out/near/.draft-a1B2c3", "left by a download that was killed")?;
+    fixture.write("out/near/.phantom-draft-a1B2c3d4E5f6g7H8", "left by a download that was killed")?;
     search(&fixture, "tuesday")?.fail(&[])?;
     assert_eq!(names(&folder), ["notes.txt"]);
     assert_eq!(names(&fixture.path("out")), ["near"]);
 
-    search(&fixture, "tuesday")?.fail(&[])?;
-    let failed = fixture.job("near")?.id;
     search(&fixture, "monday")?.succeed()?;
+    fixture
+        .submit("tuesday", &[json!({"name": "far", "algorithm": "bfs", "sources": [1]})])?
+        .arg("--wait")
+        .fail(&[])?;
+    let failed = fixture.job("far")?.id;
     fixture.command(&format!("result {failed}")).path("--out", &folder).fail(&[])?;
     assert_eq!(names(&folder), ["notes.txt"]);
     Ok(())

@@ -117,8 +117,9 @@ fn a_later_night_replaces_an_earlier_one_and_a_failed_job_leaves_no_table() -> R
     ensure!(notes.exists() && files_under(&fixture.path("out/parts"))?.is_empty());
 
     // A download and an export also replace each other.
-    fixture.cluster.download(1, &fixture.path("out/ranks"))?;
-    check(&fixture, &sample, &jobs()[..1])?;
+    fixture.command("result 5").path("--out", fixture.path("out/ranks")).succeed()?;
+    ensure!(fixture.path("out/ranks/result.parquet").exists());
+    check(&fixture, &sample, &later[..1])?;
     export(&fixture, "5").succeed()?;
     check(&fixture, &sample, &later[..1])
 }

@@ -31,6 +31,7 @@ mod privacy;
 mod racks;
 mod repeated_loads;
 mod repeats;
+mod replacing;
 mod rows;
 mod samples;
 mod slow;

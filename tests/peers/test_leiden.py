@@ -96,7 +96,7 @@ SOURCE = "--edges edges.parquet --vertices vertices.parquet"
 def solve_and_verify(binary: Path, cluster: str, folder: Path, name: str, source: str) -> None:
     for words in [
         f"load {name} {source} {cluster}",
-        f"submit {name} jobs.jsonl --groups 1 --wait --out results {cluster}",
+        f"submit {name} jobs.jsonl --groups 1 --wait --out results --replace {cluster}",
         f"verify jobs.jsonl {source} --results results",
     ]:
         done = run(binary, folder, words)

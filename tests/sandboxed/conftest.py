@@ -20,6 +20,7 @@ ENVIRONMENT = os.environ | {
     "PATH": f"{os.environ['PATH']}:/usr/sbin",
     "PYTHONPATH": f"{ROOT}:{FOLDER.parent}:{ROOT / 'python'}",
     "PHANTOM_BIN": str(BINARY),
+    "PHANTOM_REPLACE": "1",
 }
 
 

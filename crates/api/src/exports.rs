@@ -25,6 +25,12 @@ pub struct ExportRequest {
     /// Writes one table with a row for every vertex, instead of one for each job in a folder of its name.
     #[serde(default)]
     pub join: bool,
+    /// Lets it delete the tables of earlier downloads and exports. Without this, any but the very same table refuses it.
+    #[serde(default)]
+    pub replace: bool,
+    /// Writes no table, and only fails if one that is there would refuse it. The jobs need not have ended, nor be on one snapshot.
+    #[serde(default)]
+    pub check_only: bool,
     /// When the first of the jobs was submitted, if the caller knows. It travels in the query.
     #[serde(skip)]
     pub submitted_at: Option<u64>,

@@ -78,6 +78,9 @@ pub struct Submission {
     /// not that many nodes, or if groups so small could not hold a job. By default the scheduler chooses.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub groups: Option<std::num::NonZeroU32>,
+    /// Refuses the batch as `not_found` unless its key is that of one that has been accepted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeat_only: bool,
     /// The user whose token came with it, whose own results are the only earlier ones that its jobs may use. The
     /// server sets it, and leaves it empty for the operator.
     #[serde(skip)]

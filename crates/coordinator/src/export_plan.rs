@@ -15,6 +15,7 @@ use phantom_api::{
 };
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
 use phantom_publish::staging::Folder;
+use phantom_publish::{Origin, Publisher, output};
 use phantom_storage::Object;
 use serde_json::json;
 
@@ -74,14 +75,16 @@ pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry)
         let results = jobs.iter().filter_map(|job| Some(result(job, job.output?, request.join, algorithms)));
         let results = results.collect::<Result<Vec<_>, String>>()?;
         check_names(results.iter().flat_map(|result| &result.names), &common_names)?;
-        let version = Fingerprint::of(&(subject.cluster, &results, &properties, request.join));
+        output::check_destination(&path).map_err(|error| error.to_string())?;
+        let label = label(&subject, jobs, request.join, &properties);
+        let publisher = Publisher { table: Origin::labelled(&label), replace: request.replace };
+        let version = Fingerprint::of(&(subject.cluster, &results, publisher.table));
         let shards = if results.is_empty() { 0 } else { snapshot.shards.len() as u32 };
         let in_root = request.root.as_ref().and_then(|root| Path::new(&path).strip_prefix(root).ok());
         let depth_in_root = in_root.map_or(0, |names| names.iter().count());
         let version = version.as_str()[..16].to_owned();
-        let job = jobs.first().filter(|_| !request.join).map(|job| (job.id.0, job.submitted_at));
-        let folder = Folder { path, depth_in_root, version, shards, is_joined: request.join, job };
-        let table = ExportTable { folder, label: label(&subject, jobs, request.join), results };
+        let folder = Folder { path, depth_in_root, version, shards, publisher };
+        let table = ExportTable { folder, label, results };
         plan_bytes += text_bytes(&table);
         if plan_bytes > MAX_EXPORT_PLAN_BYTES {
             return Err(format!(
@@ -163,7 +166,7 @@ fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
     }
 }
 
-fn label(subject: &Subject, jobs: &[EndedJob], is_joined: bool) -> String {
+fn label(subject: &Subject, jobs: &[EndedJob], is_joined: bool, properties: &Fingerprint) -> String {
     let longest = (BYTES_FOR_QUOTES / subject.jobs.len()).clamp(SHORT_JOB, MAX_QUOTED_BYTES);
     let describe = |EndedJob { id, line, submitted_at, .. }: &EndedJob| {
         let spec = (line.json().len() <= longest).then_some(line);
@@ -172,7 +175,8 @@ fn label(subject: &Subject, jobs: &[EndedJob], is_joined: bool) -> String {
     let mut snapshot = subject.provenance.clone();
     snapshot.source.take_if(|_| jobs.iter().any(|job| !job.may_name_source));
     let jobs = Vec::from_iter(jobs.iter().map(describe));
-    json!({"graph": subject.graph, "snapshot": snapshot, "joined": is_joined, "jobs": jobs}).to_string()
+    let with = &properties.as_str()[..16];
+    json!({"graph": subject.graph, "snapshot": snapshot, "joined": is_joined, "with_hash": with, "jobs": jobs}).to_string()
 }
 
 #[cfg(test)]
@@ -202,7 +206,7 @@ mod tests {
             id: JobId(number as u64),
             line: JobLine::new(&json!({"name": number.to_string(), "algorithm": "cc"})).unwrap(),
             submitted_at: 0,
-            output: Some(RunId(2).output(number)),
+            output: Some(RunId(2).output(number / 2)),
             may_name_source: true,
         };
         let snapshot = Snapshot {
@@ -227,8 +231,15 @@ mod tests {
     }
 
     #[test]
+    fn jobs_that_share_an_output_do_not_share_the_files_that_name_them() {
+        let tables = plan_of(2, 1, "/exports").unwrap().tables;
+        assert_eq!(tables[0].results[0].output, tables[1].results[0].output);
+        assert_ne!(tables[0].folder.version, tables[1].folder.version);
+    }
+
+    #[test]
     fn each_folder_knows_its_job() {
-        assert_eq!(plan_of(2, 1, "/exports").unwrap().tables[1].folder.job, Some((1, 0)));
+        assert_eq!(plan_of(2, 1, "/exports").unwrap().tables[1].folder.publisher.table.job, Some((1, 0)));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use phantom_api::{ErrorKind, Export, ExportRequest, Result};
-use phantom_delegate::tasks::{Abandon, Begin, CreateDestination, Discard, Finish, Prepare};
+use phantom_delegate::tasks::{Abandon, Begin, Check, CreateDestination, Discard, Finish, Prepare};
 use phantom_delegate::{Agent, Delegates, Task};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_publish::owners;
@@ -125,22 +125,34 @@ impl Exporter {
         if let (Some(user), Some(root)) = (&request.user, &request.root) {
             self.claim(user, root).await?;
         }
+        let checked = self.for_each_folder(|folder| self.call(Check(folder))).await.map(drop);
+        if request.check_only || (checked.is_err() && !request.replace) {
+            return checked;
+        }
         for attempt in 0..staging::ATTEMPTS {
             tokio::time::sleep(staging::pause_before(attempt)).await;
             // The tables of jobs that have failed go first, whatever becomes of the others.
             if self.publish(|folder| folder.shards == 0, attempt).await? == Outcome::Overtaken {
                 continue;
             }
+            checked.clone()?;
             if let Err(error) = self.stage().await {
-                // What cannot be removed is hidden, and the next export there removes it.
-                let discard = |folder| self.call(Discard(folder)).map(|_| Ok(()));
-                return self.for_each_folder(discard).await.and(Err(error));
+                return self.discard().await.and(Err(error));
             }
-            if self.publish(|folder| folder.shards > 0, attempt).await? == Outcome::Done {
-                return Ok(());
+            match self.publish(|folder| folder.shards > 0, attempt).await {
+                Ok(Outcome::Overtaken) => {}
+                Err(refusal) if refusal.kind == ErrorKind::Invalid => {
+                    return self.discard().await.and(Err(refusal));
+                }
+                outcome => return outcome.map(drop),
             }
         }
         Err(ErrorKind::Conflict.because(staging::contested(&request.to)))
+    }
+
+    /// Removes what was staged. What cannot be removed is hidden, and the next export there removes it.
+    async fn discard(&self) -> Result<()> {
+        self.for_each_folder(|folder| self.call(Discard(folder)).map(|_| Ok(()))).await.map(drop)
     }
 
     /// Publishes the `chosen` tables. One that cannot be published does not leave the others stale.

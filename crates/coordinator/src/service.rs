@@ -279,6 +279,12 @@ impl Service for Coordinator {
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
         let leadership = self.leadership()?;
+        if request.repeat_only {
+            let unknown = || ErrorKind::NotFound.because("no batch has this key");
+            leadership
+                .query(|view, _| view.tables.jobs.batch_with_key(&request.key).map(drop).ok_or_else(unknown))
+                .await?;
+        }
         let ticket = self.ticket(Subject::Submission, &request.key);
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
         let used = admission::ids_used_by(&request);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::origin::{Origin, Shape};
+use super::origin::Origin;
 use super::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, RESULT_FILE, STAGED_PREFIX, SUCCESS_FILE, surroundings, turn,
 };
@@ -26,6 +26,8 @@ pub struct Contents {
     pub visible: Vec<OwnFile>,
     /// The hidden files of exports, whole or not.
     pub staged: Vec<String>,
+    /// The hidden files that say under which names an export has begun to publish its parts.
+    pub namings: Vec<String>,
     /// The hidden files of downloads that were killed.
     pub drafts: Vec<String>,
     /// Whether a publisher is at work, or has stopped halfway.
@@ -44,10 +46,6 @@ impl OwnFile {
     /// The version and the shard, if it is part of an export.
     pub fn part(&self) -> Option<(&str, u32)> {
         exported_part(&self.name)
-    }
-
-    pub fn is_joined(&self) -> bool {
-        self.origin.as_ref().is_some_and(|origin| origin.shape == Shape::Joined)
     }
 }
 
@@ -69,16 +67,13 @@ impl Contents {
         Self::sort(place, &entries, version)
     }
 
-    /// Fails unless a table of this `shape` may take the place of what is here.
-    pub fn admit(&self, place: &Place, shape: Shape) -> Result<(), Error> {
-        for file in &self.visible {
-            if let Some(objection) =
-                file.origin.as_ref().and_then(|it| shape.objection_to_replacing(it.shape))
-            {
-                let reason = format!("{objection}; remove it, or choose another folder");
-                return Err(Error::at(place.show(&file.name), reason));
-            }
-        }
+    /// The name and the origin of each visible file that has one.
+    pub fn origins(&self) -> impl Iterator<Item = (&str, &Origin)> {
+        self.visible.iter().filter_map(|file| Some((file.name.as_str(), file.origin.as_ref()?)))
+    }
+
+    /// Fails if readers would take something that is not Phantom's for part of a table here.
+    pub fn refuse_obstacle(&self) -> Result<(), Error> {
         self.obstacle.clone().map_or(Ok(()), Err)
     }
 
@@ -104,6 +99,7 @@ impl Contents {
                     contents.visible.push(OwnFile { name, origin })
                 }
                 Kind::File if is_staged(&name) => contents.staged.push(name),
+                Kind::File if turn::is_naming(&name) => contents.namings.push(name),
                 Kind::File if is_draft(&name) => {
                     // A download locks its draft for as long as it runs.
                     contents.drafts.extend((!place.store().is_locked(&place.reach(&name))).then_some(name));
@@ -144,7 +140,7 @@ fn without_aside_suffix(name: &str) -> &str {
 }
 
 /// Reads `part-VERSION-SHARD.parquet`, or `part-VERSION-SHARD-TURN.parquet`.
-fn exported_part(name: &str) -> Option<(&str, u32)> {
+pub(super) fn exported_part(name: &str) -> Option<(&str, u32)> {
     let stem = without_aside_suffix(name).strip_prefix("part-")?.strip_suffix(".parquet")?;
     let before_turn = || stem.rsplit_once('-').filter(|(_, turn)| is_hash(turn)).map(|(rest, _)| rest);
     version_and_shard(stem).or_else(|| version_and_shard(before_turn()?))

@@ -2,8 +2,9 @@
 //!
 //! A table is first written whole under hidden names. Its publisher then takes a `turn`, in which it surveys the folder's
 //! `contents`, removes the marker, exchanges the files, and writes the marker. So the marker stands only beside one whole
-//! table. `origin` reads from a file's footer whether Phantom wrote it, and nothing else is ever removed. `surroundings`
-//! refuses folders where a reader would mix the table with another, and `logs` those that a lake's table owns.
+//! table. `origin` reads from a file's footer whether Phantom wrote it, and nothing else is ever removed. A [`Publisher`]
+//! decides whether Phantom's own files may be. `surroundings` refuses folders where a reader would mix the table with another,
+//! and `logs` those that a lake's table owns.
 //!
 //! Downloads come here through [`output`], and exports through [`staging`]. [`owners`] says which user may export where.
 
@@ -12,6 +13,7 @@ mod logs;
 mod origin;
 pub mod output;
 pub mod owners;
+mod publisher;
 pub mod staging;
 mod surroundings;
 #[cfg(test)]
@@ -24,6 +26,7 @@ use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
 use logs::refuse_logged_table;
 pub use origin::{Origin, Shape};
 pub use phantom_tables::LABEL_KEY;
+pub use publisher::Publisher;
 use surroundings::{refuse_enclosing_table, refuse_partitions};
 pub use turn::{ATTEMPTS, Outcome, TurnId, pause_before};
 use turn::{Change, Source, Turn};
@@ -35,9 +38,9 @@ pub const SUCCESS_FILE: &str = "_SUCCESS";
 /// The file that holds a download's rows.
 pub const RESULT_FILE: &str = "result.parquet";
 /// How the name of a download's file begins until the file is whole.
-pub const DRAFT_PREFIX: &str = ".draft-";
+pub const DRAFT_PREFIX: &str = ".phantom-draft-";
 /// How many random characters follow [`DRAFT_PREFIX`].
-pub const DRAFT_SUFFIX_LENGTH: usize = 6;
+pub const DRAFT_SUFFIX_LENGTH: usize = 16;
 /// How the name of an export's file begins until it is published.
 const STAGED_PREFIX: &str = ".staged-";
 

@@ -19,7 +19,7 @@ const SUMMARY: &str = "_metadata";
 
 /// Fails if `place`, which need not exist, is the root of a table with a log, or lies anywhere inside one.
 pub fn refuse_logged_table(place: &Place) -> Result<(), Error> {
-    let roots = Vec::from_iter(folders_around(place));
+    let roots = Vec::from_iter(BTreeSet::from_iter(ways_up(place).concat()));
     let tables = at_once(place.store().calls_at_once(), &roots, |root| table_at(root))?;
     let Some((root, table)) = roots.iter().zip(tables).find_map(|(root, table)| Some((root, table?))) else {
         return Ok(());
@@ -43,8 +43,8 @@ fn table_at(root: &Path) -> Result<Option<&'static str>, Error> {
     Ok(has_summary.then_some("a Parquet dataset with a `_metadata` file"))
 }
 
-/// The folder and all above it, both as it is spelled and where its links lead. A log may name a file in either way.
-fn folders_around(place: &Place) -> BTreeSet<PathBuf> {
+/// The folder and all above it in turn, both as it is spelled and where its links lead. A log may name a file in either way.
+pub(super) fn ways_up(place: &Place) -> [Vec<PathBuf>; 2] {
     let upwards = |path: &Path| {
         // What stands before `..` is not above the folder.
         let folders = path.ancestors().take_while(|it| *it != Path::new("s3:") && !it.ends_with(".."));
@@ -53,6 +53,7 @@ fn folders_around(place: &Place) -> BTreeSet<PathBuf> {
     let store = place.store();
     let spelled = PathBuf::from(store.absolute(&place.show("")).unwrap_or_default());
     let reached = PathBuf::from(store.absolute(&place.reach("")).unwrap_or_default());
-    let resolved = reached.ancestors().find_map(|folder| store.resolve(folder.to_str()?).ok());
-    upwards(&spelled).into_iter().chain(upwards(&resolved.unwrap_or_default())).collect()
+    let resolve =
+        |folder: &Path| Some(store.resolve(folder.to_str()?).ok()?.join(reached.strip_prefix(folder).ok()?));
+    [upwards(&spelled), upwards(&reached.ancestors().find_map(resolve).unwrap_or_default())]
 }

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use phantom_store::Error;
 use phantom_store::file::{File, Handle};
@@ -15,18 +16,18 @@ const TAIL_BYTES: u64 = 8;
 const LARGEST_FOOTER: u64 = 100 << 20;
 
 /// What a file's label says of its table.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// How the table was made.
     pub shape: Shape,
-    /// The job's id and its time of submission, if the table is one job's and the label has both.
+    /// The id and the time of submission of its job, or of the latest of its jobs.
     pub job: Option<(u64, u64)>,
-    /// The snapshot's name.
-    pub graph: Option<String>,
+    /// A hash of its jobs, and of the rows and properties that were asked for.
+    question: [u8; 32],
 }
 
 /// The kinds of table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shape {
     /// A download of a few of a job's rows.
     Chosen,
@@ -53,27 +54,39 @@ impl Shape {
 }
 
 impl Origin {
-    /// Whether the job with this id and time of submission supersedes the table. It does not if that is its own, or is of a later
-    /// run that has overtaken it. A clock may be wrong, and another cluster may give lower ids, so a run is later only if both say so.
-    pub fn is_superseded_by(&self, job: (u64, u64)) -> bool {
-        !self.job.is_some_and(|own| own == job || (own.0 > job.0 && own.1 > job.1))
+    /// The download of a job that has yet to be submitted. No table is its own, and none is later.
+    pub fn of_next_job() -> Self {
+        Self { shape: Shape::Downloaded, job: None, question: Default::default() }
+    }
+
+    /// The table whose files will have this `label`.
+    pub fn labelled(label: &str) -> Self {
+        Self::from_label(label, &[])
+    }
+
+    /// A clock may be wrong, and another cluster may give lower ids, so a batch is later only if both say so.
+    pub(crate) fn is_later_than(&self, other: &Self) -> bool {
+        self.job.zip(other.job).is_some_and(|(own, other)| own.0 > other.0 && own.1 > other.1)
     }
 
     /// Reads the label of a file with these `columns`.
     pub(crate) fn from_label(label: &str, columns: &[String]) -> Self {
         let label: Value = serde_json::from_str(label).unwrap_or_default();
-        let (shape, job) = match label["jobs"].as_array().map(Vec::as_slice) {
-            None if ["top", "ids", "path_to"].iter().all(|key| label[key].is_null()) => {
-                (Shape::Downloaded, &label)
-            }
-            None => (Shape::Chosen, &label),
+        let choices = ["top", "ids", "path_to"].map(|key| &label[key]);
+        let listed = label["jobs"].as_array().map(Vec::as_slice);
+        let shape = match listed {
+            None if choices.iter().all(|choice| choice.is_null()) => Shape::Downloaded,
+            None => Shape::Chosen,
             Some([job]) if !label["joined"].as_bool().unwrap_or_else(|| is_named_after(job, columns)) => {
-                (Shape::Exported, job)
+                Shape::Exported
             }
-            Some(_) => (Shape::Joined, &Value::Null),
+            Some(_) => Shape::Joined,
         };
-        let job = job["job"].as_u64().zip(job["submitted_at"].as_u64());
-        Self { shape, job, graph: label["graph"].as_str().map(str::to_owned) }
+        let identify = |job: &Value| job["job"].as_u64().zip(job["submitted_at"].as_u64());
+        let jobs = Vec::from_iter(listed.unwrap_or(std::slice::from_ref(&label)).iter().filter_map(identify));
+        let question = json!([jobs, choices, label["with"], label["with_hash"]]);
+        let question = blake3::hash(question.to_string().as_bytes()).into();
+        Self { shape, job: jobs.into_iter().max(), question }
     }
 
     /// The origin of a file, if Phantom wrote it as a result. A file that cannot be read is an error, and proves nothing.

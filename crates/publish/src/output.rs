@@ -3,9 +3,9 @@
 //! A download is written as a draft, and then [published](publish) as [`RESULT_FILE`] in the place of whatever earlier
 //! download or export is there by then. [`withdraw`] removes an earlier table that has no replacement, so that a job that
 //! fails tonight does not seem to have last night's answer. Until it is known whether there will be one, the table is
-//! only [set aside](set_aside).
+//! only [set aside](set_aside). The [`Publisher`] decides which tables each of these may touch.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{io, thread};
 
 use rustix::io::Errno;
@@ -13,13 +13,16 @@ use rustix::io::Errno;
 use crate::{
     ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Source, Turn, cannot_write, contested,
 };
-pub use crate::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape};
+pub use crate::{
+    DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, Publisher, RESULT_FILE, SUCCESS_FILE, Shape,
+};
 use phantom_store::{Error, Mode, Moves, Outage, Place};
 
 /// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
 const ASIDE_PREFIX: &str = ".earlier-";
 
-/// Fails if `path` is meant as a URL, but is not one of S3. It would otherwise be taken for a local folder.
+/// Fails if `path` is meant as a URL, but is not one of S3, and so would be taken for a local folder. It fails too if
+/// making the folder would change what one above it is taken for.
 pub fn check_destination(path: &str) -> Result<(), Error> {
     let is_scheme = |text: &str| {
         text.starts_with(|c: char| c.is_ascii_alphabetic())
@@ -29,7 +32,7 @@ pub fn check_destination(path: &str) -> Result<(), Error> {
         Some((scheme, _)) if is_scheme(scheme) && !path.starts_with("s3://") => {
             Err(Error::at(path, "Phantom cannot write to such a URL; give a folder, or s3://BUCKET/PREFIX"))
         }
-        _ => Ok(()),
+        _ => crate::surroundings::refuse_reserved_names(path),
     }
 }
 
@@ -47,27 +50,31 @@ pub fn drafts_folder(folder: &str) -> Option<&Path> {
 pub fn create_parent(path: &str) -> Result<(), Error> {
     let place = Place::at(path);
     Outage::wait_out(|| crate::refuse_logged_table(&place))?;
-    place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
     Outage::wait_out(|| crate::refuse_enclosing_table(&place))?;
+    place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
     Outage::wait_out(|| crate::refuse_partitions(&place))
 }
 
-/// Fails if a download of this `shape` could not be published in `folder`, and changes nothing.
-pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
+/// Fails if the `publisher` could not put its table into `folder`, and changes nothing.
+pub fn check(folder: &str, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
+    check_destination(folder)?;
     Outage::wait_out(|| crate::refuse_logged_table(&place))?;
-    let absolute = place.store().absolute(folder).map(PathBuf::from);
-    if let Some(parent) = absolute.as_deref().ok().and_then(Path::parent).and_then(Path::to_str) {
-        Outage::wait_out(|| crate::refuse_enclosing_table(&Place::at(parent)))?;
-    }
-    survey(&place)?.admit(&place, shape)
+    Outage::wait_out(|| crate::surroundings::refuse_tables_above(&place))?;
+    publisher.admit(&place, &survey(&place)?)
 }
 
-/// Makes `draft`, which is whole and has this `label`, the only table in `folder`. The draft is in its [`drafts_folder`].
-pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
+/// Fails only if `folder` holds a table that the `publisher` would delete, had it been asked to.
+pub fn check_is_asked_for(folder: &str, publisher: Publisher) -> Result<(), Error> {
+    let place = Place::at(folder);
+    if publisher.replace { Ok(()) } else { publisher.foresee(&place, &survey(&place)?) }
+}
+
+/// Makes `draft`, which is the `publisher`'s whole table, the only one in `folder`. The draft is in its [`drafts_folder`].
+pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
     change(&place, |_, contents| {
-        contents.admit(&place, Origin::from_label(label, &[]).shape)?;
+        publisher.admit(&place, contents)?;
         let name = draft
             .file_name()
             .filter(|_| drafts_folder(folder).is_some())
@@ -84,28 +91,36 @@ pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
     })
 }
 
-/// Removes the download or export of one job from `folder`, if it `is_stale`. The folder need not exist.
+/// Removes the table in `folder` that would pass for the one that the `publisher` does not have. The folder need not exist.
 ///
-/// It then fails if the folder holds another table, which a download could not replace.
-pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+/// It then fails if the folder holds another program's table.
+pub fn withdraw(folder: &str, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
+    empty(&place, |contents| publisher.withdraws(&place, contents))
+}
+
+/// Removes Phantom's files from a folder, if they `must_go`.
+fn empty(place: &Place, must_go: impl Fn(&Contents) -> Result<bool, Error>) -> Result<(), Error> {
     let decide = |contents: &Contents| {
-        let stays = |file: &OwnFile| file.is_joined() || file.origin.as_ref().is_some_and(|it| !is_stale(it));
         let holds_any = contents.has_marker || !contents.visible.is_empty() || !contents.drafts.is_empty();
         let change = Change { litter: contents.drafts.clone(), ..Change::default() };
-        (!contents.visible.iter().any(stays) && (holds_any || contents.has_turns)).then_some(change)
+        Ok((must_go(contents)? && (holds_any || contents.has_turns)).then_some(change))
     };
-    let contents = survey(&place)?;
-    if decide(&contents).is_some() {
-        change(&place, |_, contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
-            true => {
-                crate::refuse_logged_table(&place)?;
-                withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error))
-            }
-            false => Err(error),
-        })?;
+    let contents = survey(place)?;
+    if decide(&contents)?.is_some()
+        && let Err(error) = change(place, |_, contents| decide(contents))
+    {
+        if !is_full(place) {
+            return Err(error);
+        }
+        crate::refuse_logged_table(place)?;
+        // What has filled the disk may be a later table in this very folder.
+        let contents = survey(place)?;
+        if decide(&contents)?.is_some() {
+            withdraw_without_a_turn(place, &contents).map_err(|error| cannot_write(&place.path, error))?;
+        }
     }
-    contents.admit(&place, Shape::Downloaded)
+    contents.refuse_obstacle()
 }
 
 /// Where the earlier table of `folder` is once it has been [set aside](set_aside).
@@ -128,33 +143,37 @@ fn own_aside(folder: &str) -> Result<Option<Place>, Error> {
     Ok(is_own.then_some(place))
 }
 
-/// Moves the whole table of one job out of its readers' sight, if it `is_stale`, and says whether there was one. It is
+/// Moves the whole table that the `publisher` would [`withdraw`] out of its readers' sight, and says whether there was one. It is
 /// whole in at least one of the two places throughout.
-pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<bool, Error> {
+pub fn set_aside(folder: &str, publisher: Publisher) -> Result<bool, Error> {
     let place = Place::at(folder);
     let contents = survey(&place)?;
-    let origins = Vec::from_iter(contents.visible.iter().filter_map(|file| file.origin.as_ref()));
-    let may_go = |origin: &&Origin| origin.shape != Shape::Joined && is_stale(origin);
-    if !contents.has_marker || origins.is_empty() || !origins.iter().all(may_go) {
+    let origins = Vec::from_iter(contents.origins().map(|(_, origin)| origin));
+    if !contents.has_marker || origins.is_empty() || !publisher.withdraws(&place, &contents)? {
         return Ok(false);
     }
     Outage::wait_out(|| crate::refuse_logged_table(&place))?;
     let taken = || Error::at(aside(folder), "this is not a folder that Phantom made");
     let aside = own_aside(folder)?.ok_or_else(taken)?;
     aside.create().map_err(|error| cannot_write(&aside.path, error))?;
-    change(&aside, |turn, _| Ok(Some(copy_aside(&place, &contents, turn))))?;
-    withdraw(folder, |origin| origins.contains(&origin)).map(|()| true)
+    change(&aside, |turn, earlier| {
+        publisher.admit(&aside, earlier)?;
+        Ok(Some(copy_aside(&place, &contents, turn)))
+    })?;
+    empty(&place, |now| Ok(now.origins().all(|(_, origin)| origins.contains(&origin)))).map(|()| true)
 }
 
-/// Removes the table that was set aside from `folder`, if it `is_stale`.
-pub fn forget_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
-    own_aside(folder)?.map_or(Ok(()), |aside| withdraw_with_folder(&aside.path, is_stale))
+/// Removes the table that was set aside from `folder`, if it is earlier than the `publisher`'s.
+pub fn forget_aside(folder: &str, publisher: Publisher) -> Result<(), Error> {
+    // Whoever set it aside had been asked to replace it.
+    let publisher = Publisher { replace: true, ..publisher };
+    own_aside(folder)?.map_or(Ok(()), |aside| withdraw_with_folder(&aside.path, publisher))
 }
 
 /// As [`withdraw`], and removes the folder too if that leaves it empty.
-pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+pub fn withdraw_with_folder(folder: &str, publisher: Publisher) -> Result<(), Error> {
     // Another command may remove the folder meanwhile, and a second look then finds nothing to do.
-    withdraw(folder, &is_stale).or_else(|_| withdraw(folder, &is_stale))?;
+    withdraw(folder, publisher).or_else(|_| withdraw(folder, publisher))?;
     // This fails, as it should, if the folder holds anything.
     let _ = phantom_store::of(folder).remove_folder(folder);
     Ok(())

@@ -24,6 +24,7 @@ pub fn top_folder(root: &str, path: &str) -> Option<String> {
 pub fn claim(folder: &str, user: &str, may_take: bool) -> Result<bool, Error> {
     let mark = format!("{MARK_PREFIX}{user}");
     let (root, name) = folder.rsplit_once('/').unwrap_or_default();
+    crate::refuse_logged_table(&Place::at(root))?;
     let claim = || {
         let root = Place::at(root);
         root.create()?;

@@ -4,7 +4,7 @@
 //! [publishes](Folder::begin_publishing) them. So an earlier table stays whole until its successor is, and a node that wakes
 //! from a long pause can add nothing that a reader would see.
 //!
-//! Every name carries the table's *version*, a hash of all that decides its rows. A file of that version is therefore
+//! Every name carries the table's *version*, a hash of its jobs and of all that decides its rows. A file of that version is therefore
 //! right whoever wrote it and whenever, and the folder itself records how far an interrupted export has come.
 
 use std::collections::BTreeMap;
@@ -13,8 +13,10 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{ATTEMPTS, Outcome, TurnId, contested, pause_before};
-use crate::{Change, Contents, OwnFile, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard};
-use phantom_store::{Error, Mode, NewFile, Place};
+use crate::{
+    Change, Contents, OwnFile, Publisher, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard,
+};
+use phantom_store::{Error, Mode, NewFile, Place, if_there};
 
 /// Where a table goes, and which table it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,25 +29,36 @@ pub struct Folder {
     pub version: String,
     /// How many files the table has. With none, publishing only takes the earlier table away.
     pub shards: u32,
-    /// Whether the table joins results, and lies in the export's destination itself and not in a folder of its job's name.
-    pub is_joined: bool,
-    /// The id and the time of submission of the table's job, if it has just one.
-    pub job: Option<(u64, u64)>,
+    /// Which table it is, and what it may replace.
+    pub publisher: Publisher,
 }
 
 impl Folder {
     /// The folder that the export was asked to write to.
     pub fn destination(&self) -> &str {
-        self.path.rsplit_once('/').filter(|_| !self.is_joined).map_or(&self.path, |(parent, _)| parent)
+        self.path.rsplit_once('/').filter(|_| !self.is_joined()).map_or(&self.path, |(parent, _)| parent)
+    }
+
+    /// Fails if the folder holds a table that this one may not replace or take away. It makes and changes nothing.
+    pub fn check(&self) -> Result<(), Error> {
+        let failure = |error| cannot_write(&self.path, error);
+        let Some(place) = if_there(self.open()).map_err(failure)? else { return Ok(()) };
+        let contents = Contents::of(&place, Some(&self.version)).map_err(failure)?;
+        match self.shards {
+            0 => self.publisher.foresee(&place, &contents),
+            _ => self.publisher.admit(&place, &contents),
+        }
+        // No flag would help in a lake's table, so that is the better reason.
+        .or_else(|refusal| crate::refuse_logged_table(&place).and(Err(refusal)))
     }
 
     /// Makes the destination of the export that has this table. It is private unless it exists. This fails if the table
     /// would lie inside another.
     pub fn create_destination(&self) -> Result<(), Error> {
         crate::refuse_logged_table(&Place::at(self.destination()))?;
+        crate::surroundings::refuse_tables_above(&Place::at(&self.path))?;
         let parent = self.create_parent().map_err(|error| cannot_write(&self.path, error))?;
-        crate::refuse_enclosing_table(&parent)?;
-        if self.is_joined { Ok(()) } else { crate::refuse_partitions(&parent) }
+        if self.is_joined() { Ok(()) } else { crate::refuse_partitions(&parent) }
     }
 
     /// Makes the folder, and returns the shards that have yet to be staged. It fails if the folder holds a table that
@@ -55,12 +68,12 @@ impl Folder {
             return Ok(Vec::new());
         }
         let survey = || {
-            let mode = if self.is_joined { Mode::Private } else { Mode::Inherited };
+            let mode = if self.is_joined() { Mode::Private } else { Mode::Inherited };
             let place = self.open_parent()?.create_child(self.name(), mode)?;
             Ok((Contents::of(&place, Some(&self.version))?, place))
         };
         let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;
-        contents.admit(&place, self.shape())?;
+        self.publisher.admit(&place, &contents)?;
         let sources = self.sources(&contents);
         Ok((0..self.shards).filter(|shard| !sources.contains_key(shard)).collect())
     }
@@ -86,7 +99,8 @@ impl Folder {
                 place => place?,
             };
             let contents = Contents::of(&place, Some(&self.version))?;
-            let is_settled = contents.staged.is_empty() && contents.drafts.is_empty() && !contents.has_turns;
+            let hidden = [&contents.staged, &contents.drafts, &contents.namings];
+            let is_settled = hidden.iter().all(|names| names.is_empty()) && !contents.has_turns;
             if is_settled && self.is_in_place(&contents) {
                 return Ok(None);
             }
@@ -106,9 +120,14 @@ impl Folder {
             let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
             let mut change = Change { litter, ..Change::default() };
             if self.shards == 0 {
-                return Ok((!contents.visible.iter().any(|file| self.spares(file))).then_some(change));
+                return Ok(self.publisher.withdraws(&turn.place, contents)?.then_some(change));
             }
-            contents.admit(&turn.place, self.shape())?;
+            self.publisher.admit(&turn.place, contents)?;
+            if self.is_in_place(contents) && !turn.may_lose_files() {
+                // A lake's table may have adopted the files under these names.
+                return Ok(Some(Change { kept: contents.names().into_iter().collect(), ..change }));
+            }
+            change.version = Some(self.version.clone());
             let sources = self.sources(contents);
             for shard in 0..self.shards {
                 let missing = || {
@@ -150,12 +169,6 @@ impl Folder {
         Ok(())
     }
 
-    /// Whether a file is of no earlier run of the job that has failed. That job's own table may be the last copy of its result.
-    fn spares(&self, file: &OwnFile) -> bool {
-        file.is_joined()
-            || file.origin.as_ref().zip(self.job).is_some_and(|(it, job)| !it.is_superseded_by(job))
-    }
-
     fn is_in_place(&self, contents: &Contents) -> bool {
         let mut shards = Vec::from_iter(contents.visible.iter().map(|file| self.shard_in(file)));
         shards.sort();
@@ -187,8 +200,9 @@ impl Folder {
             .map(|(_, shard)| shard)
     }
 
-    fn shape(&self) -> Shape {
-        if self.is_joined { Shape::Joined } else { Shape::Exported }
+    /// Whether the table joins results, and lies in the export's destination itself and not in a folder of its job's name.
+    fn is_joined(&self) -> bool {
+        self.publisher.table.shape == Shape::Joined
     }
 
     fn name(&self) -> &str {

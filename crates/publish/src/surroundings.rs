@@ -3,15 +3,17 @@
 //! Spark, Arrow and Hive read every file below a folder, at any depth and with any suffix, unless its name or that of a
 //! folder on the way begins with a dot or an underscore.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use phantom_format::jobs::WORK_FOLDERS;
 
-use super::contents::is_table_name;
+use super::contents::{exported_part, is_table_name};
+use super::logs::ways_up;
 use super::origin::{Origin, is_parquet};
-use super::{SUCCESS_FILE, cannot_write};
-use phantom_store::{Entry, Kind, Place, if_there};
+use super::{SUCCESS_FILE, cannot_write, turn};
+use phantom_store::{Entry, Kind, Place, at_once, if_there};
 use phantom_store::{Error, Outage};
 
 /// A folder with more entries than this below it, or with deeper ones, is refused unread.
@@ -33,7 +35,9 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
     }
     *budget -= entries.len();
     let refusal = |entry: &Entry| Ok(Some(Error::at(place.show(&entry.name), FOREIGN)));
-    if let Some(entry) = entries.iter().find(|entry| is_named_like_a_table(entry)) {
+    // A turn below is a table that is about to appear.
+    let is_turn = |entry: &Entry| entry.kind == Kind::Folder && turn::is_turn(&entry.name);
+    if let Some(entry) = entries.iter().find(|entry| is_named_like_a_table(entry) || is_turn(entry)) {
         return refusal(entry);
     }
     let visible = Vec::from_iter(entries.iter().filter(|entry| !entry.name.starts_with(['.', '_'])));
@@ -81,17 +85,60 @@ fn is_partition(entry: &Entry) -> bool {
     entry.kind == Kind::Folder && entry.name.contains('=')
 }
 
-/// Fails if `place` is itself a table, so that no folder in it may hold another. Parquet files alone do not make it one,
-/// since results are often saved beside their input. A folder that this process may not list is taken to be none.
+/// Fails if making the folder at `path` would have one above it taken for a table, or for one that is being published.
+pub fn refuse_reserved_names(path: &str) -> Result<(), Error> {
+    let is_reserved =
+        |name: &&str| WORK_FOLDERS.contains(name) || *name == SUCCESS_FILE || turn::is_turn(name);
+    let Some(name) = path.split('/').find(is_reserved) else { return Ok(()) };
+    let reason = format!("a folder named `{name}` would mark one around it as a table; choose another name");
+    Err(Error::at(path, reason))
+}
+
+/// Fails if `place` is a table or lies in one, so that no folder in it may hold another.
 pub fn refuse_enclosing_table(place: &Place) -> Result<(), Error> {
-    if !as_far_as_known(place, place.has(SUCCESS_FILE))? {
+    refuse_table_at(place, false)?;
+    refuse_tables_above(place)
+}
+
+/// Fails if readers of a table above `place` would take a table there for part of it.
+pub fn refuse_tables_above(place: &Place) -> Result<(), Error> {
+    at_once(place.store().calls_at_once(), &folders_above(place), |above| refuse_table_at(above, false))
+        .map(drop)
+}
+
+/// The folders whose readers look into `place`: its parent, and those above that as far as the first hidden name.
+pub(super) fn folders_above(place: &Place) -> Vec<Place> {
+    let is_hidden = |folder: &PathBuf| {
+        folder.file_name().is_some_and(|name| name.to_string_lossy().starts_with(['.', '_']))
+    };
+    let above = ways_up(place).into_iter().flat_map(|way| {
+        let count = way.iter().position(is_hidden).unwrap_or(way.len());
+        way.into_iter().skip(1).take(count.max(1))
+    });
+    BTreeSet::from_iter(above).iter().map(|folder| Place::at(&folder.to_string_lossy())).collect()
+}
+
+/// Fails if `place` is a table. Parquet files make it one only beside a marker, or if it `was_being_published`, since results
+/// are often saved beside their input. An export's parts always do. A folder that this process may not list is taken to be none.
+pub(super) fn refuse_table_at(place: &Place, was_being_published: bool) -> Result<(), Error> {
+    let has_marker = as_far_as_known(place, place.has(SUCCESS_FILE))?;
+    let is_rows = |name: &str| match (has_marker, was_being_published) {
+        (true, _) => name.ends_with(".parquet") && !name.starts_with('.'),
+        (false, true) => is_table_name(name),
+        (false, false) => exported_part(name).is_some(),
+    };
+    if !has_marker && !was_being_published && !names_starting(place, "part-")?.iter().any(|it| is_rows(it)) {
         return Ok(());
     }
     let entries = as_far_as_known(place, place.entries())?;
-    let is_rows = |entry: &&Entry| {
-        entry.kind == Kind::File && entry.name != SUCCESS_FILE && is_named_like_a_table(entry)
-    };
-    entries.iter().find(is_rows).map_or(Ok(()), |entry| Err(enclosed(place, entry)))
+    let rows = entries.iter().find(|entry| entry.kind == Kind::File && is_rows(&entry.name));
+    rows.map_or(Ok(()), |entry| Err(enclosed(place, entry)))
+}
+
+/// The first names in `place` that start with `prefix`, as far as this process may know. In S3 that takes one request.
+pub(super) fn names_starting(place: &Place, prefix: &str) -> Result<Vec<String>, Error> {
+    const ONE_PAGE: usize = 1000;
+    as_far_as_known(place, place.store().names(&place.reach(""), prefix, ONE_PAGE))
 }
 
 /// Fails if `place`, which is to hold a folder for each job, is the root of another program's table of many folders.

@@ -17,6 +17,8 @@ impl Command {
     pub fn new(binary: impl AsRef<Path>, words: &str) -> Self {
         let mut command = process::Command::new(binary.as_ref());
         command.env_remove("PHANTOM_CLUSTER").env_remove("PHANTOM_TOKEN");
+        // Tests use their folders again and again.
+        command.env("PHANTOM_REPLACE", "1");
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         Self(command).words(words)
     }

@@ -175,6 +175,7 @@ impl Workload {
             jobs: lines,
             checkpoint_every,
             no_sharing: !sharing,
+            repeat_only: false,
             groups,
         };
         if self.loading.is_some() {

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use phantom_api::{Error, ErrorKind, Result};
 use phantom_format::columns::{Column, Field};
-use phantom_publish::output::{self, DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY};
+use phantom_publish::output::{self, DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, Publisher};
 use phantom_runtime::private;
 use phantom_tables::ParquetWriter;
 use tempfile::NamedTempFile;
@@ -18,6 +18,8 @@ pub struct Destination<'a> {
     pub folder: &'a Path,
     /// Says which download this is. It is kept in the file's footer.
     pub label: &'a str,
+    /// Whether an earlier table there may be deleted.
+    pub replace: bool,
 }
 
 /// Written under a hidden name, which is removed if it is dropped before [`commit`](Self::commit).
@@ -25,7 +27,7 @@ pub struct ResultFile {
     writer: ParquetWriter<BufWriter<File>>,
     draft: NamedTempFile,
     folder: Folder,
-    label: String,
+    publisher: Publisher,
 }
 
 /// Removes a folder that was made for a result that never came.
@@ -69,7 +71,9 @@ impl ResultFile {
         let writer = ParquetWriter::for_result(BufWriter::with_capacity(1 << 20, file), fields);
         let mut writer = writer.map_err(|cause| folder.error(cause))?;
         writer.annotate(LABEL_KEY, destination.label);
-        Ok(Self { writer, draft, folder, label: destination.label.to_owned() })
+        let publisher =
+            Publisher { table: Origin::labelled(destination.label), replace: destination.replace };
+        Ok(Self { writer, draft, folder, publisher })
     }
 
     pub async fn append(mut self, columns: Vec<Column>) -> Result<Self> {
@@ -82,13 +86,13 @@ impl ResultFile {
 
     pub async fn commit(self) -> Result<()> {
         blocking(move || {
-            let Self { folder, draft, writer, label } = self;
+            let Self { folder, draft, writer, publisher } = self;
             let buffered = writer.finish().map_err(|cause| folder.error(cause))?;
             buffered.into_inner().map_err(|cause| folder.error(cause))?;
             if output::drafts_folder(&folder.path).is_some() {
                 draft.as_file().sync_all().map_err(|cause| folder.error(cause))?;
             }
-            output::publish(&folder.path, draft.path(), &label)
+            output::publish(&folder.path, draft.path(), publisher)
                 .map_err(|cause| ErrorKind::Invalid.because(cause))
         })
         .await

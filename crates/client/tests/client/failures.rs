@@ -121,6 +121,7 @@ async fn a_submission_whose_answer_was_lost_goes_unchanged_to_the_next_leader() 
 
     let request = Submission {
         user: None,
+        repeat_only: false,
         groups: None,
         key: "k".into(),
         graph: "g".into(),

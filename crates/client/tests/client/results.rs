@@ -75,7 +75,7 @@ fn with() -> [String; 1] {
 }
 
 fn to(folder: &Path) -> phantom_client::results::Destination<'_> {
-    phantom_client::results::Destination { folder, label: "a test" }
+    phantom_client::results::Destination { folder, label: "a test", replace: false }
 }
 
 fn counts(keys: &[i64]) -> Values {

@@ -85,8 +85,18 @@ fn check_batch(
     earlier: &EarlierJobs,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Submission { key, graph, loaded_by, loaded_within, jobs, checkpoint_every, no_sharing, groups, user } =
-        submission;
+    let Submission {
+        key,
+        graph,
+        loaded_by,
+        loaded_within,
+        jobs,
+        checkpoint_every,
+        no_sharing,
+        groups,
+        user,
+        ..
+    } = submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.

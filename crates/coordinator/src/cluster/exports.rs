@@ -46,7 +46,7 @@ impl Cluster {
             return Ok(false);
         }
         // A job that has failed may have been run again since. Exporting a result only reads the cluster, as a download does.
-        let withdraws = plan.tables.iter().any(|table| table.folder.shards == 0);
+        let withdraws = !request.check_only && plan.tables.iter().any(|table| table.folder.shards == 0);
         if withdraws && self.members.doubt_about_catalogue().is_some() {
             return Err("too few machines are up to show that the catalogue has not gone back");
         }

@@ -186,6 +186,7 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             )));
         }
         let output = match output_of(job) {
+            _ if request.check_only => None,
             Err(error) if request.join || job.end.is_none() => return Err(error),
             outcome => outcome.ok().map(|(output, _)| output),
         };

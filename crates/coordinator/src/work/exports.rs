@@ -4,6 +4,7 @@
 //! leader goes on where the last one stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,9 +90,18 @@ impl Export {
         [snapshot.ids()].into_iter().chain(body).chain(outputs).collect()
     }
 
+    /// Whether a table of either would lie at or inside one of the other.
     pub fn shares_a_folder_with(&self, plan: &ExportPlan) -> bool {
-        let folders: BTreeSet<_> = self.plan.tables.iter().map(|table| &table.folder.path).collect();
-        plan.tables.iter().any(|table| folders.contains(&table.folder.path))
+        let encloses = |outer: &ExportPlan, inner: &ExportPlan| {
+            let folders = BTreeSet::from_iter(
+                outer.tables.iter().map(|table| Path::new(&table.folder.path).as_os_str()),
+            );
+            let mut paths = inner.tables.iter().map(|table| Path::new(&table.folder.path));
+            // The tables of one export have the same folders above them.
+            let above = paths.next().into_iter().flat_map(Path::ancestors);
+            above.chain(paths).any(|folder| folders.contains(folder.as_os_str()))
+        };
+        encloses(&self.plan, plan) || encloses(plan, &self.plan)
     }
 
     /// An attempt that was stopped for other work does not count towards giving up.

@@ -3,19 +3,30 @@
 //! S3 cannot make a removal depend on another object. So each part of an export has a name that no later table has. Two names
 //! must recur, the marker's and a download's. Such a file is first replaced with a tombstone, which is copied out of the turn
 //! like anything else and holds the turn's name. It is then removed on condition that it is still that tombstone. For servers
-//! that ignore the condition, requests are also sent only within a [`LEASE`].
+//! that ignore the condition, requests are also sent only within a [`LEASE`], and a successor waits for a tombstone to go.
+//!
+//! A copy that has read its source ends even if its turn has. So whoever goes on with the same export gives the parts the same
+//! names, and the late copy writes the same rows again. An empty file, the *naming*, says which names those are. It is removed
+//! before any of those parts is, so no removal can be on its way to a name that is taken over.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use phantom_store::s3::Object;
-use phantom_store::{Entry, Kind, Moves, NewFile, Outage, Place};
+use phantom_store::{Entry, Kind, Mode, Moves, NewFile, Outage, Place};
 
 use super::{Fence, ID_DIGITS, LEASE, MARKER, Ready, Source, TURN_PREFIX, Turn, is_turn};
 use crate::SUCCESS_FILE;
-use crate::contents::{Contents, is_download};
+use crate::contents::{Contents, is_download, is_hash};
 
 const TOMBSTONE: &str = "old-tombstone";
+/// Removing this from a turn shows whether the server honours conditions.
+const PROBE: &str = "old-probe";
+/// A naming is called `.naming-VERSION-TURN`.
+const NAMING_PREFIX: &str = ".naming-";
+
+/// How long a removal may be on its way. Its sender has given it up after half of that.
+const LONGEST_REMOVAL: Duration = Duration::from_secs(60);
 
 /// The largest object that S3 copies.
 const LARGEST_COPY: u64 = 5_000_000_000;
@@ -23,8 +34,45 @@ const LARGEST_COPY: u64 = 5_000_000_000;
 pub struct Copies;
 
 impl Fence for Copies {
-    fn part_suffix(&self, turn: &Turn) -> String {
-        format!("-{}", turn.id)
+    fn part_suffix(&self, turn: &Turn, version: Option<&str>, contents: &Contents) -> String {
+        let mut namings = contents.namings.iter().filter_map(|name| version_and_turn(name));
+        let inherited = namings.find(|&(named, _)| Some(named) == version);
+        format!("-{}", inherited.map_or(turn.id.as_str(), |(_, id)| id))
+    }
+
+    fn announce_names(
+        &self,
+        turn: &Turn,
+        version: Option<&str>,
+        contents: &Contents,
+    ) -> io::Result<Option<String>> {
+        let own = version.map(|version| format!("{NAMING_PREFIX}{version}{}", turn.part_suffix));
+        for other in contents.namings.iter().filter(|&name| Some(name) != own.as_ref()) {
+            self.remove(turn, other)?;
+        }
+        if let Some(own) = own.as_ref().filter(|own| !contents.namings.contains(own)) {
+            turn.place.create_empty(own, Mode::Inherited)?;
+            // Whoever ends the turn from now on finds the naming.
+            turn.check()?;
+        }
+        Ok(own)
+    }
+
+    fn await_removals(&self, turn: &Turn, contents: &Contents) -> io::Result<bool> {
+        let buried = contents.visible.iter().filter(|file| is_download(&file.name) && file.origin.is_none());
+        let marker = contents.is_marker_buried.then_some(SUCCESS_FILE);
+        let buried = Vec::from_iter(buried.map(|file| file.name.as_str()).chain(marker));
+        if buried.is_empty() || honours_conditions(turn)? {
+            return Ok(false);
+        }
+        let began_at = Instant::now();
+        for name in buried {
+            while began_at.elapsed() < LONGEST_REMOVAL && turn.place.has(name)? {
+                thread::sleep(LEASE);
+                turn.check()?;
+            }
+        }
+        Ok(true)
     }
 
     fn lets_requests_land_late(&self) -> bool {
@@ -83,6 +131,27 @@ impl Fence for Copies {
         turn.about_to("remove", name);
         turn.place.remove(name)
     }
+}
+
+/// Whether the server spares an object that does not have the tag that a removal names.
+fn honours_conditions(turn: &Turn) -> io::Result<bool> {
+    turn.own.create_empty(PROBE, Mode::Inherited)?;
+    match object(&turn.own, PROBE)?.delete_tagged(format!("\"{}\"", turn.id)) {
+        Err(error) if Outage::behind(&error).is_some() => Err(error),
+        _ => turn.own.has(PROBE),
+    }
+}
+
+/// Whether a file of this `name` is a naming.
+pub fn is_naming(name: &str) -> bool {
+    version_and_turn(name).is_some()
+}
+
+fn version_and_turn(naming: &str) -> Option<(&str, &str)> {
+    naming
+        .strip_prefix(NAMING_PREFIX)?
+        .split_once('-')
+        .filter(|(version, id)| is_hash(version) && is_hash(id))
 }
 
 fn try_to_reveal(turn: &Turn, file: &Ready, name: &str) -> io::Result<()> {

@@ -5,6 +5,9 @@
 //! and last the marker. A publisher first makes its own turn, and then removes all others. One that wakes after that has
 //! nothing left to move.
 //!
+//! A table must not appear inside another either. Each publisher has made its turn before it looks around, so of two such at least
+//! one sees the other. The inner one ends the turns above it, and the outer one is refused by a turn below it.
+//!
 //! The steps are the same everywhere. `renames` takes them on a disk, and `copies` in S3.
 
 mod copies;
@@ -18,11 +21,12 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, if_there};
+use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there};
 use serde::{Deserialize, Serialize};
 
-pub use self::copies::is_tombstone;
+pub use self::copies::{is_naming, is_tombstone};
 use crate::contents::{Contents, is_hash, is_table_name};
+use crate::surroundings::{folders_above, names_starting, refuse_table_at};
 use crate::{SUCCESS_FILE, cannot_write};
 
 const TURN_PREFIX: &str = ".publishing-";
@@ -64,6 +68,8 @@ pub struct Turn {
     /// Sixteen random hexadecimal digits.
     id: String,
     own: Place,
+    /// What ends the name of each part that it publishes.
+    part_suffix: String,
     fence: &'static dyn Fence,
     /// When the turn was last seen to be there.
     seen_at: Mutex<Option<Instant>>,
@@ -82,6 +88,8 @@ pub struct Change {
     pub kept: BTreeSet<String>,
     /// Hidden files that are of no use afterwards.
     pub litter: Vec<String>,
+    /// The version of the export whose parts are new.
+    pub version: Option<String>,
     /// A download's own draft. It goes only after the marker has come, since another attempt would need it.
     pub draft: Option<String>,
 }
@@ -105,8 +113,20 @@ enum Ready {
 
 /// The steps that change what readers see, taken so that they fail once the turn has been ended.
 trait Fence: Sync {
-    /// What the turn adds to the name of each part of an export.
-    fn part_suffix(&self, turn: &Turn) -> String;
+    /// What the turn adds to the name of each part, if it is to publish this `version` among these `contents`.
+    fn part_suffix(&self, turn: &Turn, version: Option<&str>, contents: &Contents) -> String;
+
+    /// Leaves word of the names that the parts of this `version` get, and takes back that of any others. Returns the file that says so.
+    fn announce_names(
+        &self,
+        turn: &Turn,
+        version: Option<&str>,
+        contents: &Contents,
+    ) -> io::Result<Option<String>>;
+
+    /// Waits for any removal among these `contents` that an overtaken publisher may have sent, and that could hit a later file.
+    /// Returns whether there was one.
+    fn await_removals(&self, turn: &Turn, contents: &Contents) -> io::Result<bool>;
 
     /// Whether a step that was begun before the turn was ended may take effect afterwards.
     fn lets_requests_land_late(&self) -> bool;
@@ -163,6 +183,7 @@ impl Turn {
             place: place.clone(),
             id,
             own,
+            part_suffix: String::new(),
             fence,
             seen_at: seen_at.into(),
             must_stay: false,
@@ -182,9 +203,18 @@ impl Turn {
         let outcome = (|| {
             crate::refuse_logged_table(&self.place)?;
             self.end_others().map_err(failure)?;
-            let contents = Contents::of(&self.place, version).map_err(failure)?;
+            let mut contents = Contents::of(&self.place, version).map_err(failure)?;
+            if self.fence.await_removals(&self, &contents).map_err(failure)? {
+                contents = Contents::of(&self.place, version).map_err(failure)?;
+            }
+            self.part_suffix = self.fence.part_suffix(&self, version, &contents);
             match decide(&self, &contents)? {
-                Some(change) => self.apply(&contents, change).map_err(failure),
+                Some(change) => {
+                    if !change.new.is_empty() {
+                        self.end_turns_above()?;
+                    }
+                    self.apply(&contents, change).map_err(failure)
+                }
                 None if contents.is_marker_buried => self.reveal_marker().map_err(failure),
                 None => Ok(()),
             }
@@ -200,7 +230,29 @@ impl Turn {
 
     /// The name that this turn gives to one shard of an export.
     pub fn name_part(&self, version: &str, shard: u32) -> String {
-        format!("part-{version}-{shard:05}{}.parquet", self.fence.part_suffix(self))
+        format!("part-{version}-{shard:05}{}.parquet", self.part_suffix)
+    }
+
+    /// Whether a removal that an overtaken publisher has sent may yet take a file that is there.
+    pub fn may_lose_files(&self) -> bool {
+        self.must_stay
+    }
+
+    /// Fails if the folder lies in a table, and sees to it that none appears around it unawares.
+    fn end_turns_above(&self) -> Result<(), Error> {
+        let clear = |above: &Place| {
+            let mut turns = names_starting(above, TURN_PREFIX)?;
+            turns.retain(|name| is_turn(name));
+            refuse_table_at(above, !turns.is_empty())?;
+            if turns.is_empty() {
+                return Ok(());
+            }
+            let ended = self.check().and_then(|()| turns.iter().try_for_each(|name| end(above, name)));
+            ended.map_err(|error| cannot_write(&above.path, error))?;
+            self.outwait_leases();
+            refuse_table_at(above, true)
+        };
+        at_once(self.place.store().calls_at_once(), &folders_above(&self.place), clear).map(drop)
     }
 
     fn end_others(&mut self) -> io::Result<()> {
@@ -214,10 +266,14 @@ impl Turn {
         self.check()?;
         self.must_stay = self.fence.lets_requests_land_late();
         others.iter().try_for_each(|other| end(&self.place, &other.name))?;
+        self.outwait_leases();
+        Ok(())
+    }
+
+    fn outwait_leases(&self) {
         if self.fence.lets_requests_land_late() {
             thread::sleep(LEASE);
         }
-        Ok(())
     }
 
     fn apply(&mut self, contents: &Contents, change: Change) -> io::Result<()> {
@@ -229,6 +285,7 @@ impl Turn {
         self.fence.prepare_removals(self, contents)?;
         // Whoever ends the turn from now on finds all that is in it.
         self.check()?;
+        let naming = self.fence.announce_names(self, change.version.as_deref(), contents)?;
 
         let table = BTreeSet::from_iter(change.kept.iter().chain(change.new.iter().map(|(_, name)| name)));
         let mut earlier = contents.names();
@@ -260,6 +317,7 @@ impl Turn {
         // The last sync covers these too, or a power cut could bring them back.
         change.draft.iter().try_for_each(|draft| self.place.remove(draft))?;
         self.close();
+        naming.iter().try_for_each(|naming| self.place.remove(naming))?;
         self.sync()
     }
 

@@ -13,8 +13,16 @@ use crate::contents::Contents;
 pub struct Renames;
 
 impl Fence for Renames {
-    fn part_suffix(&self, _: &Turn) -> String {
+    fn part_suffix(&self, _: &Turn, _: Option<&str>, _: &Contents) -> String {
         String::new()
+    }
+
+    fn announce_names(&self, _: &Turn, _: Option<&str>, _: &Contents) -> io::Result<Option<String>> {
+        Ok(None)
+    }
+
+    fn await_removals(&self, _: &Turn, _: &Contents) -> io::Result<bool> {
+        Ok(false)
     }
 
     fn lets_requests_land_late(&self) -> bool {

@@ -34,6 +34,7 @@ impl Tracer<'_> {
             jobs: vec![self.search_from(source).await?.ok_or_else(none)?],
             checkpoint_every: None,
             no_sharing: false,
+            repeat_only: false,
             groups: None,
             user: self.user.map(str::to_owned),
         };

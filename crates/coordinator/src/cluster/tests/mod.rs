@@ -361,6 +361,7 @@ impl Rig {
             jobs,
             checkpoint_every: None,
             no_sharing: false,
+            repeat_only: false,
             groups: None,
             user: None,
         }

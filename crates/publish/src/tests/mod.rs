@@ -1,5 +1,7 @@
 //! Publishers are frozen before each of their calls on the storage, while others use the folder. S3 is a bucket in memory.
 
+mod rule;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
@@ -9,7 +11,7 @@ use phantom_format::columns::{Column, Field, Kind};
 use rustix::io::Errno;
 use serde_json::json;
 
-use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, SUCCESS_FILE};
+use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, Publisher, SUCCESS_FILE};
 use crate::output;
 use crate::staging::Folder;
 use phantom_store::{Error, Mode, Moves, Place};
@@ -39,6 +41,19 @@ fn file_of(label: serde_json::Value) -> Vec<u8> {
     writer.finish().unwrap()
 }
 
+fn export_label(job: u64, submitted_at: u64) -> serde_json::Value {
+    json!({"jobs": [{"job": job, "submitted_at": submitted_at}]})
+}
+
+fn replacing(label: &serde_json::Value) -> Publisher {
+    Publisher { table: Origin::labelled(&label.to_string()), replace: true }
+}
+
+/// A command that is later than every table, and has been asked to replace it.
+fn latest() -> Publisher {
+    Publisher { table: Origin::of_next_job(), replace: true }
+}
+
 /// What a command does to a job's folder.
 #[derive(Clone, Copy, Debug)]
 enum Act {
@@ -55,8 +70,7 @@ impl Act {
             depth_in_root: 0,
             version: format!("{job:016x}"),
             shards,
-            is_joined: false,
-            job: Some((job, 0)),
+            publisher: replacing(&export_label(job, 0)),
         }
     }
 
@@ -66,7 +80,7 @@ impl Act {
         folder.create_destination().unwrap();
         for shard in folder.prepare().unwrap() {
             let mut file = folder.stage(shard, 0).unwrap();
-            file.write_all(&file_of(json!({"jobs": [{"job": job, "submitted_at": 0}]}))).unwrap();
+            file.write_all(&file_of(export_label(job, 0))).unwrap();
             file.commit().unwrap();
         }
     }
@@ -85,11 +99,15 @@ impl Act {
         };
         output::create_folder(path).unwrap();
         let drafts = output::drafts_folder(path).map_or_else(std::env::temp_dir, Into::into);
-        let mut draft = tempfile::Builder::new().prefix(output::DRAFT_PREFIX).tempfile_in(drafts).unwrap();
+        let mut draft = tempfile::Builder::new()
+            .prefix(output::DRAFT_PREFIX)
+            .rand_bytes(output::DRAFT_SUFFIX_LENGTH)
+            .tempfile_in(drafts)
+            .unwrap();
         draft.as_file().lock().unwrap();
         let label = json!({"job": job, "submitted_at": 0});
         draft.write_all(&file_of(label.clone())).unwrap();
-        output::publish(path, draft.path(), &label.to_string()).unwrap();
+        output::publish(path, draft.path(), replacing(&label)).unwrap();
         Outcome::Done
     }
 
@@ -294,7 +312,7 @@ fn each_step_is_durable_before_the_next_and_before_success_is_reported() {
         take_calls(),
         "remove _SUCCESS, sync, reveal result.parquet, remove part, sync, reveal _SUCCESS, sync"
     );
-    output::withdraw(&path, |_| true).unwrap();
+    output::withdraw(&path, latest()).unwrap();
     assert_eq!(take_calls(), "remove _SUCCESS, sync, remove result.parquet, sync");
 }
 
@@ -304,17 +322,17 @@ fn a_table_that_is_set_aside_is_whole_somewhere_throughout() {
         on_both(|path| {
             let aside = output::aside(path);
             earlier.complete(path);
-            assert!(!output::set_aside(path, |_| false).unwrap());
+            assert!(!output::set_aside(path, replacing(&export_label(1, 0))).unwrap());
             let places = [path.to_owned(), aside.clone()];
             watch(path, move |call| {
                 assert!(places.iter().rev().any(|it| seen(it) == (true, earlier.table())), "before `{call}`");
             });
-            assert!(output::set_aside(path, |_| true).unwrap());
+            assert!(output::set_aside(path, latest()).unwrap());
             assert!(Place::at(path).entries().unwrap().is_empty());
             assert_eq!(seen(&aside), (true, earlier.table()));
 
             Act::Export(2).complete(path);
-            output::forget_aside(path, |_| true).unwrap();
+            output::forget_aside(path, latest()).unwrap();
             assert_only(path, Act::Export(2), "another has come");
             assert!(Place::at(&aside).entries().unwrap().is_empty());
         });
@@ -326,23 +344,22 @@ fn a_table_that_is_set_aside_may_be_removed_by_two_commands_at_once() {
     let root = tempfile::tempdir().unwrap();
     let path = format!("{}/near", root.path().display());
     Act::Download(1).complete(&path);
-    assert!(output::set_aside(&path, |_| true).unwrap());
-    let has_raced = std::cell::Cell::new(false);
-    let race = |_: &Origin| {
-        if !has_raced.replace(true) {
-            output::forget_aside(&path, |_| true).unwrap();
-        }
-        true
-    };
-    output::forget_aside(&path, race).unwrap();
-    assert!(has_raced.get() && !std::fs::exists(output::aside(&path)).unwrap());
+    assert!(output::set_aside(&path, latest()).unwrap());
+    let own_path = path.clone();
+    watch(&output::aside(&path), move |_| {
+        WATCHERS.lock().remove(&output::aside(&own_path));
+        output::forget_aside(&own_path, latest()).unwrap();
+    });
+    output::forget_aside(&path, latest()).unwrap();
+    let has_raced = !WATCHERS.lock().contains_key(&output::aside(&path));
+    assert!(has_raced && !std::fs::exists(output::aside(&path)).unwrap());
 }
 
 #[test]
 fn a_download_that_cannot_be_uploaded_leaves_the_earlier_table() {
     let path = "s3://memory/unuploaded/near";
     assert_eq!(Act::Download(1).run(path), Outcome::Done);
-    output::publish(path, "/dev/null/unreadable".as_ref(), "{}").unwrap_err();
+    output::publish(path, "/dev/null/unreadable".as_ref(), latest()).unwrap_err();
     assert_only(path, Act::Download(1), path);
 }
 
@@ -365,8 +382,8 @@ fn no_table_is_written_into_another_nor_takes_its_marker() {
             let names = || BTreeSet::from_iter(Place::at(path).entries().unwrap());
             let before = names();
             Act::Export(1).folder(path).prepare().unwrap_err();
-            output::check(path, output::Shape::Downloaded).unwrap_err();
-            output::withdraw(path, |_| true).unwrap_err();
+            output::check(path, latest()).unwrap_err();
+            output::withdraw(path, latest()).unwrap_err();
             assert_eq!(Act::ExportFailed.run(path), Outcome::Done);
             assert_eq!(names(), before);
         });
@@ -404,17 +421,19 @@ fn nothing_is_changed_at_or_below_the_root_of_a_table_that_names_its_files() {
                 Act::Export(2).stage(path);
                 put(&format!("{root}/{log}"), bytes);
                 for later in [Act::Export(2), Act::ExportFailed] {
-                    let folder = Folder { job: Some((2, 0)), ..later.folder(path) };
+                    let folder = Folder { publisher: replacing(&export_label(2, 0)), ..later.folder(path) };
                     let error = publish(&folder, false).unwrap_err();
                     assert!(error.to_string().contains("names its own files"), "{error}");
                 }
-                output::withdraw(path, |_| true).unwrap_err();
-                output::set_aside(path, |_| true).unwrap_err();
+                output::withdraw(path, latest()).unwrap_err();
+                output::set_aside(path, latest()).unwrap_err();
                 assert_only(path, adopted, &format!("{log} in {root}, above {below}"));
 
                 let fresh = &format!("{path}/day=2");
-                Folder { is_joined: true, ..Act::Export(2).folder(fresh) }.create_destination().unwrap_err();
-                output::check(fresh, output::Shape::Downloaded).unwrap_err();
+                Folder { publisher: replacing(&json!({"jobs": []})), ..Act::Export(2).folder(fresh) }
+                    .create_destination()
+                    .unwrap_err();
+                output::check(fresh, latest()).unwrap_err();
                 output::create_parent(fresh).unwrap_err();
                 assert!(Place::at(path).entries().unwrap().iter().all(|entry| entry.name != "day=2"));
             });
@@ -433,10 +452,10 @@ fn a_table_with_a_log_is_found_through_links_and_does_not_claim_its_neighbours()
     std::os::unix::fs::symlink(at("table/day=1"), at("latest")).unwrap();
     std::os::unix::fs::symlink(at("elsewhere"), at("table/day=2")).unwrap();
     for inside in ["latest", "latest/new/er", "table/day=2"] {
-        output::check(&at(inside), output::Shape::Downloaded).unwrap_err();
+        output::check(&at(inside), latest()).unwrap_err();
     }
     for outside in ["table/../out", "table-2", "elsewhere/out"] {
-        output::check(&at(outside), output::Shape::Downloaded).unwrap();
+        output::check(&at(outside), latest()).unwrap();
     }
 }
 
@@ -499,11 +518,11 @@ fn a_command_that_wakes_at_any_step_of_setting_a_table_aside_takes_no_copy_that_
                         WATCHERS.lock().remove(&own_path);
                         WATCHERS.lock().remove(&output::aside(&own_path));
                         later.into_iter().for_each(|act| act.complete(&own_path));
-                        output::set_aside(&own_path, |_| true).unwrap();
+                        output::set_aside(&own_path, latest()).unwrap();
                     }
                 });
             }
-            let _ = output::set_aside(path, |_| true);
+            let _ = output::set_aside(path, latest());
             let last = later.filter(|_| calls.lock().start > number).unwrap_or(earlier);
             assert_eq!(seen(&aside), (true, last.table()), "{earlier:?}, {number}, {later:?} in {path}");
         });
@@ -531,7 +550,10 @@ fn the_export_of_a_job_that_has_since_failed_spares_its_own_table() {
         on_both(|path| {
             earlier.complete(path);
             for (job, left) in [((5, 0), earlier), ((5, 1), Act::ExportFailed)] {
-                let folder = Folder { job: Some(job), ..Act::ExportFailed.folder(path) };
+                let folder = Folder {
+                    publisher: replacing(&export_label(job.0, job.1)),
+                    ..Act::ExportFailed.folder(path)
+                };
                 assert_eq!(publish(&folder, false).unwrap(), Outcome::Done);
                 assert_only(path, left, &format!("after the failure of {job:?}"));
             }

@@ -1,0 +1,17 @@
+# A copy that S3 ended late added a file to a finished table
+
+**State:** mended.
+
+**Found by** an independent test of the known issues.
+
+**How it showed.** The coordinator restarted during a slow copy. The export went on and succeeded, and the table then had 1,031
+rows for 1,000 vertices.
+
+**Cause.** Each turn gave the parts new names, and ending a turn does not stop a copy that has read its source.
+
+**Fix.** A turn records its names in an empty file before it copies, and whoever goes on with that export uses the same. Anyone
+who means to remove those parts removes that file first, so a late removal cannot meet a name that was taken over.
+
+**Test.** `crates/publish/src/tests/rule.rs`, `a_part_that_an_overtaken_turn_may_yet_copy_is_one_of_its_successors`.
+
+**Cost.** Three more requests for each table.

@@ -1,0 +1,18 @@
+# A late removal took a later table's `_SUCCESS`
+
+**State:** mended for a removal that is up to a minute late.
+
+**Found by** an independent test of the known issues.
+
+**How it showed.** On a server that ignores `If-Match`, a removal was held up and the coordinator restarted. The export succeeded,
+and its marker then vanished.
+
+**Cause.** Only the condition kept a late removal from a later file, and nothing asked whether the server honours it.
+
+**Fix.** A publisher that finds a tombstone tries the condition on a file of its own turn. If it is ignored, it waits for the
+tombstone to go, for twice as long as a request may take. Such a server offers no way to stop a request that is later still, and
+refusing it altogether would stop every replacement there.
+
+**Test.** `python/tests/test_s3_late.py`, `test_a_removal_that_ignores_its_condition_is_waited_for`.
+
+**Cost.** On such a server, up to a minute after a publisher was killed between two particular requests.

@@ -1,0 +1,95 @@
+//! No command deletes a table unless it is asked to, and none deletes a later batch's.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use phantom_harness::Command;
+use serde_json::json;
+
+use crate::fixture::{Fixture, files_under};
+
+fn start() -> Result<Fixture> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.command("load g").path("--edges", fixture.write("edges.csv", "1,2\n")?).succeed()?;
+    Ok(fixture)
+}
+
+/// Submits `parts`, and `near`, which fails unless `source` is 1 or 2.
+fn night(fixture: &Fixture, source: u64) -> Result<Command> {
+    let near = json!({"name": "near", "algorithm": "bfs", "sources": [source]});
+    Ok(fixture.submit("g", &[json!({"name": "parts", "algorithm": "cc"}), near])?.arg("--wait"))
+}
+
+/// Ends a command with the folder `out`, and without the variable that tests otherwise have.
+fn into(fixture: &Fixture, command: Command, below: &str) -> Command {
+    command.env("PHANTOM_REPLACE", "0").arg(fixture.path("out").join(below))
+}
+
+fn contents(fixture: &Fixture) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    files_under(&fixture.path("out"))?.into_iter().map(|file| Ok((file.clone(), fs::read(file)?))).collect()
+}
+
+#[test]
+fn without_the_flag_a_command_that_would_delete_a_table_neither_submits_nor_writes() -> Result<()> {
+    let fixture = start()?;
+    night(&fixture, 1)?.succeed()?;
+    night(&fixture, 2)?.words("--key second").succeed()?;
+    night(&fixture, 77)?.fail(&[])?;
+    into(&fixture, fixture.command("export 2 --to"), "").succeed()?;
+    let before = contents(&fixture)?;
+    for (command, below) in [
+        (night(&fixture, 2)?.words("--out"), ""),
+        (night(&fixture, 2)?.words("--key new --out"), ""),
+        (night(&fixture, 2)?.words("--key second --out"), ""),
+        (fixture.command("export --batch 2 --to"), ""),
+        (fixture.command("export --batch 3 --to"), ""),
+        (fixture.command("export 1 4 --to"), ""),
+        (fixture.command("export 4 --join --to"), "near"),
+        (fixture.command("result --batch 2 --out"), ""),
+        (fixture.command("result --batch 3 --out"), ""),
+        (fixture.command("result 4 --out"), "near"),
+        (fixture.command("result 6 --out"), "near"),
+    ] {
+        into(&fixture, command, below).fail(&["--replace"])?;
+        ensure!(contents(&fixture)? == before && !fixture.path("out/parts").exists());
+        ensure!(fixture.cluster.jobs()?.len() == 6);
+    }
+    into(&fixture, fixture.command("export --batch 2 --replace --to"), "").succeed()?;
+    ensure!(before.keys().all(|file| file.ends_with("_SUCCESS") || !file.exists()));
+    Ok(())
+}
+
+#[test]
+fn a_retry_needs_no_flag() -> Result<()> {
+    let fixture = start()?;
+    for _ in 0..2 {
+        into(&fixture, night(&fixture, 1)?.words("--key night --out"), "").succeed()?;
+    }
+    for words in ["result --batch 1 --out", "export --batch 1 --to", "export --batch 1 --join --to"] {
+        into(&fixture, fixture.command(words), "").succeed()?;
+        let before = contents(&fixture)?;
+        into(&fixture, fixture.command(words), "").succeed()?;
+        ensure!(contents(&fixture)? == before);
+        fs::remove_dir_all(fixture.path("out"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_earlier_batch_leaves_a_later_table_even_with_the_flag() -> Result<()> {
+    let fixture = start()?;
+    night(&fixture, 77)?.words("--key first").fail(&[])?;
+    into(&fixture, night(&fixture, 1)?.arg("--out"), "").succeed()?;
+    let before = contents(&fixture)?;
+    for command in [
+        night(&fixture, 77)?.words("--key first --replace --out"),
+        fixture.command("result --batch 1 --replace --out"),
+        fixture.command("export --batch 1 --replace --to"),
+    ] {
+        into(&fixture, command, "").fail(&["a later batch"])?;
+        ensure!(contents(&fixture)? == before);
+    }
+    Ok(())
+}
