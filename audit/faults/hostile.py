@@ -331,7 +331,9 @@ def reuse_download_folder(target: Target):
         folder.mkdir(parents=True)
         for where in "id > 0", "no_such_column > 0":
             (folder / "jobs.jsonl").write_text(line("nightly", where=where))
-            call = user.client.execute("submit", user.graph, folder / "jobs.jsonl", "--out", folder / "out", "--replace")
+            call = user.client.execute(
+                "submit", user.graph, folder / "jobs.jsonl", "--out", folder / "out", "--replace"
+            )
             states = [job["state"] for job in call["reply"].get("jobs", [])]
             files = [file.name for file in folder.glob("out/nightly/*")]
             user.record.write("reused folder", states=states, files=files)

@@ -125,7 +125,10 @@ class Client:
         with ThreadPoolExecutor(4) as pool:
             list(
                 pool.map(
-                    lambda job: self.ask("result", ids[job["name"]], "--out", folder / job["name"], "--replace"), sample
+                    lambda job: self.ask(
+                        "result", ids[job["name"]], "--out", folder / job["name"], "--replace"
+                    ),
+                    sample,
                 )
             )
         (folder / "sample.jsonl").write_text("".join(json.dumps(job) + "\n" for job in sample))

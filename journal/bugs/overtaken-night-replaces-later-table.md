@@ -18,3 +18,5 @@ before it starts a command, and so does a scheduler's retry.
 table, on a disk and in S3.
 
 **Cost.** To go back to an earlier batch, the user must remove the folder first.
+The reproduction of [a frozen leader](frozen-leader-guts-table.md)
+went back in that way as part of its set-up, and must now empty the folder too.

@@ -4,7 +4,16 @@ import re
 
 from .options import Reading, Rows, Scheduling
 
-_SWITCHES = ["allow_empty", "allow_unmatched", "string_ids", "undirected", "header", "amounts", "join", "replace"]
+_SWITCHES = [
+    "allow_empty",
+    "allow_unmatched",
+    "string_ids",
+    "undirected",
+    "header",
+    "amounts",
+    "join",
+    "replace",
+]
 _ARGUMENTS = [
     *(name for kind in (Reading, Rows, Scheduling) for name in kind.__optional_keys__),
     *(

@@ -118,13 +118,27 @@ class Batch(Mapping[str, Job]):
             self.wait()
             raise
 
-    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
+    def export(
+        self,
+        to: StrPath,
+        *,
+        join: bool = False,
+        with_columns: str | Sequence[str] = (),
+        replace: bool = False,
+    ) -> None:
         """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
 
         With `join` they write one table into `to`, with a row for every vertex and every job's columns.
         `_SUCCESS` is written last in each folder, and calling this again is safe. `replace` is as for `save`.
         """
-        self._command("export", batch=self._checked_id(), to=to, join=join, replace=replace, **{"with": listed(with_columns)})
+        self._command(
+            "export",
+            batch=self._checked_id(),
+            to=to,
+            join=join,
+            replace=replace,
+            **{"with": listed(with_columns)},
+        )
 
     def cancel(self) -> None:
         """Cancels the jobs that have not ended."""

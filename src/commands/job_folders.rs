@@ -70,7 +70,7 @@ impl JobFolders<'_> {
                 None
             }
         };
-        all(tests.map(set_aside)).await.into_iter().flatten().collect()
+        all(publishers.map(set_aside)).await.into_iter().flatten().collect()
     }
 
     /// Sets the earlier tables aside while a batch waits to be `accepted`. They never come back, because another command may

@@ -135,7 +135,7 @@ fn the_coordinator_hands_out_the_commands_own_file_but_no_large_one() -> Result<
     let site = site_with_payments()?;
     let download = |job: &Value| site.send(Some(&site.ann), "GET", &format!("/v1/jobs/{job}/download"), "");
     let some_rows = run(&site, json!({"algorithm": "bfs", "sources": ["c"], "max_depth": 1, "paths": true}))?;
-    for job in [&some_rows, &site.job["id"]] {
+    for job in [&site.job["id"], &some_rows] {
         site.command(&site.ann, &format!("result {job}")).path("--out", site.path("out")).succeed()?;
         assert_eq!(download(job)?.body, String::from_utf8_lossy(&fs::read(site.path("out/result.parquet"))?));
     }
