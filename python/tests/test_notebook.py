@@ -134,7 +134,7 @@ def test_a_load_is_listed_and_cancelled(cluster: Cluster, name: str) -> None:
         ("load", Cluster.load, options.Reading, {"type", "no_header"}),
         ("verify", phantom.verify, options.Reading, {"type", "no_header"}),
         ("generate", phantom.generate, options.Generating, set()),
-        ("submit", Cluster.submit, options.Scheduling, {"no_sharing", "wait", "out"}),
+        ("submit", Cluster.submit, options.Scheduling, {"no_sharing", "wait", "out", "replace"}),
         ("result", Job.save, options.Rows, {"batch", "id", "with"}),
         ("export", Batch.export, None, {"batch", "with"}),
         ("estimate", phantom.estimate, None, set()),

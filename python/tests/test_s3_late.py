@@ -28,13 +28,13 @@ def save_until(job, folder, is_held):
 
 
 def test_a_removal_that_ignores_its_condition_is_waited_for(s3, graph, monkeypatch):
-    folder = "s3://graphs/heedless"
-    graph.cc().save(folder)
+    folder = "s3://graphs/heedless/cc"
+    graph.cc().export("s3://graphs/heedless")
     is_held, may_end, has_ended = threading.Event(), threading.Event(), threading.Event()
 
     def remove(request):
         key = request.parse_key_name()
-        is_late = key == "heedless/_SUCCESS" and not is_held.is_set()
+        is_late = key == "heedless/cc/_SUCCESS" and not is_held.is_set()
         if is_late:
             is_held.set()
             may_end.wait(8)
@@ -49,5 +49,5 @@ def test_a_removal_that_ignores_its_condition_is_waited_for(s3, graph, monkeypat
     job.save(folder)
     may_end.set()
     assert has_ended.wait(120)
-    listing = s3.list_objects_v2(Bucket="graphs", Prefix="heedless/")["Contents"]
-    assert [it["Key"] for it in listing] == ["heedless/_SUCCESS", "heedless/result.parquet"]
+    listing = s3.list_objects_v2(Bucket="graphs", Prefix="heedless/cc/")["Contents"]
+    assert [it["Key"] for it in listing] == ["heedless/cc/_SUCCESS", "heedless/cc/result.parquet"]
