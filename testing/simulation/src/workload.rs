@@ -390,6 +390,8 @@ impl Workload {
             if status.under_replicated == 0
                 && status.nodes.iter().all(|node| node.state == api::ProcessState::Up)
             {
+                // They then join again with their folders, from which all must be swept in the end too.
+                self.client.world.spent_names.extend(status.drained);
                 return self.check_disks();
             }
             self.client.wait(PATIENCE).with_context(|| format!("{status:?}"))?;

@@ -2,6 +2,7 @@
 //!
 //! Each step delivers the packets that are due, and then lets every process run for the same short time.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,6 +73,8 @@ pub struct World {
     pub processes: Vec<Option<Running>>,
     /// By host. How often a process has been started.
     pub starts: Vec<usize>,
+    /// The names that nodes give up when they next start, because they have been drained under those.
+    pub spent_names: BTreeSet<String>,
     pub random: SmallRng,
     pub tally: Tally,
     /// How far ahead of the world's time the clock is of a coordinator that starts now.
@@ -121,6 +124,7 @@ impl World {
             disk_gates: (0..shape.nodes).map(|_| Arc::new(Semaphore::new(1))).collect(),
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             starts: vec![0; shape.nodes + shape.coordinators],
+            spent_names: BTreeSet::new(),
             random,
             tally: Tally::default(),
             clock_error: Duration::ZERO,
@@ -298,12 +302,13 @@ impl World {
     }
 
     fn describe(&self, host: HostId) -> Process {
-        let id = host.to_string();
+        let url = host.to_string();
+        let id = if self.spent_names.contains(&url) { format!("{url}-again") } else { url.clone() };
         let machine = self.machine_of(host).to_string();
         let (rack, spot) = match self.site_of(host) {
             Some(Site::Rack(rack)) => (Some(rack.to_string()), false),
             site => (None, site.is_some()),
         };
-        Process { url: id.clone(), id, machine, rack, spot, ..Process::default() }
+        Process { url, id, machine, rack, spot, ..Process::default() }
     }
 }
