@@ -73,8 +73,10 @@ impl Cluster {
             free.retain(|&node| self.members.has_listed_all(node));
         }
         for node in free {
+            let may_have_last_copy = self.members.withholds(node) && self.replication.is_anything_missing();
+            let departure = if may_have_last_copy { Departure::GivenUp } else { Departure::Drained };
             self.replication.forget_node(node);
-            self.members.retire(node, Departure::Drained, &mut self.cx);
+            self.members.retire(node, departure, &mut self.cx);
             self.update_ring();
         }
     }

@@ -49,8 +49,12 @@ impl Membership {
 
     /// A node that has copies which it may yet be able to read, however long it has failed to.
     pub fn withholding_node(&self) -> Option<NodeId> {
-        let withholds = |node: &Node| node.session.as_ref().is_some_and(|it| it.withholds_since.is_some());
-        self.roster.iter().find(|(_, node)| withholds(node)).map(|(id, _)| id)
+        self.roster.up().find(|&id| self.withholds(id))
+    }
+
+    /// Whether this is such a node.
+    pub fn withholds(&self, id: NodeId) -> bool {
+        self.roster.get(id).and_then(|node| node.session.as_ref()?.withholds_since).is_some()
     }
 
     /// Takes a node's word on whether it has copies that its disk fails to read.

@@ -181,6 +181,11 @@ impl Replication {
             && distinct.all(|entry| entry.arrangement.is_spread(members))
     }
 
+    /// Whether some shard of a snapshot or an output has no whole copy.
+    pub fn is_anything_missing(&self) -> bool {
+        self.unsettled_data().any(|entry| !entry.arrangement.has_every_shard)
+    }
+
     /// Whether a node has a copy of anything that is kept, or is at a task that may bring it one.
     pub fn depends_on(&self, node: NodeId) -> bool {
         self.workers.get(&node).is_some_and(|worker| {

@@ -117,6 +117,7 @@ fn a_drain_waits_for_a_last_copy_that_is_withheld_but_not_for_ever_nor_for_anoth
         rig.wait(70);
         assert_eq!(rig.cluster.status().nodes.len(), 2);
         assert_eq!(rig.cluster.status().under_replicated == 0, returns || !is_last);
+        assert_eq!(rig.cluster.status().drained == ["n0"], returns || !is_last);
     }
 }
 
