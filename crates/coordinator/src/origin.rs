@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::Source;
+use phantom_tables::Proof;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -23,6 +24,8 @@ pub struct Asked {
     pub flags: Fingerprint,
     /// As [`Graph::source`](phantom_api::Graph::source).
     pub source: Value,
+    /// That of its files, once they are planned. It shows a change that has left their sizes and times as they were.
+    pub proof: Option<Proof>,
 }
 
 impl Asked {
@@ -36,7 +39,7 @@ impl Asked {
         if let Some(files) = flags.get_mut("files").and_then(Value::as_object_mut) {
             files.retain(|field, _| field != "edges" && field != "vertices");
         }
-        Self { flags: Fingerprint::of(&flags), source: shown(source) }
+        Self { flags: Fingerprint::of(&flags), source: shown(source), proof: None }
     }
 
     /// Adds which version of each table was read, if any has a log.
@@ -45,6 +48,12 @@ impl Asked {
             self.source["versions"] = shown(json!(versions));
         }
     }
+}
+
+/// Whether two inputs that have one fingerprint also have the same bytes. A generated graph needs no proof, and whatever an earlier
+/// release left without one was read by other readers.
+pub fn are_proved_alike(one: Option<Proof>, other: Option<Proof>) -> bool {
+    one.zip(other).is_none_or(|(one, other)| one.matches(&other))
 }
 
 fn shown(value: Value) -> Value {
@@ -73,11 +82,14 @@ fn abridge(value: &Value) -> Value {
     }
 }
 
-/// What the catalogue keeps of it. Snapshots of earlier releases have neither part.
+/// What the catalogue keeps of it. Snapshots of earlier releases lack some of it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Origin {
     /// As [`Asked::flags`].
     pub flags: Option<Fingerprint>,
+    /// As [`Asked::proof`].
+    #[serde(default)]
+    pub proof: Option<Proof>,
     /// The latest load that succeeded, for the loader and for each user who has repeated it.
     successes: Vec<Success>,
 }
@@ -91,7 +103,7 @@ struct Success {
 
 impl Origin {
     pub fn new(asked: &Asked) -> Self {
-        Self { flags: Some(asked.flags.clone()), successes: Vec::new() }
+        Self { flags: Some(asked.flags.clone()), proof: asked.proof, successes: Vec::new() }
     }
 
     /// Notes that this user's load has succeeded just now.

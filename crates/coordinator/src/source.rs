@@ -36,8 +36,6 @@ pub struct Planned {
     pub fingerprint: Fingerprint,
     /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
     pub former_fingerprint: Fingerprint,
-    /// That of its files, which shows a change that has left their sizes and times as they were. Both fingerprints leave it out.
-    pub proof: Option<Proof>,
     pub asked: Asked,
     /// By split of the vertex table.
     pub identities: Arc<[Option<Identity>]>,
@@ -62,7 +60,8 @@ impl Planned {
         let identities = source.vertex_identities().into();
         let origins = source.origins().into();
         let proof = if let Source::Files(plan) = &source { Some(plan.proof()) } else { None };
-        Self { source: Arc::new(source), fingerprint, former_fingerprint, proof, asked, identities, origins }
+        let asked = Asked { proof, ..asked };
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities, origins }
     }
 }
 

@@ -8,7 +8,7 @@ use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
 use crate::surveys::SURVEY_THREADS;
-use crate::{Error, Identity, Plan};
+use crate::{Error, Identity, Plan, Split};
 
 /// An input is small if it has no more than this on disks. The samples of its text would be as much.
 const SMALL_BYTES: u64 = 32 << 20;
@@ -33,7 +33,14 @@ impl Plan {
     /// That of its files. Unlike its [`identity`](Self::identity), it may differ from machine to machine.
     pub fn proof(&self) -> Proof {
         let proofs: Option<Vec<_>> = self.files().map(proof_of).collect();
-        Proof { versions: proofs.map(|proofs| Identity::lasting(&proofs)), contents: self.contents }
+        // Which of a file's folders give values depends on the path that names it.
+        let folders = |split: &Split| Identity::lasting(&split.table.partitions.texts_of(split.path()));
+        let mut folders = Vec::from_iter(self.edges.iter().chain(&self.vertices).map(folders));
+        folders.dedup();
+        Proof {
+            versions: proofs.map(|proofs| Identity::lasting(&(proofs, &folders))),
+            contents: self.contents.map(|contents| Identity::lasting(&(contents, &folders))),
+        }
     }
 
     /// Finds its [`contents`](Self::contents).

@@ -298,17 +298,11 @@ impl Plan {
             let mut files = Vec::from_iter(splits);
             files.dedup_by_key(|split| (&split.file, split.table_number()));
             let of_spec = crate::identity::of_spec(splits);
-            // A log, a spec or the path that names it can change a file's rows and leave the file as it is.
-            let folders = |split: &Split| {
-                Some(split.table.partitions.texts_of(split.path()))
-                    .filter(|it| !it.is_empty())
-                    .map(|it| Identity::of(&it))
+            // A log or a spec can change a file's rows and leave the file as it is.
+            let version = |split: &Split| match (split.entry(), of_spec.get(&split.table_number())) {
+                (None, None) => split.file.version.clone(),
+                more => format!("{} {:?}", split.file.version, Identity::of(&more)),
             };
-            let version =
-                |split: &Split| match (split.entry(), of_spec.get(&split.table_number()), folders(split)) {
-                    (None, None, None) => split.file.version.clone(),
-                    more => format!("{} {:?}", split.file.version, Identity::of(&more)),
-                };
             let files = Vec::from_iter(files.into_iter().map(|it| (&it.file.path, it.file.len, version(it))));
             let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
                 Format::Csv(dialect) => Some(&dialect.names),

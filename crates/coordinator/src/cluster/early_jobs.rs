@@ -176,6 +176,10 @@ impl Cluster {
             );
         }
         let jobs = self.early_jobs(&load);
+        // Another leader may have planned the load that they were submitted to. None has an answer from that.
+        for batch in BTreeSet::from_iter(jobs.iter().map(|&id| self.tables.jobs[id].batch)) {
+            self.tables.jobs.set_input(batch, load.input.clone(), load.asked.proof, &mut self.cx);
+        }
         self.move_batches_of(&jobs, snapshot, false);
         self.prepare_for_batch(snapshot, jobs.len());
         match load.preview {
@@ -227,7 +231,7 @@ impl Cluster {
                     == batch.jobs.end.0 - batch.jobs.start.0
         };
         for id in Vec::from_iter(jobs.batches().filter(is_adopted).map(|batch| batch.id)) {
-            self.tables.jobs.set_input(id, load.input.clone(), &mut self.cx);
+            self.tables.jobs.set_input(id, load.input.clone(), load.asked.proof, &mut self.cx);
         }
     }
 

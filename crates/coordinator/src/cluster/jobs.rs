@@ -41,11 +41,13 @@ impl Cluster {
             ..
         } = checked;
         let load = self.loads.named(&graph);
-        let (snapshot, input) = match load {
-            Some(load) => (load.id, Some(load.input.clone())),
-            None => {
-                self.tables.snapshots.named(&graph).map(|snapshot| (snapshot.id(), snapshot.input.clone()))?
-            }
+        let (snapshot, input, proof) = match load {
+            Some(load) => (load.id, Some(load.input.clone()), load.asked.proof),
+            None => self
+                .tables
+                .snapshots
+                .named(&graph)
+                .map(|snapshot| (snapshot.id(), snapshot.input.clone(), snapshot.origin.proof))?,
         };
         let load = load.map(|load| load.key.clone());
         if checked.snapshot != Some(snapshot) || checked.rights != rights {
@@ -74,6 +76,7 @@ impl Cluster {
             graph,
             loader,
             input,
+            proof,
             jobs: ids.clone(),
             options,
             submitted_at,

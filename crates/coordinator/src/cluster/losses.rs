@@ -7,6 +7,7 @@ use phantom_protocol::RunId;
 use tracing::{info, warn};
 
 use super::Cluster;
+use crate::origin::are_proved_alike;
 use crate::queries::{jobs, losses, results};
 
 impl Cluster {
@@ -24,8 +25,11 @@ impl Cluster {
     /// Removes a snapshot that is lost, now that another has its name. If that was made of the same input, the jobs that
     /// waited start again on it.
     pub(super) fn replace_lost_snapshot(&mut self, lost: RunId, new: RunId) {
-        let input = &self.tables.snapshots[lost].input;
-        if input.is_some() && *input == self.tables.snapshots[new].input {
+        let [earlier, later] = [lost, new].map(|id| &self.tables.snapshots[id]);
+        if earlier.input.is_some()
+            && earlier.input == later.input
+            && are_proved_alike(earlier.origin.proof, later.origin.proof)
+        {
             let jobs = self.view().open_jobs_on(lost);
             info!(jobs = jobs.len(), "jobs that waited for a lost snapshot go on with its replacement");
             for &id in &jobs {

@@ -3,17 +3,19 @@
 
 use phantom_api::{ErrorKind, Graph, Result};
 use phantom_layout::Mirroring;
+use phantom_tables::Proof;
 
 use super::Cluster;
 use crate::fingerprint::Fingerprint;
+use crate::origin::are_proved_alike;
 use crate::queries::snapshots::{self, Holder};
 use crate::source::{Planned, Request};
 use crate::work::Follower;
 
 /// What tells one snapshot from another.
-#[derive(PartialEq)]
 struct Definition<'a> {
     input: Option<&'a Fingerprint>,
+    proof: Option<Proof>,
     flags: Option<&'a Fingerprint>,
     mirroring: Mirroring,
 }
@@ -35,7 +37,12 @@ impl Cluster {
             let input = planned.fingerprint.loaded_by(loader);
             check_is_same(
                 &made,
-                &Definition { input: Some(&input), flags: Some(&planned.asked.flags), mirroring },
+                &Definition {
+                    input: Some(&input),
+                    proof: planned.asked.proof,
+                    flags: Some(&planned.asked.flags),
+                    mirroring,
+                },
             )
         };
         match snapshots::repeatable(self.view(), name, user) {
@@ -43,6 +50,7 @@ impl Cluster {
             Some(Holder::Load(load)) => {
                 let made = Definition {
                     input: Some(&load.input),
+                    proof: load.asked.proof,
                     flags: Some(&load.asked.flags),
                     mirroring: load.mirroring,
                 };
@@ -57,6 +65,7 @@ impl Cluster {
             Some(Holder::Snapshot(snapshot)) => {
                 let made = Definition {
                     input: snapshot.input.as_ref(),
+                    proof: snapshot.origin.proof,
                     flags: snapshot.origin.flags.as_ref(),
                     mirroring: snapshot.shape.mirroring,
                 };
@@ -80,9 +89,12 @@ impl Cluster {
 fn check_is_same(made: &Definition, asked: &Definition) -> Result<(), &'static str> {
     let has_same_files = made.input.map(Fingerprint::hash) == asked.input.map(Fingerprint::hash);
     match made.flags {
-        _ if made == asked => Ok(()),
         None => Err("and an earlier release loaded it"),
         _ if made.flags != asked.flags || made.mirroring != asked.mirroring => Err("with other flags"),
+        _ if made.input == asked.input && are_proved_alike(made.proof, asked.proof) => Ok(()),
+        _ if made.input == asked.input => {
+            Err("from files that may have been replaced since, though with their sizes and times")
+        }
         _ if has_same_files => Err("and another release read its files, which may have given other rows"),
         _ => Err("from other files, or from files that have changed since"),
     }

@@ -11,6 +11,7 @@ use super::uses::{Lack, lack_of};
 use super::{results, users};
 use crate::admission::{CheckedBatch, EarlierJobs, Verdict, check_job};
 use crate::job_line::JobLine;
+use crate::origin::are_proved_alike;
 use crate::replication::Survey;
 use crate::rights::{self, Rights};
 use crate::runs::Work;
@@ -183,7 +184,9 @@ pub fn prepare_rerun(
             .because(format!("{user} submitted job {id}, and needs a grant of {} for it", batch.graph)),
         _ => rights::no_snapshot(&batch.graph),
     })?;
-    let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
+    let has_same_input = batch.input.is_some()
+        && batch.input == snapshot.input
+        && are_proved_alike(batch.proof, snapshot.origin.proof);
     if snapshot.id() != job.snapshot && !has_same_input {
         let difference = snapshot
             .input

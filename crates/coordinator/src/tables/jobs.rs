@@ -179,9 +179,16 @@ impl Jobs {
     }
 
     /// Has a batch run on this input from now on.
-    pub fn set_input(&mut self, id: BatchId, input: Fingerprint, cx: &mut Context) {
+    pub fn set_input(
+        &mut self,
+        id: BatchId,
+        input: Fingerprint,
+        proof: Option<phantom_tables::Proof>,
+        cx: &mut Context,
+    ) {
         let batch = self.batches.get_mut(&id).expect("the batch exists");
         batch.input = Some(input);
+        batch.proof = proof;
         cx.write(batch.put());
     }
 

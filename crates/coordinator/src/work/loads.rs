@@ -123,6 +123,7 @@ pub struct FailedLoad {
 impl Load {
     pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, id: RunId, now: Duration) -> Self {
         let input = planned.fingerprint.loaded_by(request.load.user.as_deref());
+        let plan = Identity::of(&(&planned.former_fingerprint, planned.asked.proof, &request.load.user));
         Self {
             key: request.load.key.as_str().into(),
             name: request.load.name.clone(),
@@ -139,7 +140,7 @@ impl Load {
             asked_at: now,
             input,
             id,
-            plan: Identity::of(&(&planned.former_fingerprint, planned.proof, &request.load.user)),
+            plan,
             nodes: Vec::new(),
             losses: 0,
             division: None,

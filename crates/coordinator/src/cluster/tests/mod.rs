@@ -40,6 +40,7 @@ mod outages;
 mod pieces;
 mod precautions;
 mod pretended;
+mod proofs;
 mod quotas;
 mod racks;
 mod real_nights;

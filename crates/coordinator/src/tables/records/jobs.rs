@@ -26,6 +26,9 @@ pub struct BatchRecord {
     /// Of the input of the snapshot that it was submitted to. Its jobs run only on that data.
     #[serde(default)]
     pub input: Option<Fingerprint>,
+    /// That of the files of that input.
+    #[serde(default)]
+    pub proof: Option<phantom_tables::Proof>,
     /// Its jobs were given these ids, though some may have been removed since.
     pub jobs: Range<JobId>,
     pub options: Options,

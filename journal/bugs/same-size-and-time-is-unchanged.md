@@ -1,0 +1,18 @@
+# A repeated load took a corrected file for unchanged
+
+**State:** mended.
+
+**Found by** an independent check of the known issues.
+
+**How it showed.** A corrected file had the size and time of the faulty one. `load` succeeded at once, and jobs answered from the
+faulty rows.
+
+**Cause.** A snapshot's fingerprint has only paths, sizes and times.
+
+**Fix.** Snapshots and batches keep a proof beside it: that of each file, and a hash of all bytes if the input is small or a file
+has no proof. A repeat, a rerun and the jobs of a lost snapshot need one of the two to match.
+
+**Test.** `crates/coordinator/src/cluster/tests/proofs.rs`.
+
+**Cost.** A plan reads all of an input of up to 32 MiB, or on a mount such as s3fs. Any other input is refused as a repeat once it
+has been copied, or if the leader now has its own copy.
