@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, Origin, Proof, READERS_VERSION, SpecTable, TextOptions};
+use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;

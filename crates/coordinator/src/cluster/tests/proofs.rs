@@ -20,11 +20,11 @@ fn a_load_is_repeated_and_a_job_rerun_only_on_the_same_bytes() {
     for (rows, is_same) in [("1,2\n", true), ("3,4\n", false)] {
         let folder = tempfile::tempdir().unwrap();
         let mut rig = Rig::new(2, None);
-        rig.begin(&unpack(folder.path(), "1,2\n", "first")).unwrap();
+        rig.begin(&unpack(folder.path(), "1,2\n", "monday")).unwrap();
         rig.submit_to("h", vec![lone(0, "ann")], 0);
         rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
 
-        let request = unpack(folder.path(), rows, "second");
+        let request = unpack(folder.path(), rows, "retry");
         let planned = crate::source::plan(request.load.source.clone()).unwrap();
         let repeat = rig.act(|cluster| cluster.take_load(&request, planned, Default::default()));
         assert_eq!(repeat.is_ok(), is_same);
