@@ -1,5 +1,6 @@
 """Runs the `phantom` command, and turns its JSON into a value or an exception."""
 
+import errno
 import functools
 import json
 import os
@@ -65,14 +66,20 @@ class Command:
 
     def __call__(self, name: str, /, *arguments: object, **options: object) -> Any:
         merged = {**os.environ, **self.environment}
-        done = subprocess.run(
-            [binary(), "--json", *name.split(), *flags(**options), "--", *map(str, arguments)],
-            env={variable: value for variable, value in merged.items() if value is not None},
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            encoding="utf-8",
-            errors="replace",
-        )
+        try:
+            done = subprocess.run(
+                [binary(), "--json", *name.split(), *flags(**options), "--", *map(str, arguments)],
+                env={variable: value for variable, value in merged.items() if value is not None},
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                encoding="utf-8",
+                errors="replace",
+            )
+        except (OSError, ValueError) as error:
+            is_of_arguments = not isinstance(error, OSError) or error.errno == errno.E2BIG
+            raise (InvalidInput if is_of_arguments else PhantomError)(
+                f"cannot run `phantom {name}`: {error}"
+            ) from error
         if not done.stdout:
             complaint = done.stderr.strip().removeprefix("error: ").partition("\n\n")[0]
             if done.returncode == USAGE_ERROR:

@@ -1,11 +1,13 @@
 """Tables and graphs in this process's memory, as Arrow."""
 
+import json
 import numbers
 import sys
 import warnings
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import date, datetime, time
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
@@ -23,6 +25,13 @@ def _is_a(data: object, library: str, name: str) -> bool:
     return library in sys.modules and isinstance(data, getattr(sys.modules[library], name))
 
 
+def is_time(value: object) -> bool:
+    """Whether it is a moment or a duration. NumPy's pass for integers, of some unit that is then lost."""
+    return isinstance(value, date | timedelta) or any(
+        _is_a(value, "numpy", it) for it in ("datetime64", "timedelta64")
+    )
+
+
 def refuse_table(data: object, wanted: str) -> None:
     """Raises for a table that is given as a list: going through one gives its labels, not its values."""
     if hasattr(data, "columns") or getattr(data, "ndim", 1) > 1:
@@ -35,11 +44,28 @@ def to_arrow(data: Any) -> pa.Table:
         if _is_a(data, "pandas", "DataFrame"):
             # An index with a name, such as `id`, is a column; one without is only pandas' row numbers.
             table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
+        elif isinstance(data, Mapping):
+            table = pa.table({name: _exact_column(values) for name, values in data.items()})
         else:
             table = data.to_arrow() if hasattr(data, "to_arrow") else pa.table(data)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidInput(f"cannot read a {type(data).__name__} as a table: {error}") from error
     return table
+
+
+def _exact_column(values: Any) -> Any:
+    """A column that Arrow reads whole. Of a list of times it would keep microseconds, or only the days."""
+    if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
+        return values
+    types = set(map(type, values))
+    if any(issubclass(it, datetime) for it in types):
+        values = [datetime.combine(it, time()) if type(it) is date else it for it in values]
+        if any(getattr(it, "nanosecond", 0) > 0 for it in values):
+            return pa.array(values, pa.timestamp("ns"), from_pandas=True)
+    elif any(issubclass(it, timedelta) for it in types):
+        if any(getattr(it, "nanoseconds", 0) > 0 for it in values):
+            return pa.array(values, pa.duration("ns"), from_pandas=True)
+    return values
 
 
 def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa.Table:
@@ -50,15 +76,42 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
         "float": (pa.float64(), float),
         "text": (pa.string(), str),
         "bytes": (pa.binary(), bytes.fromhex),
-        "date": (pa.date32(), date.fromisoformat),
-        "timestamp": (pa.timestamp("us", "UTC"), lambda text: datetime.fromisoformat(text.removesuffix("Z"))),
+        "date": (pa.date32(), lambda text: _since_1970(text, timedelta(days=1))),
+        "timestamp": (pa.timestamp("us", "UTC"), lambda text: _since_1970(text, timedelta(microseconds=1))),
     }
 
     def column(name: str) -> pa.Array:
         arrow_type, read = readers[kinds[name]]
+        # A decimal that no float spells is printed as its digits.
+        if read is float and any(isinstance(row[name], str) and row[name][-1].isdigit() for row in rows):
+            return pa.array([None if row[name] is None else Decimal(str(row[name])) for row in rows])
         return pa.array([None if row[name] is None else read(row[name]) for row in rows], arrow_type)
 
-    return pa.table({name: column(name) for name in kinds})
+    return _with_pandas_types(pa.table({name: column(name) for name in kinds}), ids=2)
+
+
+def _since_1970(text: str, unit: timedelta) -> int:
+    """A printed date or time in some unit. Python's years end at 9999, but the calendar repeats every 400."""
+    year, month, rest = text.removesuffix("Z").rsplit("-", 2)
+    cycles, year_in_cycle = divmod(int(year) - 2000, 400)
+    moment = datetime.fromisoformat(f"{2000 + year_in_cycle}-{month}-{rest}")
+    return (moment - datetime(1970, 1, 1)) // unit + cycles * (timedelta(days=146_097) // unit)
+
+
+def _with_pandas_types(table: pa.Table, ids: int) -> pa.Table:
+    """Tells pandas, as a result's file does, to keep the integers after the `ids` exact beside a NULL."""
+    held_as = {"int64": "Int64", "bool": "boolean"}
+    columns = [
+        {
+            "name": it.name,
+            "field_name": it.name,
+            "pandas_type": str(it.type),
+            "numpy_type": held_as[str(it.type)],
+        }
+        for it in list(table.schema)[ids:]
+        if str(it.type) in held_as
+    ]
+    return table.replace_schema_metadata({"pandas": json.dumps({"index_columns": [], "columns": columns})})
 
 
 def all_ids(results: Iterable[pa.Table]) -> pa.Array:
@@ -83,7 +136,7 @@ def from_columns(columns: Sequence[tuple[str, Any]]) -> pa.Table:
     [(commonest, times)] = Counter(name for name, _ in columns).most_common(1)
     if times > 1:
         raise InvalidInput(f"the table would have two columns called `{commonest}`; leave one out")
-    return pa.table(dict(columns))
+    return _with_pandas_types(pa.table(dict(columns)), ids=1)
 
 
 def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table]:
@@ -107,12 +160,9 @@ def _table(id_names: Sequence[str], id_type: pa.DataType, rows: Sequence[tuple[A
     attributes: list[Mapping[Any, Any]] = [row[-1] for row in rows]
     names = dict.fromkeys(name for row in attributes for name in row)
     columns = {str(name): [row.get(name) for row in attributes] for name in names}
-    for name, values in columns.items():
+    for name in columns:
         if name in id_names:
             warnings.warn(f"the attribute `{name}` was left out; rename it to keep it", stacklevel=4)
-        # Arrow goes by the first value, and would cut the later ones to their days.
-        if any(isinstance(value, datetime) for value in values):
-            values[:] = [datetime.combine(v, time()) if type(v) is date else v for v in values]
     try:
         ids = {name: pa.array([row[i] for row in rows], id_type) for i, name in enumerate(id_names)}
     except OverflowError as error:

@@ -84,7 +84,9 @@ class Batch(Mapping[str, Job]):
         if properties := listed(with_columns):
             # Often the largest result has every vertex, and then no other is fetched again.
             found: list[pa.Table] = []
-            for name in sorted(results, key=lambda name: -results[name].num_rows):
+            # A job that has a column of such a name cannot be fetched with the property, so it comes last.
+            clashes = {name for name, it in results.items() if set(it.column_names) & set(properties)}
+            for name in sorted(results, key=lambda name: (name in clashes, -results[name].num_rows)):
                 found.append(self[name].to_arrow(with_columns=properties).select(["id", *properties]))
                 if len(_tables.all_ids(found)) == len(ids):
                     break
@@ -96,13 +98,7 @@ class Batch(Mapping[str, Job]):
         self, names: str | Iterable[str] | None = None, *, with_columns: str | Sequence[str] = ()
     ) -> pandas.DataFrame:
         """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
-        import pandas
-
-        table = self.to_arrow(names, with_columns=with_columns)
-        exact = {pa.int64(): pandas.Int64Dtype(), pa.bool_(): pandas.BooleanDtype()}
-        frame = table.to_pandas(types_mapper=exact.get)
-        frame["id"] = table["id"].to_pandas()
-        return frame
+        return self.to_arrow(names, with_columns=with_columns).to_pandas()
 
     def save(self, out: StrPath, *, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
         """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none.

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import json
 import os
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -90,7 +91,7 @@ class Graph(Algorithms):
 
     def _edges(self, flag: str, ids: Sources, edge_where: str | None, limit: int | None) -> pa.Table:
         check_filter(edge_where)
-        listed = _ids(_several(ids))
+        listed = _ids(ids)
         if not listed:
             raise InvalidInput("give at least one id")
         self._raise_if_replaced()
@@ -108,7 +109,7 @@ class Graph(Algorithms):
     ) -> dict[str, Any]:
         """Predicts one node's peak memory in bytes, for the largest of these jobs or of a usual night."""
         self._raise_if_replaced()
-        with _batch_file(jobs) as file:
+        with _batch_file(self._command, jobs) as file:
             return dict(self._command("estimate", self.name, jobs=file, nodes=nodes, mirroring=mirroring))
 
     def remove(self) -> None:
@@ -153,30 +154,49 @@ def _several(ids: Sources) -> Iterable[Any]:
 def _submit(command: Command, graph: str, jobs: Jobs, scheduling: Scheduling, **flags: object) -> Batch:
     flags |= checked(scheduling, Scheduling)
     flags["no_sharing"] = not flags.pop("sharing", True)
-    with _batch_file(jobs) as file:
+    with _batch_file(command, jobs) as file:
         return Batch(command, command("submit", graph, file, **flags))
 
 
 @contextlib.contextmanager
-def _batch_file(jobs: Jobs | None) -> Iterator[StrPath | None]:
+def _batch_file(command: Command, jobs: Jobs | None) -> Iterator[StrPath | None]:
     if jobs is None or isinstance(jobs, str | os.PathLike):
         yield jobs
         return
+    id_of = functools.cache(lambda used: used._id_at(command))
     with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
-        file.writelines(json.dumps(dict(job), default=_plain) + "\n" for job in jobs)
+        file.writelines(json.dumps(_with_ids(job, id_of), default=_plain) + "\n" for job in jobs)
         file.flush()
         yield file.name
 
 
+def _with_ids(job: Mapping[str, Any], id_of: Callable[[Job], int]) -> dict[str, Any]:
+    """The same job with an id for each `Job` that it uses."""
+    line = dict(job)
+    if isinstance(line.get("uses"), Mapping):
+        line["uses"] = {
+            alias: id_of(used) if isinstance(used, Job) else used for alias, used in line["uses"].items()
+        }
+    return line
+
+
 def _plain(value: Any) -> Any:
-    """Jobs, NumPy's and Arrow's scalars, and any collection, as what JSON can hold."""
+    """NumPy's and Arrow's scalars, and any collection, as exactly the same in what JSON can hold."""
     if isinstance(value, Job):
-        return value.id
+        raise InvalidInput(
+            'a job is read only through `uses`, as in uses={"j": job}, sources_where="j.id IS NOT NULL"'
+        )
     if hasattr(value, "as_py"):
         return value.as_py()
+    if isinstance(value, Mapping):
+        return dict(value)
     if isinstance(value, Iterable) and not isinstance(value, bytes | bytearray):
         _tables.refuse_table(value, "sources")
         return list(value)
-    if hasattr(value, "item"):
+    if _tables.is_time(value):
+        raise InvalidInput(
+            f"a job cannot hold a {type(value).__name__}; a `window` is a number of seconds or of days"
+        )
+    if hasattr(value, "item") and isinstance(value.item(), int | float):
         return value.item()
     raise InvalidInput(f"a job cannot hold a {type(value).__name__}")

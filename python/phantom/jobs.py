@@ -199,19 +199,28 @@ class Job:
         """Its id, unless that now names another job."""
         return self.status().id
 
+    def _id_at(self, command: Command) -> int:
+        """Its id, unless that names another job in the cluster at which `command` is aimed."""
+        try:
+            return Job(command, self._status)._checked_id()
+        except NotFound:
+            raise NotFound(
+                f"job {self.id}, {self.name!r}, is another cluster's or has been removed"
+            ) from None
 
-def _ids(given: Iterable[Any]) -> list[Id]:
+
+def _ids(given: object) -> list[Id]:
     """Ids as plain values. A missing one, such as a source's `parent`, is no vertex's and is left out."""
     ids: list[Id] = []
     _tables.refuse_table(given, "ids")
-    for value in [given] if isinstance(given, str | bytes) else given:
+    for value in [given] if isinstance(given, str | bytes) or not isinstance(given, Iterable) else given:
         if hasattr(value, "as_py"):
             value = value.as_py()
         # Among strings, pandas marks a missing value with NaN.
         is_nan = isinstance(value, float) and math.isnan(value)
         if value is None or is_nan or type(value).__name__ == "NAType":
             continue
-        if isinstance(value, bool) or not isinstance(value, str | numbers.Integral):
+        if isinstance(value, bool) or _tables.is_time(value) or not isinstance(value, str | numbers.Integral):
             raise InvalidInput(f"an id is an integer or a string, and {value!r} is a {type(value).__name__}")
         ids.append(value if isinstance(value, str) else int(value))
     return ids

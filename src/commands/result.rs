@@ -8,7 +8,7 @@ use phantom_api::{BatchId, ErrorKind, JobId, JobStatus, MAX_ROWS, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
-use phantom_format::columns::{Kind, Value};
+use phantom_format::columns::{Field, Kind, Value, decimal};
 use phantom_format::jobs::check_name;
 use phantom_publish::output;
 use serde_json::json;
@@ -166,12 +166,21 @@ pub fn iso_8601(micros: i64) -> String {
 
 /// Prints rows as a table, or as a list of objects.
 pub fn print(rows: &Table, format_time: fn(i64) -> String, console: &Console) {
-    let as_json = |cell| match cell {
+    let as_json = |(value, field): (Value, &Field)| match (value, field.kind) {
+        (Value::String(digits), _) if field.precision.is_some() => {
+            // Most readers of JSON would round a longer number.
+            let digits = String::from_utf8_lossy(digits);
+            digits
+                .parse()
+                .ok()
+                .filter(|&float| decimal::spelling(float) == digits)
+                .map_or(json!(digits), |it| json!(it))
+        }
         (Value::Int(micros), Kind::Timestamp) => json!(format_time(micros)),
         cell => as_json(cell),
     };
     let names = || rows.fields.iter().map(|field| field.name.clone());
-    let cells = |row| rows.columns.iter().map(move |column| (column.get(row), column.kind()));
+    let cells = |row| rows.columns.iter().map(move |column| column.get(row)).zip(&rows.fields);
     let numbers = || 0..rows.columns[0].len();
     let objects: Vec<serde_json::Map<_, _>> =
         numbers().map(|row| names().zip(cells(row).map(as_json)).collect()).collect();

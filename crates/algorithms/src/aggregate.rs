@@ -22,6 +22,7 @@ pub struct Aggregate {
 }
 
 impl SharedAlgorithm for Aggregate {
+    const HAS_CHOSEN_COLUMNS: bool = true;
     const LANES: usize = 1;
     const IS_DENSE: bool = true;
 

@@ -61,6 +61,9 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// Whether a job may have a `stop_where`, which the program then finds in [`Graph::stops_of`].
     const HAS_STOPS: bool = false;
 
+    /// Whether its jobs have [`chosen_columns`](Self::chosen_columns), so that no column's name says what it holds.
+    const HAS_CHOSEN_COLUMNS: bool = false;
+
     /// The most lanes that are worth running at once. It is a power of two.
     const LANES: usize;
 

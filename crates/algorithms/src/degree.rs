@@ -1,7 +1,7 @@
 //! Each vertex's numbers of distinct neighbours and of rows, in and out, and with a `weight` its sums.
 
 use phantom_engine::{Direction, Graph, Output, Result};
-use phantom_format::jobs::{Function, Measure, Number, OverRows, Purpose};
+use phantom_format::jobs::{Function, Measure, Number, Numbers, OverRows, Purpose};
 use serde::Deserialize;
 
 use crate::algorithm::Algorithm;
@@ -23,9 +23,10 @@ impl Algorithm for Degrees {
         if graph.reads_stored_rows() {
             // The sums are the second functions of the measures of rows.
             let places = [(0, 0), (1, 0), (2, 0), (3, 0), (2, 1), (3, 1)];
+            let kinds = places.map(|(_, word)| if word == 0 { Numbers::Counts } else { Numbers::Floats });
             let places = places.map(|(measure, word)| (graph.readings(measure), word));
-            let counts = &[true, true, true, true, false, false][..self.columns().len()];
-            return Ok(graph.output_numbers(&graph.vertices(), counts, |v, column| {
+            let kinds = &kinds[..self.columns().len()];
+            return Ok(graph.output_numbers(&graph.vertices(), kinds, |v, column| {
                 Number(places[column].0.of(v)[places[column].1])
             }));
         }

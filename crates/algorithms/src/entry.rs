@@ -15,6 +15,7 @@ pub struct Entry {
     pub name: &'static str,
     pub lanes: usize,
     pub is_dense: bool,
+    pub has_chosen_columns: bool,
     pub check: fn(&Job) -> Result<(), String>,
     /// The output's, beside `id`.
     pub columns: fn(&Job) -> Vec<String>,
@@ -39,6 +40,7 @@ impl Entry {
             name,
             lanes: A::LANES,
             is_dense: A::IS_DENSE,
+            has_chosen_columns: A::HAS_CHOSEN_COLUMNS,
             check: |job| {
                 contain(|| check::<A>(job)).map_err(|panic| format!("the algorithm panicked: {panic}"))?
             },

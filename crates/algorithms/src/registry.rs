@@ -62,6 +62,11 @@ impl Registry {
         Ok((self.checked(job)?.columns)(job))
     }
 
+    /// Whether the jobs of an algorithm name their own columns.
+    pub fn has_chosen_columns(self, algorithm: &str) -> bool {
+        self.0.iter().any(|entry| entry.name == algorithm && entry.has_chosen_columns)
+    }
+
     /// What a job reads from the vertices' columns, beside its filters. A job that is wrong reads nothing.
     pub fn measures(self, job: &Job) -> Vec<Measure> {
         self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()

@@ -4,7 +4,7 @@
 //! round only the nearest of those do, since the distances of the others are likely to fall again.
 
 use phantom_engine::{Direction, Edge, Graph, Merge, Min, Output, Result, Vertex};
-use phantom_format::jobs::{Number, Wanted};
+use phantom_format::jobs::{Number, Numbers, Wanted};
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
@@ -70,7 +70,9 @@ impl Algorithm for ShortestPaths {
             let add = |Min(bits), edge: Edge| Min((f64::from_bits(bits) + edge.weight()).to_bits());
             if !graph.relax(Direction::Out, &mailbox, &distance, add).await? {
                 let reached = graph.filter(&vertices, |v| distance.get(v) != Distance::NOTHING);
-                return Ok(graph.output_numbers(&reached, &[false], |v, _| Number(distance.get(v).0)));
+                return Ok(
+                    graph.output_numbers(&reached, &[Numbers::Floats], |v, _| Number(distance.get(v).0))
+                );
             }
             graph.for_each_received(&mailbox, accept);
             graph.next_round(&rounds)?;

@@ -19,6 +19,7 @@ pub struct Summary {
 }
 
 impl SharedAlgorithm for Summary {
+    const HAS_CHOSEN_COLUMNS: bool = true;
     const LANES: usize = 1;
 
     fn columns(&self) -> &'static [&'static str] {

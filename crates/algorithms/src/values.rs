@@ -1,11 +1,12 @@
 //! A job's `values`: output columns, each an aggregate function of an expression.
 //!
-//! Values that have the same expression share one [`Measure`], and so one superstep.
+//! Values that have the same expression share one [`Measure`], and so one superstep. But the least and the greatest have
+//! their own, because what is added is rounded to a float.
 
 use std::collections::BTreeMap;
 
 use phantom_engine::{Cost, Error, Field, Graph, Needs, Or, Output, Result, Vertices};
-use phantom_format::jobs::{Function, Measure, Number, Purpose, Totals};
+use phantom_format::jobs::{Function, Measure, Number, Numbers, Purpose, Totals};
 use serde::Deserialize;
 
 const MOST_VALUES: usize = 32;
@@ -16,8 +17,8 @@ const LONGEST_NAME: usize = 200;
 pub struct Values {
     /// In order of name.
     values: Vec<Value>,
-    /// Each distinct expression.
-    arguments: Vec<String>,
+    /// Each distinct expression, and whether it is for the least or the greatest.
+    arguments: Vec<(String, bool)>,
 }
 
 struct Value {
@@ -45,7 +46,7 @@ impl TryFrom<BTreeMap<String, String>> for Values {
             return Err(format!("it must have 1 to {MOST_VALUES} entries, not {}", calls.len()));
         }
         let mut values = Vec::new();
-        let mut arguments: Vec<String> = Vec::new();
+        let mut arguments = Vec::new();
         for (name, call) in calls {
             let is_plain = (1..=LONGEST_NAME).contains(&name.len()) && !name.contains(char::is_control);
             if !is_plain || name.eq_ignore_ascii_case("id") {
@@ -56,15 +57,16 @@ impl TryFrom<BTreeMap<String, String>> for Values {
             let (function, text) = parse_call(&call).ok_or_else(|| {
                 format!("`{name}` must be count(*), or count, sum, avg, min or max of an expression")
             })?;
-            let known = arguments.iter().position(|known| known == text);
+            let wanted = (text.to_owned(), function.needs_extremes());
+            let known = arguments.iter().position(|known| *known == wanted);
             let argument = known.or((function == Function::CountRows).then_some(0)).unwrap_or_else(|| {
-                arguments.push(text.to_owned());
+                arguments.push(wanted);
                 arguments.len() - 1
             });
             values.push(Value { name, function, argument });
         }
         if arguments.is_empty() {
-            arguments.push("0".to_owned());
+            arguments.push(("0".to_owned(), false));
         }
         Ok(Self { values, arguments })
     }
@@ -81,9 +83,13 @@ impl Values {
     }
 
     pub fn measures(&self, is_of_edges: bool) -> Vec<Measure> {
-        let measure = |(number, text): (usize, &String)| {
+        let measure = |(number, (text, is_extreme)): (usize, &(String, bool))| {
             let is_only_counted = self.functions_of(number).all(Function::counts);
-            let purpose = if is_only_counted { Purpose::Presence } else { Purpose::Number };
+            let purpose = match (is_extreme, is_only_counted) {
+                (true, _) => Purpose::Extreme,
+                (false, true) => Purpose::Presence,
+                (false, false) => Purpose::Number,
+            };
             Measure { text: text.clone(), is_of_edges, purpose, rows: None }
         };
         self.arguments.iter().enumerate().map(measure).collect()
@@ -108,7 +114,7 @@ impl Values {
 
     /// Makes an output of some rows of the columns.
     pub fn output(&self, graph: &mut Graph, rows: &Vertices, columns: &[Field<Number>]) -> Output {
-        graph.output_numbers(rows, &self.counts(), |v, column| columns[column].get(v))
+        graph.output_numbers(rows, &self.kinds(graph), |v, column| columns[column].get(v))
     }
 
     /// Makes an output of measures that have been aggregated over the stored rows.
@@ -119,13 +125,18 @@ impl Values {
             (graph.readings(value.argument), word)
         };
         let places = Vec::from_iter(self.values.iter().enumerate().map(place));
-        graph.output_numbers(&graph.vertices(), &self.counts(), |v, column| {
+        graph.output_numbers(&graph.vertices(), &self.kinds(graph), |v, column| {
             Number(places[column].0.of(v)[places[column].1])
         })
     }
 
-    fn counts(&self) -> Vec<bool> {
-        self.values.iter().map(|value| value.function.counts()).collect()
+    fn kinds(&self, graph: &Graph) -> Vec<Numbers> {
+        let kind = |value: &Value| match graph.readings(value.argument).0.first() {
+            _ if value.function.counts() => Numbers::Counts,
+            Some(shard) if shard.gives_integers => Numbers::Integers,
+            _ => Numbers::Floats,
+        };
+        self.values.iter().map(kind).collect()
     }
 
     /// Fills in some rows of the columns that go by a measure, from each row's totals.
@@ -144,9 +155,10 @@ impl Values {
             filled.iter().for_each(|(value, column)| column.set(v, value.function.of(totals)));
             Or(u8::from(totals.has_overflowed()))
         });
+        let (text, is_extreme) = &self.arguments[measure];
         match overflows.await? {
             Or(0) => Ok(()),
-            _ => Err(Error::Failed(phantom_filter::Error::overflow().in_measure(&self.arguments[measure]))),
+            _ => Err(Error::Failed(phantom_filter::Error::overflow_of(*is_extreme).in_measure(text))),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Where a result is. Its bytes go from nodes straight to the client.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,6 +13,13 @@ pub const CHECKSUM_HEADER: &str = "phantom-crc32c";
 pub struct Manifest {
     /// The names of the columns beside `id`.
     pub columns: Vec<String>,
+    /// Whether the job chose those names, so that they mean nothing.
+    #[serde(default)]
+    pub has_chosen_columns: bool,
+    /// The vertex columns that each part's `with` follows with one of digits, and their precision and scale where those are known.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    pub decimals: BTreeMap<String, Option<[u8; 2]>>,
     /// How many rows the result has.
     pub rows: u64,
     /// One for each shard, in order.

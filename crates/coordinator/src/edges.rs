@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use phantom_api::{Edges, EdgesRequest, ErrorKind, MAX_ROWS, Result};
 use phantom_filter::Filter;
+use phantom_format::columns::decimal;
 use phantom_protocol::{EdgeQuery, PickEdges, Route, Snapshot};
 
 use crate::admission::shorten;
 use crate::queries::results;
 use crate::rights::{self, Rights};
-use crate::rows::{describe_column, id_of};
+use crate::rows::{describe_columns, id_of};
 use crate::view::View;
 
 /// The snapshot of this name, if the user may read it and all of it can be, where its shards are, and the user's rights.
@@ -51,7 +52,8 @@ pub fn pick_of(
         let filter = Filter::parse(filter).map_err(|error| invalid(format!("--edge-where: {error}")))?;
         filter.check(&fields).map_err(|error| invalid(format!("--edge-where: {error}{advice}")))?;
     }
-    let columns = (0..fields.len()).filter(|&column| fields[column].is_visible()).collect();
+    let columns =
+        decimal::with_digits(&fields, (0..fields.len()).filter(|&column| fields[column].is_visible()));
     let skip = match after {
         None => 0,
         Some(after) => after
@@ -79,8 +81,7 @@ pub fn describe(request: &PickEdges, rows: u64, encoded: &[Bytes]) -> Result<Edg
         )));
     }
     let fields = snapshot.row_fields();
-    let describe = |(&column, bytes): (&usize, &Bytes)| describe_column(&fields[column].name, bytes);
-    let columns = columns.iter().zip(encoded).map(describe).collect::<Result<Vec<_>>>()?;
+    let columns = describe_columns(&Vec::from_iter(columns.iter().map(|&it| fields[it].clone())), encoded)?;
     let end = skip.saturating_add(columns.first().map_or(0, |column| column.values.len() as u64));
     Ok(Edges { columns, next: (end < rows).then(|| format!("{}{end}", cursor_prefix(snapshot))) })
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
-use phantom_format::columns::Column;
+use phantom_format::columns::{Column, Field, Kind, decimal};
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, Route, StoredResult};
 use phantom_transport::{Client, Request};
@@ -21,6 +21,7 @@ const HEAD_START: Duration = Duration::from_secs(3);
 pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
     let invalid = |reason: String| Err(ErrorKind::Invalid.because(reason));
     let id = |value: &Value| id_of(value, result.snapshot.text_ids);
+    let has = |column: &str| !result.has_chosen_columns && result.columns.iter().any(|name| name == column);
     match (request.top, &request.ids, &request.path_to) {
         (Some(count), None, None) if count <= MAX_ROWS => Ok(Pick::Top(count)),
         (None, Some(ids), None) if ids.len() <= MAX_ROWS => {
@@ -29,10 +30,8 @@ pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
             ids.retain(|id| seen.insert(id.clone()));
             Ok(Pick::Ids(ids))
         }
-        (None, None, Some(end)) if result.columns.iter().any(|name| name == PARENT_COLUMN) => {
-            Ok(Pick::PathTo(id(end)?))
-        }
-        (None, None, Some(_)) if result.columns.iter().any(|name| name == "length") => {
+        (None, None, Some(end)) if has(PARENT_COLUMN) => Ok(Pick::PathTo(id(end)?)),
+        (None, None, Some(_)) if has("length") => {
             invalid(r#"for the steps of a cycle, run the job from its one source with "paths": true"#.into())
         }
         (None, None, Some(_)) => {
@@ -99,10 +98,11 @@ pub async fn ask_at<T>(
 /// A node's answer, as a client is given it.
 pub fn describe(request: &PickRows, encoded: &[Bytes]) -> Result<Rows> {
     let StoredResult { snapshot, columns, properties, .. } = &request.result;
-    let properties = properties.iter().map(|&field| snapshot.fields[field].name.as_str());
-    let names = ["id"].into_iter().chain(columns.iter().map(String::as_str)).chain(properties);
-    let describe = |(name, bytes)| describe_column(name, bytes);
-    let columns = names.zip(encoded).map(describe).collect::<Result<Vec<_>>>()?;
+    // Only the names of these matter.
+    let own =
+        ["id"].into_iter().chain(columns.iter().map(String::as_str)).map(|name| Field::new(name, Kind::Int));
+    let fields = Vec::from_iter(own.chain(properties.iter().map(|&field| snapshot.fields[field].clone())));
+    let columns = describe_columns(&fields, encoded)?;
 
     let Pick::PathTo(end) = &request.pick else { return Ok(Rows { columns, rest_of_path: None }) };
     let parents = columns.iter().find(|column| column.name == PARENT_COLUMN);
@@ -114,9 +114,26 @@ pub fn describe(request: &PickRows, encoded: &[Bytes]) -> Result<Rows> {
     Ok(Rows { columns, rest_of_path: Some(first_parent).filter(|parent| !parent.is_null()) })
 }
 
-/// One encoded column of a node's answer, as a client is given it.
-pub fn describe_column(name: &str, bytes: &Bytes) -> Result<RowsColumn> {
-    let column =
-        Column::decode(bytes).map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))?;
-    Ok(RowsColumn { name: name.into(), kind: column.kind().to_string(), values: column.to_json() })
+/// The encoded columns of a node's answer, as a client is given them. A decimal and its digits are one.
+pub fn describe_columns(fields: &[Field], encoded: &[Bytes]) -> Result<Vec<RowsColumn>> {
+    let decode = |bytes: &Bytes| {
+        Column::decode(bytes).map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))
+    };
+    let describe = |(field, column, digits): (&Field, _, Option<_>)| {
+        let column = decode(column)?;
+        let mut described = RowsColumn {
+            name: field.name.clone(),
+            kind: column.kind().to_string(),
+            values: column.to_json(),
+            decimal: None,
+        };
+        let Some(digits) = digits.map(decode).transpose()? else { return Ok(described) };
+        for (row, value) in described.values.iter_mut().enumerate() {
+            if let Some(digits) = decimal::lost_digits(&column, &digits, row) {
+                *value = digits.into();
+            }
+        }
+        Ok(RowsColumn { decimal: field.precision, ..described })
+    };
+    decimal::paired(fields, encoded).map(describe).collect()
 }

@@ -11,6 +11,13 @@ impl Error {
         Self("its arithmetic overflows in some row; multiply an operand by 1e0 to compute with floats".into())
     }
 
+    /// The same in a measure. One that `is_extreme` also counts as an overflow whatever it would have to round.
+    pub fn overflow_of(is_extreme: bool) -> Self {
+        let reason = "in some row it overflows, or has more digits than its column would keep; \
+                      multiply an operand by 1e0 to compute with floats";
+        if is_extreme { Self(reason.into()) } else { Self::overflow() }
+    }
+
     /// The message for an expression with this text that is no filter.
     pub fn in_measure(&self, text: &str) -> String {
         format!("bad expression `{text:.200}`: {:.1000}", self.0)

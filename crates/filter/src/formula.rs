@@ -51,6 +51,9 @@ impl<T> Formula<T> {
                 if matches!(function, Function::Coalesce) {
                     Self::agree(&mut parts)?;
                 }
+                if matches!(function, Function::Arithmetic(_)) {
+                    parts.iter().try_for_each(|part| part.refuse_unknown_type(fields))?;
+                }
                 // The type is that of the result for no rows, so that the rules for types are written once.
                 let empty = |part: &Self| Ok(Computed::new(part.of_type, Column::new(part.of_type.kind())));
                 (call(function, parts.iter().map(empty))?.of_type, Step::Call(function.clone(), parts))
@@ -68,6 +71,20 @@ impl<T> Formula<T> {
             Step::Call(function, parts) => call(function, parts.iter().map(|part| part.compute(rows)))?,
         };
         Ok(computed.widened(self.of_type))
+    }
+
+    /// Fails if its value is that of a column that may have been decimal, since floats would give another result.
+    fn refuse_unknown_type(&self, fields: &[Field]) -> Result<(), Error> {
+        match &self.step {
+            Step::Column(name, _) if field_named(name, fields)?.may_be_decimal => Err(Error(format!(
+                "the release that loaded this snapshot did not record whether `{name:.200}` is a decimal; \
+                 load it again to compute with that"
+            ))),
+            Step::Call(function, parts) if !matches!(function, Function::Arithmetic(_)) => {
+                parts.iter().try_for_each(|part| part.refuse_unknown_type(fields))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn literal(literal: Literal) -> Self {

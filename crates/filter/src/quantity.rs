@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use arrow_array::{BooleanArray, PrimitiveArray};
 use arrow_buffer::{BooleanBuffer, NullBuffer};
-use phantom_format::columns::{Bitmap, Column, Field, Kind, Value};
+use phantom_format::columns::{Bitmap, Column, Field, Kind, Value, decimal};
 use phantom_format::jobs::{End, Measure, Measured, Number, Purpose};
 
 use crate::Verdicts;
@@ -33,6 +33,7 @@ const OVERFLOWED: u64 = 2;
 pub struct Quantity {
     whole: Expression,
     purpose: Purpose,
+    may_read_edge_columns: bool,
     /// What the names of the columns of each [`End`] begin with.
     prefixes: &'static [&'static str],
     /// By end.
@@ -81,8 +82,14 @@ impl Quantity {
         if measure.purpose == Purpose::Condition {
             whole = Expression::Operation(Operation::Is(Some(true)), vec![whole]);
         }
-        let mut quantity =
-            Self { whole, purpose: measure.purpose, prefixes, terms: Default::default(), rest: None };
+        let mut quantity = Self {
+            whole,
+            purpose: measure.purpose,
+            may_read_edge_columns: measure.rows.is_some(),
+            prefixes,
+            terms: Default::default(),
+            rest: None,
+        };
         let whole = quantity.whole.clone();
         match quantity.ends_read_by(&whole) {
             [true, true, _] | [_, _, true] => quantity.rest = Some(quantity.cut(whole)),
@@ -124,6 +131,17 @@ impl Quantity {
 
     /// Checks it against the fields of the vertices and of the edges, and prepares it for the vertices.
     pub fn bind(&self, fields: &[Field], edge_fields: &[Field]) -> Result<Recorder, Error> {
+        let is_ambiguous = |name: &&str| {
+            without_prefix(name, self.prefixes).is_some()
+                && edge_fields.iter().any(|field| field.name == *name)
+        };
+        if let Some(name) =
+            self.whole.columns().into_iter().find(is_ambiguous).filter(|_| self.may_read_edge_columns)
+        {
+            return Err(Error(format!(
+                "`{name:.200}` is an edge column, and would also be a vertex's; load the edges with another name for it"
+            )));
+        }
         let key = self.reads_keys().then(|| Field::new(Self::KEY, Kind::Int));
         let at_end = |prefix| {
             fields
@@ -150,7 +168,8 @@ impl Quantity {
                 .filter(|name| without_prefix(name, self.prefixes).is_some())
                 .collect(),
             prefixes: self.prefixes,
-            is_key: self.purpose == Purpose::Key,
+            purpose: self.purpose,
+            of_type,
             is_cut: self.rest.is_some(),
         };
         self.combiner(&recorder.blank(0), edge_fields).map(|_| recorder)
@@ -174,12 +193,14 @@ impl Quantity {
                 .chain(edge_fields.iter().cloned()),
         );
         let (formula, untyped) = or_untyped_as_null(rest, &fields, |rest| self.bind_value(rest, &fields))?;
-        Ok(Combiner(Some(Rest { terms, formula, untyped })))
+        Ok(Combiner(Some(Rest { terms, formula, untyped, purpose: self.purpose })))
     }
 
     fn bind_value(&self, expression: &Expression, fields: &[Field]) -> Result<Formula<Test>, Error> {
         let formula = Formula::bind(expression, fields, bind)?;
-        if matches!(self.purpose, Purpose::Number | Purpose::Weight) && !formula.of_type.is_number() {
+        if matches!(self.purpose, Purpose::Number | Purpose::Extreme | Purpose::Weight)
+            && !formula.of_type.is_number()
+        {
             return Err(Error(format!(
                 "it must be a number or a boolean, and is {}",
                 formula.of_type.kind()
@@ -277,18 +298,21 @@ pub struct Recorder {
     /// The columns that were bound as NULLs.
     untyped: Vec<String>,
     prefixes: &'static [&'static str],
-    is_key: bool,
+    purpose: Purpose,
+    /// That of the whole expression.
+    of_type: Type,
     is_cut: bool,
 }
 
 impl Recorder {
     /// Room for the records of so many vertices.
     pub fn blank(&self, vertices: usize) -> Measured {
-        let extra = usize::from(self.is_key || self.is_cut);
+        let extra = usize::from(self.purpose == Purpose::Key || self.is_cut);
         let widths =
             self.terms.each_ref().map(|terms| if terms.is_empty() { 0 } else { terms.len() + extra });
         Measured {
             types: self.terms.iter().flatten().map(|term| term.of_type as u8).collect(),
+            gives_integers: gives_integers(self.purpose, self.of_type),
             widths,
             words: widths.map(|width| vec![0; width * vertices]),
         }
@@ -307,17 +331,17 @@ impl Recorder {
         for ((terms, words), width) in self.terms.iter().zip(&mut measured.words).zip(measured.widths) {
             for (position, term) in terms.iter().enumerate() {
                 let computed = term.compute(&chunk)?;
-                if !self.is_key && !self.is_cut {
+                if self.purpose != Purpose::Key && !self.is_cut {
                     indices
                         .iter()
-                        .zip(numbers(computed))
+                        .zip(numbers(computed, self.purpose))
                         .for_each(|(&index, it)| words[index as usize] = it.0);
                     continue;
                 }
                 for (row, &index) in indices.iter().enumerate() {
                     let record = &mut words[index as usize * width..][..width];
                     let value = computed.column.get(row);
-                    if self.is_key {
+                    if self.purpose == Purpose::Key {
                         record.copy_from_slice(&packed::<2>(value));
                         continue;
                     }
@@ -356,12 +380,29 @@ fn packed<const N: usize>(value: Value) -> [u64; N] {
     words
 }
 
+fn gives_integers(purpose: Purpose, of_type: Type) -> bool {
+    purpose == Purpose::Extreme && of_type <= Type::Int
+}
+
 /// A value that is no number can only be counted, and stands as 0.
-fn numbers(computed: Computed) -> Vec<Number> {
+fn numbers(computed: Computed, purpose: Purpose) -> Vec<Number> {
     let (nulls, overflowed) = (computed.nulls().cloned(), computed.overflowed.clone());
-    let mut numbers = match computed.of_type.is_number() {
-        true => computed.widened(Type::Float).float_values().iter().map(|&float| Number::of(float)).collect(),
-        false => vec![Number::of(0.0); computed.column.len()],
+    let rows = computed.column.len();
+    let mut numbers = if gives_integers(purpose, computed.of_type) {
+        let Column::Int(integers) = computed.widened(Type::Int).column else {
+            unreachable!("it has been widened")
+        };
+        integers.values().iter().map(|&integer| Number::of_integer(integer)).collect()
+    } else if let (Purpose::Extreme, Some(digits)) = (purpose, &computed.digits) {
+        let number = |row| match decimal::lost_digits(&computed.column, digits, row) {
+            Some(_) => Number::OVERFLOWED,
+            None => Number::of(computed.float_values()[row]),
+        };
+        (0..rows).map(number).collect()
+    } else if computed.of_type.is_number() {
+        computed.widened(Type::Float).float_values().iter().map(|&float| Number::of(float)).collect()
+    } else {
+        vec![Number::of(0.0); rows]
     };
     for (rows, number) in
         [(nulls.map(|nulls| !nulls.inner()), Number::NULL), (overflowed, Number::OVERFLOWED)]
@@ -415,6 +456,7 @@ pub struct Combiner(Option<Rest>);
 struct Rest {
     terms: Vec<Term>,
     formula: Formula<Test>,
+    purpose: Purpose,
     /// The edge columns that were bound as NULLs.
     untyped: Vec<String>,
 }
@@ -429,7 +471,9 @@ impl Combiner {
         column: impl Fn(&str) -> &'a Column,
     ) -> Result<Vec<Number>, Error> {
         match &self.0 {
-            Some(rest) => rest.compute(records, edges, column).map(numbers),
+            Some(rest) => {
+                rest.compute(records, edges, column).map(|computed| numbers(computed, rest.purpose))
+            }
             None => Ok(records.concat().into_iter().map(Number).collect()),
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::try_join_all;
-use phantom_format::columns::{Bitmap, Column, Field, Kind};
+use phantom_format::columns::{Bitmap, Column, Field, Kind, decimal};
 use phantom_format::graph::ResultColumn;
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
 use phantom_publish::output::LABEL_KEY;
@@ -114,7 +114,6 @@ struct Rows<'a> {
 
 impl Rows<'_> {
     async fn fields(&mut self) -> Result<Vec<Field>, Fault> {
-        let snapshot = self.shard.snapshot;
         let mut fields = vec![Field::new("id", self.ids.kind())];
         for exported in &self.table.results {
             let result = self.result(exported.output).await?;
@@ -122,8 +121,12 @@ impl Rows<'_> {
             let kinds = result.columns.iter().map(kind).chain([Kind::Bool]);
             fields.extend(exported.names.iter().zip(kinds).map(|(name, kind)| Field::new(name, kind)));
         }
-        fields.extend(self.order.plan.properties.iter().map(|&field| snapshot.fields[field].clone()));
+        fields.extend(decimal::merged_fields(&self.property_fields()));
         Ok(fields)
+    }
+
+    fn property_fields(&self) -> Vec<Field> {
+        self.order.plan.properties.iter().map(|&field| self.shard.snapshot.fields[field].clone()).collect()
     }
 
     async fn write_all(&mut self, writer: &mut Writer) -> Result<(), Fault> {
@@ -162,6 +165,7 @@ impl Rows<'_> {
                     })
                 };
                 let columns = pieces.map(concat).collect();
+                let columns = decimal::merge(&self.property_fields(), columns).map_err(Fault::Input)?;
                 self.write_groups(writer, &std::mem::take(&mut indices), columns).await?;
             }
         }

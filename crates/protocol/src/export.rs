@@ -28,7 +28,7 @@ pub struct Export {
 pub struct ExportPlan {
     /// The snapshot.
     pub snapshot: Arc<Snapshot>,
-    /// The positions of the properties that end every table.
+    /// The positions of the properties that end every table. A decimal's may be followed by that of its digits.
     pub properties: Vec<usize>,
     /// Whether a table has a row for every vertex. Otherwise it has those of its one result.
     pub is_joined: bool,

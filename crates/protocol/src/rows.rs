@@ -35,7 +35,9 @@ pub struct StoredResult {
     pub output: Object,
     /// The names of its columns beside `id`.
     pub columns: Vec<String>,
-    /// The properties' positions.
+    /// Whether the job chose those names, so that they mean nothing.
+    pub has_chosen_columns: bool,
+    /// The properties' positions. A decimal's may be followed by that of its digits.
     pub properties: Vec<usize>,
 }
 

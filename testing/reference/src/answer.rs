@@ -72,6 +72,8 @@ pub(crate) enum Values {
     },
     /// Integers, days or microseconds, as the kind says.
     Times(Kind, Vec<Option<i64>>),
+    /// Nothing but NULLs, of any type.
+    Nulls,
 }
 
 /// The right answer to one job.
@@ -153,6 +155,7 @@ impl Answer<'_> {
     fn cell(&self, values: &Values, vertex: Vertex) -> Cell {
         let label = |label: Vertex| Cell::Label(self.graph.ids()[label].clone());
         match values {
+            Values::Nulls => Cell::Null,
             Values::Counts(counts) => Cell::Count(counts[vertex].into()),
             Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
             Values::Labels(labels) | Values::Communities { labels, .. } => label(labels[vertex]),

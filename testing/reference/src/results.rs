@@ -70,6 +70,13 @@ fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
             })?;
             times.into_iter().map(|time| time.map_or(Cell::Null, |time| Cell::of_time(kind, time))).collect()
         }
+        Values::Nulls => {
+            ensure!(
+                column.null_count() == column.len(),
+                "a column that should be NULL throughout has values"
+            );
+            vec![Cell::Null; column.len()]
+        }
         Values::Reals { .. } | Values::Bounded(_) => {
             let reals = column.as_primitive_opt::<Float64Type>().context("values are not doubles")?;
             reals.iter().map(|real| real.map_or(Cell::Null, Cell::Real)).collect()

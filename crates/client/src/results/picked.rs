@@ -1,7 +1,8 @@
 //! A few rows of a result or of a snapshot, which the nodes pick so that no others travel.
 
 use phantom_api::{EdgesRequest, ErrorKind, JobId, Result, RowsColumn, RowsRequest};
-use phantom_format::columns::{Column, Field};
+use phantom_format::columns::{Column, Field, Kind, decimal};
+use serde_json::Value;
 
 use super::source::damaged;
 use super::table::Table;
@@ -43,6 +44,20 @@ pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) ->
 fn join(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
     let mut table = Table { fields: Vec::new(), columns: Vec::new() };
     for (position, first) in stretches[0].iter().enumerate() {
+        let values = stretches.iter().filter_map(|columns| columns.get(position)).flat_map(|it| &it.values);
+        let is_digits = |value: &Value| value.as_str().and_then(decimal::plain).is_some();
+        if first.decimal.is_some() || (first.kind.parse() == Ok(Kind::Float) && values.clone().any(is_digits))
+        {
+            let text =
+                |value: &Value| value.as_str().map(str::to_owned).or(value.as_f64().map(decimal::spelling));
+            let texts = Vec::from_iter(values.map(text));
+            let needed =
+                |text: &String| [text.len(), text.split_once('.').map_or(0, |(_, fraction)| fraction.len())];
+            let precision = first.decimal.or_else(|| decimal::covering(texts.iter().flatten().map(needed)));
+            table.fields.push(Field { precision, ..Field::new(&first.name, Kind::Text) });
+            table.columns.push(Column::Text(texts.into_iter().collect()));
+            continue;
+        }
         let kind = first.kind.parse().map_err(damaged)?;
         let pieces = stretches.iter().map(|columns| Column::from_json(kind, &columns.get(position)?.values));
         let pieces = pieces

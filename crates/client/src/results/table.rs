@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use phantom_api::{ErrorKind, Manifest, Result};
-use phantom_format::columns::{Column, Field};
+use phantom_format::columns::{Column, Field, decimal};
 
 use super::file::{Destination, ResultFile};
 use super::source::damaged;
@@ -25,7 +25,7 @@ impl Table {
 
     pub(super) fn new(manifest: &Manifest, with: &[String], columns: Vec<Column>) -> Result<Self> {
         let names = ["id"].into_iter().chain(manifest.columns.iter().chain(with).map(String::as_str));
-        if names.clone().count() != columns.len() {
+        if names.clone().count() + manifest.decimals.len() != columns.len() {
             return Err(damaged("its columns are not those of its manifest"));
         }
         // Of two columns with one name, JSON and most readers of Parquet would keep only one.
@@ -34,7 +34,16 @@ impl Table {
             return Err(ErrorKind::Invalid
                 .because(format!("--with: the result would have two columns called `{name}`")));
         }
-        let fields = names.zip(&columns).map(|(name, column)| Field::new(name, column.kind())).collect();
-        Ok(Self { fields, columns })
+        let with_digits = |name: &str| {
+            [Some(name.to_owned()), manifest.decimals.get(name).map(|_| decimal::digits_name(name))]
+        };
+        let field = |(name, column): (String, &Column)| Field {
+            precision: manifest.decimals.get(&name).copied().flatten(),
+            ..Field::new(name, column.kind())
+        };
+        let fields = Vec::from_iter(names.flat_map(with_digits).flatten().zip(&columns).map(field));
+        let columns =
+            decimal::merge(&fields, columns).map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        Ok(Self { fields: decimal::merged_fields(&fields), columns })
     }
 }

@@ -70,7 +70,7 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
         }
-        let standing = Standing::of_rows(&manifest.columns, &rows.values);
+        let standing = Standing::of_rows(&manifest.columns, manifest.has_chosen_columns, &rows.values);
         for (row, (&key, &index)) in rows.keys.iter().zip(&rows.indices).enumerate() {
             let rank = standing(row);
             if best.len() == count {

@@ -67,7 +67,16 @@ fn result(
         });
     }
     let rows = (0..VERTICES).filter(|&key| has_row(key)).count() as u64;
-    (Manifest { columns: column.into_iter().map(Into::into).collect(), rows, parts }, blobs)
+    (
+        Manifest {
+            columns: column.into_iter().map(Into::into).collect(),
+            has_chosen_columns: false,
+            decimals: Default::default(),
+            rows,
+            parts,
+        },
+        blobs,
+    )
 }
 
 fn with() -> [String; 1] {

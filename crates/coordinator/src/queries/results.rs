@@ -6,6 +6,7 @@ use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
     MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Provenance, Result,
 };
+use phantom_format::columns::decimal;
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
 use phantom_storage::{BlobId, Object};
@@ -54,8 +55,9 @@ pub fn stored(
     if is_missing(view, job) {
         return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
     }
-    let mut names = BTreeSet::from_iter(["id"].into_iter().chain(columns.iter().map(String::as_str)));
-    if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
+    // DuckDB and Spark ignore the case of a column's name.
+    let mut names = BTreeSet::from_iter(columns.iter().map(|name| name.to_lowercase()).chain(["id".into()]));
+    if let Some(name) = with.iter().find(|name| !names.insert(name.to_lowercase())) {
         return Err(
             ErrorKind::Invalid.because(format!("the result already has a column {name}; leave it out"))
         );
@@ -63,7 +65,8 @@ pub fn stored(
     let record = &view.tables.snapshots[job.snapshot];
     let properties = properties(view, record, with, user)?;
     let columns = columns.to_vec();
-    Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
+    let has_chosen_columns = view.algorithms.has_chosen_columns(&job.line.algorithm);
+    Ok(StoredResult { snapshot: record.shape.clone(), output, columns, has_chosen_columns, properties })
 }
 
 /// The blobs of that. A shard's own would show the ids of all its vertices, so a user who has no grant is given cut ones.
@@ -85,7 +88,7 @@ pub fn cut_manifest(view: View, id: JobId, columns: &[String]) -> Result<Manifes
 }
 
 fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, properties } = result;
+    let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
@@ -122,7 +125,10 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     let shards = 0..snapshot.shards.len() as u32;
     let parts =
         if is_cut { shards.map(cut_part).collect::<Result<_>>()? } else { shards.map(part).collect() };
-    Ok(Manifest { columns, rows: answer.rows, parts })
+    let fields = Vec::from_iter(properties.iter().map(|&field| snapshot.fields[field].clone()));
+    let decimals = decimal::paired(&fields, &properties).filter(|(.., digits)| digits.is_some());
+    let decimals = decimals.map(|(field, ..)| (field.name.clone(), field.precision)).collect();
+    Ok(Manifest { columns, has_chosen_columns, decimals, rows: answer.rows, parts })
 }
 
 /// What a job's result says of its snapshot.
@@ -292,5 +298,6 @@ fn properties(
         ErrorKind::Invalid
             .because(format!("the snapshot has no column `{name}`; `phantom graphs` lists them"))
     };
-    names.iter().map(|name| positions.get(name).copied().ok_or_else(|| unknown(name))).collect()
+    let positions = names.iter().map(|name| positions.get(name).copied().ok_or_else(|| unknown(name)));
+    Ok(decimal::with_digits(&snapshot.shape.fields, positions.collect::<Result<Vec<_>>>()?))
 }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Index;
+use std::sync::Arc;
 
 use phantom_api::{ErrorKind, Result};
+use phantom_format::columns::Kind;
 use phantom_protocol::RunId;
 
 use super::records::{Record, SnapshotRecord};
@@ -16,7 +18,13 @@ pub struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn new(records: BTreeMap<RunId, SnapshotRecord>) -> Self {
+    pub(super) fn new(mut records: BTreeMap<RunId, SnapshotRecord>) -> Self {
+        // The releases that counted no links are those that loaded decimals as plain floats.
+        for record in records.values_mut().filter(|record| record.links.is_empty()) {
+            for field in &mut Arc::make_mut(&mut record.shape).fields {
+                field.may_be_decimal = field.kind == Kind::Float;
+            }
+        }
         Self { records, previews: BTreeMap::new() }
     }
 

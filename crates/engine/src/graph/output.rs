@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::{Bitmap, Kind};
 use phantom_format::graph::{Part, PartColumn, Values};
-use phantom_format::jobs::Number;
+use phantom_format::jobs::{Number, Numbers};
 
 use super::handle::Graph;
 use super::row::OutputRow;
@@ -78,25 +78,31 @@ impl Graph {
 
     /// Makes an output whose columns a job has chosen, with a row for each member of a set. Floats keep all their bits.
     ///
-    /// `counts` says of each column whether its numbers are whole and never NULL. `number` is also given a column's position.
+    /// `columns` says what each one holds. `number` is also given a column's position.
     pub fn output_numbers(
         &mut self,
         set: &Vertices,
-        counts: &[bool],
+        columns: &[Numbers],
         number: impl Fn(Vertex, usize) -> Number + Sync,
     ) -> Output {
-        self.meter.note(Needs { row_bytes: size_of::<f64>() * (counts.len() + 1), ..Needs::default() });
-        self.output_parts(set, counts.len(), |shard, len| {
-            let column = |(column, is_count): (usize, &bool)| {
+        self.meter.note(Needs { row_bytes: size_of::<f64>() * (columns.len() + 1), ..Needs::default() });
+        self.output_parts(set, columns.len(), |shard, len| {
+            let column = |(column, kind): (usize, &Numbers)| {
                 let numbers = shard.map_members(&set.bits, len, |v| number(v, column));
                 let floats = numbers.iter().filter_map(|number| number.get());
-                if *is_count {
+                if *kind == Numbers::Counts {
                     return Values::Integers(floats.map(|count| count as i64).collect()).into();
                 }
                 let present = Some(Bitmap::matching(&numbers, |number| number.get().is_some()));
-                PartColumn { present, values: Values::Doubles(floats.collect()) }
+                let values = match kind {
+                    Numbers::Integers => {
+                        Values::Integers(numbers.iter().filter_map(|it| it.integer()).collect())
+                    }
+                    _ => Values::Doubles(floats.collect()),
+                };
+                PartColumn { present, values }
             };
-            counts.iter().enumerate().map(column).collect()
+            columns.iter().enumerate().map(column).collect()
         })
     }
 

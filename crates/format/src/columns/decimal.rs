@@ -1,10 +1,14 @@
-//! Decimals, which are kept as two columns so that a filter can compare them exactly.
+//! Decimals, which are kept as two columns so that they stay exact.
 //!
-//! The first has each value's nearest float, and is all that users see. The second, its *digits*, is text. It has the
+//! The first has each value's nearest float. The second, its *digits*, is text. It has the
 //! values that are too long to be told from their floats, in their [`plain`] form, and is NULL for the rest. Rounding keeps
 //! order, so the digits matter only where two floats are equal.
+//!
+//! On the way out the two are [merged](merge) again.
 
 use std::cmp::Ordering;
+
+use super::{Column, Field, Kind, Value};
 
 /// What the name of a column of digits adds to that of its decimal. No column of a file is read under such a name.
 const MARK: &str = "\0digits";
@@ -55,5 +59,108 @@ pub fn order(a: &str, b: &str) -> Ordering {
         (Some(a), Some(b)) => (size(b), b).cmp(&(size(a), a)),
         (None, Some(_)) => Ordering::Greater,
         (Some(_), None) => Ordering::Less,
+    }
+}
+
+/// SQL's precision and scale: how many digits a decimal has at most, and how many of those follow its point.
+pub type Precision = [u8; 2];
+
+/// The most digits that Arrow's decimals have.
+const MOST_DIGITS: usize = 76;
+
+/// The narrowest precision that holds some others, if any does.
+pub fn covering(precisions: impl IntoIterator<Item = [usize; 2]>) -> Option<Precision> {
+    let sides = precisions.into_iter().map(|[all, scale]| [all.saturating_sub(scale), scale]);
+    let [whole, scale] = sides.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])?;
+    (whole + scale <= MOST_DIGITS).then_some([(whole + scale) as u8, scale as u8])
+}
+
+/// The [`plain`] form of the decimal in a row, if its float spells another number.
+pub fn lost_digits<'a>(floats: &Column, digits: &'a Column, row: usize) -> Option<&'a str> {
+    let (Value::String(digits), Value::Float(float)) = (digits.get(row), floats.get(row)) else {
+        return None;
+    };
+    str::from_utf8(digits).ok().filter(|&digits| digits != spelling(float))
+}
+
+/// What must be read to show the `fields` at some `positions`: each of them, and after a decimal that may be long, its digits.
+pub fn with_digits(fields: &[Field], positions: impl IntoIterator<Item = usize>) -> Vec<usize> {
+    let digits =
+        fields.iter().enumerate().filter_map(|(position, field)| Some((owner(&field.name)?, position)));
+    let digits = std::collections::BTreeMap::from_iter(digits);
+    let digits_of = |field: &Field| {
+        let is_short = field.precision.is_some_and(|[all, _]| usize::from(all) <= FLOAT_DIGITS);
+        digits.get(field.name.as_str()).copied().filter(|_| !is_short)
+    };
+    positions
+        .into_iter()
+        .flat_map(|position| [Some(position), digits_of(&fields[position])])
+        .flatten()
+        .collect()
+}
+
+/// Pairs each visible one of some fields, which were read [with their digits](with_digits), with its item and that of its digits.
+pub fn paired<T>(
+    fields: &[Field],
+    items: impl IntoIterator<Item = T>,
+) -> impl Iterator<Item = (&Field, T, Option<T>)> {
+    let mut all = fields.iter().zip(items).peekable();
+    std::iter::from_fn(move || {
+        let (field, item) = all.next()?;
+        Some((field, item, all.next_if(|(next, _)| !next.is_visible()).map(|(_, digits)| digits)))
+    })
+}
+
+/// The fields of the columns that [`merge`] gives. A long decimal is text with a precision, which a file holds as a decimal.
+pub fn merged_fields(fields: &[Field]) -> Vec<Field> {
+    let merged = |(field, (), digits): (&Field, (), Option<()>)| match digits.and(field.precision) {
+        Some(precision) => Field { precision: Some(precision), ..Field::new(&field.name, Kind::Text) },
+        None => Field::new(&field.name, field.kind),
+    };
+    paired(fields, std::iter::repeat(())).map(merged).collect()
+}
+
+/// Makes one column of each decimal and its digits. One of unknown precision stays floats, and fails if that would round it.
+pub fn merge(fields: &[Field], columns: Vec<Column>) -> Result<Vec<Column>, String> {
+    let merged = |(field, floats, digits): (&Field, Column, Option<Column>)| {
+        let Some(digits) = digits else { return Ok(floats) };
+        let lost = |row| lost_digits(&floats, &digits, row);
+        if field.precision.is_some() {
+            let text = |row| {
+                let Value::Float(float) = floats.get(row) else { return None };
+                Some(lost(row).map_or_else(|| spelling(float), str::to_owned))
+            };
+            return Ok(Column::Text((0..floats.len()).map(text).collect()));
+        }
+        match (0..floats.len()).find_map(lost) {
+            Some(digits) => Err(format!(
+                "`{name}` has {digits:.80}, which a float would round, and its precision is not known; load the snapshot again \
+                 from Parquet files that declare it, or with --type {name}=float",
+                name = field.name
+            )),
+            None => Ok(floats),
+        }
+    };
+    paired(fields, columns).map(merged).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn merged(precision: Option<Precision>, number: &str) -> Result<Vec<Column>, String> {
+        let fields =
+            [Field { precision, ..Field::new("x", Kind::Float) }, Field::new(digits_name("x"), Kind::Text)];
+        let digits = Column::Text([digits(number)].into_iter().collect());
+        merge(&fields, vec![Column::floats(vec![number.parse().unwrap()]), digits])
+    }
+
+    #[test]
+    fn a_decimal_comes_out_with_all_its_digits_or_not_at_all() {
+        for number in ["12.34", "-900719925474099.31"] {
+            assert_eq!(merged(Some([18, 2]), number), Ok(vec![Column::texts(vec![number])]));
+        }
+        assert_eq!(merged(None, "12.34"), Ok(vec![Column::floats(vec![12.34])]));
+        assert!(merged(None, "900719925474099.31").unwrap_err().contains("load the snapshot again"));
     }
 }

@@ -86,12 +86,25 @@ pub struct Field {
     /// Whether no file showed a value or a type for it. It is held as text, and compares with anything as NULL.
     #[serde(default)]
     pub is_untyped: bool,
+    /// What holds all its values, if it is a [`decimal`] and its files say so.
+    #[serde(default)]
+    pub precision: Option<decimal::Precision>,
+    /// Whether it has floats that were loaded by a release that made floats of decimals too, and did not record which.
+    #[serde(default)]
+    pub may_be_decimal: bool,
 }
 
 impl Field {
     /// A field called `name`.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
-        Self { name: name.into(), kind, is_float32: false, is_untyped: false }
+        Self {
+            name: name.into(),
+            kind,
+            is_float32: false,
+            is_untyped: false,
+            precision: None,
+            may_be_decimal: false,
+        }
     }
 
     /// Whether users know of it, as they do not of a [`decimal`]'s digits.

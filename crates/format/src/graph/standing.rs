@@ -16,10 +16,15 @@ pub enum Standing {
 
 impl Standing {
     /// Gives the standing of each row of a result whose columns have these `names`. The highest ranks, scores and
-    /// cores lead, or else the shortest distances and lengths, the earliest times or the first components.
-    pub fn of_rows<'a>(names: &[String], columns: &'a [ResultColumn]) -> impl Fn(usize) -> Self + use<'a> {
-        let is_distance =
-            names.first().is_some_and(|name| ["distance", "length", "time"].contains(&name.as_str()));
+    /// cores lead, or else the shortest distances and lengths, the earliest times or the first components. Names that
+    /// `are_chosen` by the job say nothing, and the greatest values then lead.
+    pub fn of_rows<'a>(
+        names: &[String],
+        are_chosen: bool,
+        columns: &'a [ResultColumn],
+    ) -> impl Fn(usize) -> Self + use<'a> {
+        let is_distance = !are_chosen
+            && names.first().is_some_and(|name| ["distance", "length", "time"].contains(&name.as_str()));
         move |row| {
             let Some(first) = columns.first() else { return Self::Null };
             let ascending = match first.column.get(row) {

@@ -40,6 +40,8 @@ impl OverRows {
 pub enum Purpose {
     /// Its [`Number`](super::Number).
     Number,
+    /// A number that is never rounded, for the least or the greatest. It may be an [integer](Measured::gives_integers).
+    Extreme,
     /// Only whether that is NULL, so it may be of any type.
     Presence,
     /// Two words that are equal only for equal values, or [`Measured::NO_KEY`] for NULL. Its text is a column's name.
@@ -121,6 +123,8 @@ impl End {
 pub struct Measured {
     /// Says how to read the records, to whoever made them.
     pub types: Vec<u8>,
+    /// Whether the measure's numbers are [integers](super::Number::of_integer).
+    pub gives_integers: bool,
     /// The words of a record, by end. There are none for an end that the measure does not read.
     pub widths: [usize; 2],
     /// The records in index order, by end.
@@ -155,23 +159,31 @@ impl Measured {
     /// The records at some indices.
     pub fn select(&self, indices: &[u32]) -> Self {
         let words = End::BOTH.map(|end| self.pick(end, indices));
-        Self { types: self.types.clone(), widths: self.widths, words }
+        Self { types: self.types.clone(), gives_integers: self.gives_integers, widths: self.widths, words }
     }
 
     /// Appends the form in which it is sent, and a checkpoint keeps it, which only the same build reads.
     pub fn put(&self, out: &mut Vec<u8>) {
-        out.extend([self.widths[0], self.widths[1], self.types.len()].map(|count| count as u8));
+        out.extend(
+            [self.widths[0], self.widths[1], self.types.len(), self.gives_integers.into()]
+                .map(|count| count as u8),
+        );
         out.extend(&self.types);
         self.words.iter().for_each(|words| out.extend_from_slice(bytemuck::cast_slice(words)));
     }
 
     /// The inverse of [`put`](Self::put), for a shard of so many vertices.
     pub fn take(bytes: &mut &[u8], vertices: usize) -> Option<Self> {
-        let [own, other, types] = <[u8; 3]>::try_from(bytes.split_off(..3)?).ok()?.map(usize::from);
+        let [own, other, types, integers] = <[u8; 4]>::try_from(bytes.split_off(..4)?).ok()?.map(usize::from);
         let types = bytes.split_off(..types)?.to_vec();
         let mut words = |width: usize| {
             bytes.split_off(..width * vertices * size_of::<u64>()).map(bytemuck::pod_collect_to_vec)
         };
-        Some(Self { types, widths: [own, other], words: [words(own)?, words(other)?] })
+        Some(Self {
+            types,
+            gives_integers: integers == 1,
+            widths: [own, other],
+            words: [words(own)?, words(other)?],
+        })
     }
 }

@@ -22,7 +22,7 @@ pub use measure::{End, Measure, Measured, OverRows, Purpose};
 pub use share::Share;
 pub use sources::SourceList;
 pub use tallies::Tallies;
-pub use totals::{Function, Number, Totals};
+pub use totals::{Function, Number, Numbers, Totals};
 pub use uses::{MAX_USES, Target, UsedResult, as_written};
 
 /// A vertex as its user names it.

@@ -3,6 +3,8 @@
 use bytemuck::{Pod, Zeroable};
 
 /// A float, a NULL or an overflow, in one word. The last two are NaNs that no float is stored as.
+///
+/// The least and the greatest of integers are found from [words](Self::of_integer) that sort as floats do, and mean nothing as floats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Number(pub u64);
@@ -20,11 +22,40 @@ impl Number {
         Self(if float.is_nan() { Self::NAN } else { float.to_bits() })
     }
 
+    /// An integer, which can be ranked but not added. The two whose words are taken count as overflows.
+    #[inline]
+    pub fn of_integer(integer: i64) -> Self {
+        let number = Self(reflected(integer) as u64);
+        if number == Self::NULL { Self::OVERFLOWED } else { number }
+    }
+
+    /// The inverse of [`of_integer`](Self::of_integer).
+    #[inline]
+    pub fn integer(self) -> Option<i64> {
+        self.get().map(|_| reflected(self.0 as i64))
+    }
+
     /// Its float, if it has one.
     #[inline]
     pub fn get(self) -> Option<f64> {
         (self != Self::NULL && self != Self::OVERFLOWED).then(|| f64::from_bits(self.0))
     }
+}
+
+/// Reverses the order of the negative integers, since a float's magnitude grows as it falls.
+fn reflected(integer: i64) -> i64 {
+    if integer < 0 { integer ^ i64::MAX } else { integer }
+}
+
+/// What the [`Number`]s of an output's column are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Numbers {
+    /// Whole floats, none of which is NULL.
+    Counts,
+    /// Floats or NULLs.
+    Floats,
+    /// [Integers](Number::of_integer) or NULLs.
+    Integers,
 }
 
 /// The totals of some numbers. That of none is all zeros, which take no room in a message.
@@ -33,18 +64,17 @@ impl Number {
 pub struct Totals {
     /// How many there are.
     pub rows: u64,
-    /// How many of them are NULL.
+    /// How many of them are NULL, or the largest count there is if one has overflowed.
     pub nulls: u64,
     pub(super) sum: f64,
     /// What rounding has taken from the sum (Knuth's two-sum), so that its error does not grow with a group of billions.
     pub(super) lost: f64,
-    /// The [rank](rank_of) of the greatest, or [`OVERFLOWED`].
+    /// The [rank](rank_of) of the greatest.
     pub(super) greatest: u64,
     /// The complement of the rank of the least.
     pub(super) least: u64,
 }
 
-/// It is above the rank of every float.
 const OVERFLOWED: u64 = u64::MAX;
 
 impl Totals {
@@ -63,26 +93,18 @@ impl Totals {
             }
         }
         if totals.nulls > 0 && numbers.contains(&Number::OVERFLOWED) {
-            totals.greatest = OVERFLOWED;
+            totals.nulls = OVERFLOWED;
         }
         totals
     }
 
     /// Whether any of the numbers is the result of an overflow.
     pub fn has_overflowed(self) -> bool {
-        self.greatest == OVERFLOWED
+        self.nulls == OVERFLOWED
     }
 
     fn sum(self) -> f64 {
         if self.sum.is_finite() { self.sum + self.lost } else { self.sum }
-    }
-
-    fn least(self) -> f64 {
-        float_of(!self.least)
-    }
-
-    fn greatest(self) -> f64 {
-        float_of(self.greatest)
     }
 
     /// Those of no number.
@@ -96,7 +118,7 @@ impl Totals {
         let lost = (self.sum - (sum - kept_of_other)) + (other.sum - kept_of_other);
         Self {
             rows: self.rows + other.rows,
-            nulls: self.nulls + other.nulls,
+            nulls: self.nulls.saturating_add(other.nulls),
             sum,
             lost: self.lost + other.lost + lost,
             greatest: self.greatest.max(other.greatest),
@@ -138,7 +160,7 @@ impl Function {
     /// Its value for the numbers that have these totals.
     #[inline]
     pub fn of(self, totals: Totals) -> Number {
-        let count = totals.rows - totals.nulls;
+        let count = totals.rows.saturating_sub(totals.nulls);
         Number::of(match self {
             Self::CountRows => totals.rows as f64,
             Self::Count => count as f64,
@@ -146,8 +168,8 @@ impl Function {
             _ if count == 0 => return Number::NULL,
             Self::Sum => totals.sum(),
             Self::Average => totals.sum() / count as f64,
-            Self::Least => totals.least(),
-            Self::Greatest => totals.greatest(),
+            Self::Least => return number_of(!totals.least),
+            Self::Greatest => return number_of(totals.greatest),
         })
     }
 }
@@ -158,13 +180,26 @@ pub(super) fn rank_of(float: f64) -> u64 {
     if float.is_sign_negative() { !float.to_bits() } else { float.to_bits() | 1 << 63 }
 }
 
-fn float_of(rank: u64) -> f64 {
-    f64::from_bits(if rank >> 63 == 1 { rank & !(1 << 63) } else { !rank })
+fn number_of(rank: u64) -> Number {
+    Number(if rank >> 63 == 1 { rank & !(1 << 63) } else { !rank })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_least_and_the_greatest_of_integers_are_exact() {
+        let integers =
+            [i64::MIN, i64::MIN + 1, -(1 << 53) - 1, -1, 0, 1, (1 << 53) + 1, i64::MAX - 1, i64::MAX];
+        for (a, b) in integers.into_iter().flat_map(|a| integers.map(|b| (a, b))) {
+            let [one, other] = [a, b].map(|it| Totals::of(&[Number::NULL, Number::of_integer(it)], true));
+            let totals = one.plus(other);
+            assert!(!totals.has_overflowed());
+            assert_eq!(Function::Least.of(totals).integer(), Some(a.min(b)));
+            assert_eq!(Function::Greatest.of(totals).integer(), Some(a.max(b)));
+        }
+    }
 
     #[test]
     fn the_error_of_a_sum_does_not_grow_with_its_terms() {

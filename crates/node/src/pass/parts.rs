@@ -78,7 +78,12 @@ mod tests {
     fn sealed() -> (Answer, Bytes) {
         let chosen: Bitmap = (0..100).map(|index| index % 3 == 0).collect();
         let chosen = phantom_filter::Verdicts { passing: chosen.clone(), overflowed: Some(chosen) };
-        let measured = Measured { types: vec![3], widths: [0, 2], words: [Vec::new(), (0..200).collect()] };
+        let measured = Measured {
+            types: vec![3],
+            gives_integers: true,
+            widths: [0, 2],
+            words: [Vec::new(), (0..200).collect()],
+        };
         let lookup = Answer {
             verdicts: vec![Err("a bad date".into()), Ok(chosen)],
             found: vec![(2, 99)],

@@ -210,13 +210,21 @@ impl<'a> Sweep<'a> {
     pub fn finish(self) -> Vec<Vec<Measurement>> {
         let measures = self.folder.measures;
         let of_shard = |ends: Ends| {
+            let mut part = 0;
             let of_measure = |(tallies, rows): (Mutex<Tallies>, &OverRows)| {
+                let gives_integers = ends.records[part].gives_integers;
+                part += rows.roles.len();
                 let width = rows.functions.len();
                 let mut words = Vec::with_capacity(width * ends.in_graph.len());
                 for totals in tallies.into_inner().iter() {
                     words.extend(rows.functions.iter().map(|function| function.of(totals).0));
                 }
-                Arc::new(Measured { types: Vec::new(), widths: [width, 0], words: [words, Vec::new()] })
+                Arc::new(Measured {
+                    types: Vec::new(),
+                    gives_integers,
+                    widths: [width, 0],
+                    words: [words, Vec::new()],
+                })
             };
             let rows = measures.iter().flat_map(|measure| &measure.rows);
             Vec::from_iter(ends.tallies.into_iter().zip(rows).map(of_measure))

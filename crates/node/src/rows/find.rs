@@ -96,7 +96,7 @@ async fn keep_best(
 ) -> Result<(), Fault> {
     let result = shard.result(stored.output).await?;
     let keys = shard.keys().await?;
-    let standing_of = Standing::of_rows(&stored.columns, &result.columns);
+    let standing_of = Standing::of_rows(&stored.columns, stored.has_chosen_columns, &result.columns);
     for (row, index) in result.has_row.iter().enumerate() {
         let standing = standing_of(row);
         let key = keys[index];

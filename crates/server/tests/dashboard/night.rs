@@ -325,8 +325,12 @@ impl Service for Night {
     }
 
     async fn rows(&self, _: JobId, _: phantom_api::RowsRequest) -> Result<phantom_api::Rows> {
-        let column =
-            |name: &str, kind: &str, values| RowsColumn { name: name.into(), kind: kind.into(), values };
+        let column = |name: &str, kind: &str, values| RowsColumn {
+            name: name.into(),
+            kind: kind.into(),
+            values,
+            decimal: None,
+        };
         let ids = column("id", "integer", EXTREME_IDS.map(Into::into).into());
         let labels = column("label", "text", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
         Ok(Rows { columns: vec![ids, labels], rest_of_path: None })

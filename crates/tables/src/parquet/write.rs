@@ -5,8 +5,9 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow_array::RecordBatch;
-use arrow_schema::{Schema, SchemaRef};
+use arrow_array::{ArrayRef, RecordBatch};
+use arrow_cast::CastOptions;
+use arrow_schema::{ArrowError, DECIMAL128_MAX_PRECISION, DataType, Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
@@ -74,8 +75,7 @@ impl<W: Write + Send> ParquetWriter<W> {
         metadata: HashMap<String, String>,
         mut properties: WriterPropertiesBuilder,
     ) -> io::Result<Self> {
-        let to_arrow =
-            |field: &Field| arrow_schema::Field::new(&field.name, convert::type_of(field.kind), true);
+        let to_arrow = |field: &Field| arrow_schema::Field::new(&field.name, type_of(field), true);
         let schema =
             Arc::new(Schema::new_with_metadata(Vec::from_iter(fields.iter().map(to_arrow)), metadata));
         for field in fields.iter().filter(|field| field.kind == Kind::Text) {
@@ -93,7 +93,9 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     /// Adds rows: one column for each field, all of one length.
     pub fn write(&mut self, columns: Vec<Column>) -> io::Result<()> {
-        let arrays = columns.into_iter().map(convert::to_arrow).collect::<Result<_, _>>();
+        let arrays =
+            columns.into_iter().zip(self.schema.fields()).map(|(column, field)| to_arrow(column, field));
+        let arrays = arrays.collect::<Result<_, _>>();
         let batch = arrays.and_then(|arrays| RecordBatch::try_new(self.schema.clone(), arrays));
         Ok(self.writer.write(&batch.map_err(io::Error::other)?)?)
     }
@@ -110,6 +112,22 @@ impl<W: Write + Send> ParquetWriter<W> {
         out.flush()?;
         Ok(out)
     }
+}
+
+/// Text that has a precision is a [merged](phantom_format::columns::decimal::merge) decimal.
+fn type_of(field: &Field) -> DataType {
+    match (field.kind, field.precision) {
+        (Kind::Text, Some([digits @ ..=DECIMAL128_MAX_PRECISION, scale])) => {
+            DataType::Decimal128(digits, scale as i8)
+        }
+        (Kind::Text, Some([digits, scale])) => DataType::Decimal256(digits, scale as i8),
+        (kind, _) => convert::type_of(kind),
+    }
+}
+
+fn to_arrow(column: Column, field: &arrow_schema::Field) -> Result<ArrayRef, ArrowError> {
+    let failing = CastOptions { safe: false, ..CastOptions::default() };
+    arrow_cast::cast_with_options(&convert::to_arrow(column)?, field.data_type(), &failing)
 }
 
 /// Tells pandas to read these fields into types that can hold a NULL. Left to itself, it reads a column of integers
@@ -159,7 +177,7 @@ impl<W: Write + Send> RowGroup<'_, W> {
         let next = self.fields.as_slice().first().zip(self.encoders.as_mut_slice().first_mut());
         let (field, encoder) = next.ok_or_else(|| io::Error::other("a row group has too many columns"))?;
         let batches = batches(&rows);
-        let array = convert::to_arrow(rows).map_err(io::Error::other)?;
+        let array = to_arrow(rows, field).map_err(io::Error::other)?;
         for (rows, string_bytes) in batches {
             for leaf in compute_leaves(field, &array.slice(rows.start, rows.len()))? {
                 with_room(COPIES_IN_ENCODING * string_bytes, || encoder.write(&leaf))?;

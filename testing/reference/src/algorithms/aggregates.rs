@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
+use phantom_format::columns::Kind;
 use rayon::prelude::*;
 use serde::Deserialize;
 
@@ -62,7 +63,7 @@ pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -
     let calls = parse_calls(graph, used, &parameters.values, scope)?;
     let column = |call: &Call| {
         let results = (0..graph.selected.len()).into_par_iter().map(|v| call.apply(rows_of(v)));
-        Ok((call.name.clone(), call.column(results.collect::<Result<_>>()?)))
+        Ok((call.name.clone(), Call::column(results.collect::<Result<_>>()?)))
     };
     Ok(super::answer(graph, graph.vertices(), calls.iter().map(column).collect::<Result<Vec<_>>>()?))
 }
@@ -86,7 +87,7 @@ pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Re
             let result = call.apply(group.iter().map(|&v| [v; 3]).collect())?;
             group.iter().for_each(|&v| results[v] = result);
         }
-        Ok((call.name.clone(), call.column(results)))
+        Ok((call.name.clone(), Call::column(results)))
     };
     let calls = parse_calls(graph, used, &parameters.values, Scope::Vertex)?;
     let rows = groups.iter().flat_map(|group| if parameters.one_row { &group[..1] } else { group }).copied();
@@ -100,8 +101,13 @@ struct Call<'g> {
     argument: Expression<'g>,
 }
 
-/// A value that is not NULL, and the error that it may have.
-type Bounded = (f64, f64);
+/// A value that is not NULL.
+#[derive(Clone, Copy)]
+enum Total {
+    Integer(i64),
+    /// A float, and the error that it may have.
+    Bounded(f64, f64),
+}
 
 fn parse_calls<'g>(
     graph: &Subgraph<'g>,
@@ -129,33 +135,50 @@ fn parse_calls<'g>(
 }
 
 impl Call<'_> {
-    fn apply(&self, rows: Vec<Row>) -> Result<Option<Bounded>> {
+    fn apply(&self, rows: Vec<Row>) -> Result<Option<Total>> {
         let mut values: Vec<Value> = rows.into_iter().map(|row| self.argument.value(row)).try_collect()?;
         values.retain(|value| *value != Value::Null);
         ensure!(!values.contains(&Value::Overflow), "`{}` overflows", self.name);
         let count = values.len() as f64;
         if self.function == "count" {
-            return Ok(Some((count, 0.0)));
+            return Ok(Some(Total::Integer(values.len() as i64)));
+        }
+        let integer = |value: &Value| match *value {
+            Value::Bool(truth) => Some(i64::from(truth)),
+            Value::Int(integer) => Some(integer),
+            _ => None,
+        };
+        match (self.function.as_str(), values.iter().map(integer).collect::<Option<Vec<_>>>()) {
+            ("min", Some(integers)) => return Ok(integers.into_iter().min().map(Total::Integer)),
+            ("max", Some(integers)) => return Ok(integers.into_iter().max().map(Total::Integer)),
+            _ => {}
         }
         let numbers: Vec<f64> = values.iter().map(double).try_collect()?;
         // Adding in a balanced tree keeps the reference's own error far below the promise.
         let sum = numbers.iter().copied().tree_reduce(|a, b| a + b);
         let error = SUM_ERROR * numbers.iter().map(|number| number.abs()).sum::<f64>();
-        Ok(match self.function.as_str() {
+        let bounded = match self.function.as_str() {
             "sum" => sum.map(|sum| (sum, error)),
             "avg" => sum.map(|sum| (sum / count, error / count)),
             "min" => numbers.into_iter().min_by(|a, b| compare_floats(*a, *b)).map(|least| (least, 0.0)),
             "max" => numbers.into_iter().max_by(|a, b| compare_floats(*a, *b)).map(|most| (most, 0.0)),
             other => bail!("there is no function {other:?}"),
-        })
+        };
+        Ok(bounded.map(|(float, error)| Total::Bounded(float, error)))
     }
 
-    fn column(&self, results: Vec<Option<Bounded>>) -> Values {
-        match self.function.as_str() {
-            "count" => Values::LargeCounts(
-                results.iter().map(|it| it.map_or(0, |(count, _)| count as u64)).collect(),
-            ),
-            _ => Values::Bounded(results),
+    fn column(results: Vec<Option<Total>>) -> Values {
+        let integer = |total| if let Total::Integer(integer) = total { Some(integer) } else { None };
+        let bounded =
+            |total| if let Total::Bounded(float, error) = total { Some((float, error)) } else { None };
+        match results.iter().flatten().next() {
+            Some(Total::Integer(_)) => {
+                Values::Times(Kind::Int, results.iter().map(|it| it.and_then(integer)).collect())
+            }
+            Some(Total::Bounded(..)) => {
+                Values::Bounded(results.iter().map(|it| it.and_then(bounded)).collect())
+            }
+            None => Values::Nulls,
         }
     }
 }

@@ -1,0 +1,124 @@
+"""One table of extreme values goes in and comes out by every way, and no name or argument is misread."""
+
+from datetime import timedelta
+from decimal import Decimal
+
+import networkx as nx
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import phantom
+
+IDS = [-(2**63), 2**53 + 1, 2**53 + 3, 2**63 - 1]
+
+
+def decimals(kind, *texts):
+    return pa.array([text and Decimal(text) for text in texts], kind)
+
+
+COLUMNS = {
+    "n": pa.array([2**63 - 1, None, -(2**63), 2**60 + 1]),
+    "balance": decimals(pa.decimal128(18, 2), "900719925474099.31", "-900719925474099.27", None, "12.30"),
+    "tokens": decimals(pa.decimal128(38, 18), "1.000000000000000001", "1e-18", "9" * 20, None),
+    "vast": decimals(pa.decimal256(60, 5), "9" * 55 + ".00001", "0", None, "-1e54"),
+    "ratio": pa.array([5e-324, float("inf"), None, 0.1 + 0.2]),
+    "until": pa.array([2**63 - 1, -(2**62), None, 1], pa.timestamp("us", "UTC")),
+    "day": pa.array([2**31 - 1, -719_528, None, 0], pa.date32()),
+}
+
+
+@pytest.fixture(scope="module")
+def graph(cluster):
+    edges = pa.table({"src": [IDS[1]] * 4, "dst": IDS, **COLUMNS})
+    vertices = pa.table({"id": IDS, "ring": [1, 2, 2, 1], **COLUMNS})
+    return cluster.load("extremes", edges, vertices, edge_columns=list(COLUMNS))
+
+
+def test_every_way_out_gives_the_values_that_went_in(graph, tmp_path):
+    names = list(COLUMNS)
+    batch = graph.submit([{"name": "a", "algorithm": "cc"}])
+    batch.export(tmp_path / "plain", with_columns=names)
+    batch.export(tmp_path / "joined", with_columns=names, join=True)
+    tables = {
+        "download": batch["a"].to_arrow(with_columns=names),
+        "top": batch["a"].to_arrow(top=4, with_columns=names),
+        "long top": batch["a"].to_arrow(top=20_000, with_columns=names),
+        "ids": batch["a"].to_arrow(ids=IDS, with_columns=names),
+        "batch": batch.to_arrow(with_columns=names),
+        "export": pq.read_table(tmp_path / "plain/a"),
+        "join": pq.read_table(tmp_path / "joined"),
+    }
+    for way, table in tables.items():
+        assert table.sort_by("id").select(names).equals(pa.table(COLUMNS)), way
+    edges = graph.edges_at(IDS[1]).sort_by("dst").select(names)
+    assert edges.cast(pa.table(COLUMNS).schema).equals(pa.table(COLUMNS))
+    assert edges.select(["n"]).to_pandas()["n"][3] == 2**60 + 1
+
+
+def test_the_least_and_the_greatest_of_integers_are_those_integers(graph):
+    for over, column in [("rows", "n"), ("rows", "other.n"), ("neighbours", "other.n + 0 * self.ring")]:
+        values = {"a": f"min({column})", "b": f"max({column})", "c": "min(self.id)", "d": f"count({column})"}
+        rows = graph.aggregate(values, over=over).to_arrow(ids=IDS[1:3]).to_pylist()
+        assert rows == [
+            {"id": IDS[1], "a": -(2**63), "b": 2**63 - 1, "c": IDS[1], "d": 3},
+            {"id": IDS[2], "a": None, "b": None, "c": None, "d": 0},
+        ]
+    rings = graph.summary("ring", {"first": "min(id)"})
+    leaders = graph.cc(uses={"s": rings}, where="id = s.first").to_arrow()
+    assert sorted(leaders["id"].to_pylist()) == IDS[:2]
+
+
+def test_the_greatest_decimal_is_not_rounded_unless_floats_are_asked_for(graph):
+    with pytest.raises(phantom.JobFailed, match="more digits"):
+        graph.summary("ring", {"most": "max(balance)"}).wait()
+    graph.summary("ring", {"most": "max(balance * 1e0)"}).wait()
+
+
+def test_a_name_that_the_user_chose_means_nothing(cluster, graph, name):
+    for column in ["length", "time", "distance"]:
+        job = graph.aggregate({column: "count(*)"})
+        assert [job.to_arrow(top=top)["id"][0].as_py() for top in (1, 20_000)] == [IDS[1]] * 2
+    with pytest.raises(phantom.InvalidInput, match="no `parent` to follow"):
+        graph.aggregate({"parent": "count(*)"}).to_arrow(path_to=IDS[0])
+    edges = {"src": [1], "dst": [2], "other.fee": [1]}
+    dotted = cluster.load(name, edges, {"id": [2], "fee": [100]}, edge_columns="other.fee")
+    with pytest.raises(phantom.JobFailed, match="is an edge column"):
+        dotted.aggregate({"fees": 'sum("other.fee")'})
+
+
+def test_an_argument_is_sent_exactly_or_refused(graph):
+    job = graph.cc()
+    for window in [np.timedelta64(60 * 10**9, "ns"), timedelta(minutes=1), pa.scalar(1, pa.duration("ns"))]:
+        with pytest.raises(phantom.InvalidInput, match="number of seconds"):
+            graph.cycles(2, time="until", window=window)
+    for mistake in [
+        lambda: graph.bfs(job),
+        lambda: graph.kcore(job),
+        lambda: job.to_arrow(ids=[np.timedelta64(1, "ns")]),
+        lambda: graph.edges_at(1, edge_where="n > 0 OR " * 70_000 + "true"),
+    ]:
+        with pytest.raises(phantom.InvalidInput):
+            mistake()
+    assert job.to_arrow(ids=IDS[1])["id"].to_pylist() == [IDS[1]]
+
+
+def test_a_job_of_another_cluster_is_not_taken_for_the_one_with_its_number(graph):
+    graph.cc().wait()
+    with phantom.local(nodes=2, threads=1) as other:
+        foreign = other.load("g", {"src": [1], "dst": [2]}).cc()
+        with pytest.raises(phantom.NotFound, match="another cluster's"):
+            graph.cc(uses={"f": foreign}, where="f.id IS NOT NULL")
+
+
+def test_nanoseconds_are_refused_however_they_come(cluster, name):
+    frame = pd.DataFrame({"src": [1, 2], "dst": [2, 3], "ts": pd.to_datetime([0, 500])})
+    for edges in [
+        frame,
+        frame.to_dict("list"),
+        nx.from_pandas_edgelist(frame, "src", "dst", "ts", nx.DiGraph),
+    ]:
+        with pytest.raises(phantom.InvalidInput, match="second"):
+            cluster.load(name, edges, edge_columns="ts")
