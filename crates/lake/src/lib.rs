@@ -59,7 +59,7 @@ pub enum Type {
     /// A float of 32 bits.
     Float32,
     /// A decimal that has a fraction.
-    Decimal,
+    Decimal(phantom_format::columns::decimal::Precision),
     /// A UUID.
     Uuid,
     /// Any other, such as a list.

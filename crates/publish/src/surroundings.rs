@@ -8,6 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use phantom_format::jobs::WORK_FOLDERS;
+use phantom_tables::{LOG_NAMES, table_marked_by};
 
 use super::contents::{exported_part, is_table_name};
 use super::logs::ways_up;
@@ -87,9 +88,12 @@ fn is_partition(entry: &Entry) -> bool {
 
 /// Fails if making the folder at `path` would have one above it taken for a table, or for one that is being published.
 pub fn refuse_reserved_names(path: &str) -> Result<(), Error> {
-    let is_reserved =
-        |name: &&str| WORK_FOLDERS.contains(name) || *name == SUCCESS_FILE || turn::is_turn(name);
-    let Some(name) = path.split('/').find(is_reserved) else { return Ok(()) };
+    let is_reserved = |&(parent, name): &(&str, &str)| {
+        let is_of_a_log = LOG_NAMES.contains(&parent) && table_marked_by(name).is_some();
+        is_of_a_log || WORK_FOLDERS.contains(&name) || name == SUCCESS_FILE || turn::is_turn(name)
+    };
+    let parents = [""].into_iter().chain(path.split('/'));
+    let Some((_, name)) = parents.zip(path.split('/')).find(is_reserved) else { return Ok(()) };
     let reason = format!("a folder named `{name}` would mark one around it as a table; choose another name");
     Err(Error::at(path, reason))
 }

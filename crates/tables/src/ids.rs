@@ -77,7 +77,7 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
             // pandas holds integers as floats once one is missing. Any that is not whole is refused when it is read.
             Evidence::Declared(Kind::Int | Kind::Float)
             | Evidence::Float32
-            | Evidence::Decimal
+            | Evidence::Decimal(_)
             | Evidence::Duration(_) => int_file = Some(file),
             Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),

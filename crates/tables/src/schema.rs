@@ -153,17 +153,31 @@ fn fields<'a>(
         let has_doubles =
             chosen.is_some() || evidence().any(|it| matches!(it, Evidence::Declared(Kind::Float)));
         let has_narrow = kind == Kind::Float && evidence().any(is_narrow);
+        let is_decimal =
+            !has_doubles && !has_narrow && evidence().any(|it| matches!(it, Evidence::Decimal(_)));
         fields.push(Field {
+            precision: precision(evidence()).filter(|_| is_decimal && kind == Kind::Float),
             is_float32: has_narrow && (!has_doubles || evidence().all(is_narrow)),
             is_untyped: chosen.is_none() && evidence().next().is_none(),
             ..Field::new(name, kind)
         });
-        if !has_doubles && !has_narrow && evidence().any(|it| matches!(it, Evidence::Decimal)) {
+        if is_decimal {
             digits.push(Field::new(decimal::digits_name(name), Kind::Text));
         }
     }
     fields.extend(digits);
     Ok((fields, skipped))
+}
+
+/// What holds all the decimals and integers of a column, unless some file does not say how long its values are.
+fn precision<'a>(evidence: impl Iterator<Item = &'a Evidence>) -> Option<decimal::Precision> {
+    const OF_AN_INTEGER: [usize; 2] = [20, 0];
+    let declared = evidence.map(|evidence| match evidence {
+        Evidence::Decimal(precision) => Some(precision.map(usize::from)),
+        Evidence::Declared(Kind::Int) => Some(OF_AN_INTEGER),
+        _ => None,
+    });
+    decimal::covering(declared.collect::<Option<Vec<_>>>()?)
 }
 
 /// The `chosen` kind of a column, or else the narrowest that holds its values in all its `forms`, unless none can.
@@ -177,7 +191,7 @@ fn kind(forms: &[(&File, &Found)], chosen: Option<Kind>) -> Result<Option<Kind>,
     for &(file, found) in forms {
         match &found.kind {
             Evidence::Declared(kind) => kinds.push((file, *kind)),
-            Evidence::Decimal | Evidence::Float32 => kinds.push((file, Kind::Float)),
+            Evidence::Decimal(_) | Evidence::Float32 => kinds.push((file, Kind::Float)),
             Evidence::Uuid => kinds.push((file, Kind::Text)),
             Evidence::Duration(_) => kinds.push((file, Kind::Int)),
             Evidence::Sampled(_) => {}

@@ -73,7 +73,7 @@ pub enum Evidence {
     /// The file says so.
     Declared(Kind),
     /// The file declares decimals that have a fraction.
-    Decimal,
+    Decimal(phantom_format::columns::decimal::Precision),
     /// The file declares floats of 32 bits or fewer.
     Float32,
     /// The file declares integers, and its writer says that they count this unit of time.

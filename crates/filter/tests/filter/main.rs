@@ -378,3 +378,13 @@ fn a_date_that_stands_for_none_is_certainly_not_equal_to_a_real_one() {
 fn a_code_that_begins_with_a_date_may_be_looked_for_among_dates() {
     assert_eq!(select_days(&["2022-01-05", "2022-01-05-001"], "day = '2022-01-05-001'"), Ok(vec![1]));
 }
+
+#[test]
+fn arithmetic_on_a_column_that_may_have_been_decimal_is_refused() {
+    let fields = [Field { may_be_decimal: true, ..Field::new("x", Kind::Float) }];
+    let check = |text| Filter::parse(text).unwrap().check(&fields);
+    for text in ["x + 0.1 = 0.3", "2 * abs(coalesce(-x, 0)) > 1"] {
+        assert!(check(text).unwrap_err().to_string().contains("load it again"), "{text}");
+    }
+    check("abs(x) > 0.5 AND (x > 1) + 1 = 2").unwrap();
+}

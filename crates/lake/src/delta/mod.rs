@@ -120,7 +120,7 @@ fn type_of(declared: &DataType) -> Type {
         Some(Boolean) => Kind::Bool,
         Some(Byte | Short | Integer | Long) => Kind::Int,
         Some(Decimal(decimal)) if decimal.scale() == 0 => Kind::Int,
-        Some(Decimal(_)) => return Type::Decimal,
+        Some(Decimal(decimal)) => return Type::Decimal([decimal.precision(), decimal.scale()]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,
         Some(String) => Kind::Text,

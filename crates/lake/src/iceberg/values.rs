@@ -13,7 +13,7 @@ pub fn type_of(declared: &spec::Type) -> Type {
     Type::Plain(match declared.as_primitive_type() {
         Some(Boolean) => Kind::Bool,
         Some(Int | Long | Decimal { scale: 0, .. }) => Kind::Int,
-        Some(Decimal { .. }) => return Type::Decimal,
+        Some(Decimal { precision, scale }) => return Type::Decimal([*precision as u8, *scale as u8]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,
         Some(String) => Kind::Text,

@@ -166,9 +166,15 @@ fn a_users_file_is_not_taken_for_a_draft() {
 
 #[test]
 fn no_destination_may_mark_a_folder_above_it_as_a_table() {
-    for name in
-        ["_versions", "_delta_log", ".hoodie", "_temporary", "_SUCCESS", ".publishing-0123456789abcdef"]
-    {
+    for name in [
+        "_versions",
+        "metadata/v1.metadata.json",
+        "_delta_log",
+        ".hoodie",
+        "_temporary",
+        "_SUCCESS",
+        ".publishing-0123456789abcdef",
+    ] {
         output::check_destination(&format!("/root/{name}/ranks")).unwrap_err();
     }
     output::check_destination("/root/versions/_ranks").unwrap();

@@ -181,7 +181,7 @@ fn evidence(declared: Type) -> Evidence {
     match declared {
         Type::Plain(kind) => Evidence::Declared(kind),
         Type::Float32 => Evidence::Float32,
-        Type::Decimal => Evidence::Decimal,
+        Type::Decimal(precision) => Evidence::Decimal(precision),
         Type::Uuid => Evidence::Uuid,
         Type::Unsupported => Evidence::Unsupported,
     }

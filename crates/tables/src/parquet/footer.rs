@@ -229,7 +229,9 @@ pub fn survey_with_ids(file: &File, weight: &Weight) -> Result<(Survey, Vec<Opti
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),
-            DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
+            &DataType::Decimal128(digits, scale @ 1..) | &DataType::Decimal256(digits, scale @ 1..) => {
+                Evidence::Decimal([digits, scale as u8])
+            }
             DataType::Float16 | DataType::Float32 => Evidence::Float32,
             DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number].clone()),
             _ if flat

@@ -1,0 +1,19 @@
+# `min(other.id)` named another account
+
+**State:** mended.
+
+**Found by** an independent test of an analyst's work.
+
+**How it showed.** `min` and `max` of integers above 2⁵³ were floats, rounded to a multiple of 128. A job that used them kept the
+wrong vertices.
+
+**Cause.** Every value was widened to a float before it was aggregated. The reference did the same.
+
+**Fix.** The least and the greatest have a measure of their own, whose integers are ranked as they are and stored as int64. One
+that would have to round a decimal fails the job. So do the two integers near 2⁶³ whose words stand for NULL and an overflow.
+
+**Test.** `python/tests/test_extremes.py`, `test_the_least_and_the_greatest_of_integers_are_those_integers`, and
+`the_least_and_the_greatest_of_integers_are_exact` in `crates/format`.
+
+**Cost.** `sum(x)` and `max(x)` together evaluate `x` twice. Such columns change from double to int64. `max` of decimals of over
+15 digits may need `* 1e0`.
