@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Task;
 use crate::probe::{Probe, Prober};
 use crate::tasks::{
-    Abandon, Admit, Begin, Claim, CountMissing, CreateDestination, Discard, Finish, Locate, Prepare, Survey,
+    Abandon, Admit, Begin, Check, Claim, CountMissing, CreateDestination, Discard, Finish, Locate, Prepare,
+    Survey,
 };
 
 /// Asks a node to carry out a task.
@@ -34,6 +35,7 @@ pub fn serve(server: Server, workers: &Workers, export_turns: &Mounts, input_tur
         handle::<Admit>,
         handle::<Locate>,
         handle::<CountMissing>,
+        handle::<Check>,
         handle::<Survey>,
         handle::<Claim>,
         handle::<CreateDestination>,
