@@ -92,7 +92,11 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
 
 def _since_1970(text: str, unit: timedelta) -> int:
     """A printed date or time in some unit. Python's years end at 9999, but the calendar repeats every 400."""
-    year, month, rest = text.removesuffix("Z").rsplit("-", 2)
+    text = text.removesuffix("Z")
+    # One that is beyond any calendar, as DuckDB's infinity is, is printed as that number.
+    if text.removeprefix("-").isdigit():
+        return int(text)
+    year, month, rest = text.rsplit("-", 2)
     cycles, year_in_cycle = divmod(int(year) - 2000, 400)
     moment = datetime.fromisoformat(f"{2000 + year_in_cycle}-{month}-{rest}")
     return (moment - datetime(1970, 1, 1)) // unit + cycles * (timedelta(days=146_097) // unit)

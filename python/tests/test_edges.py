@@ -72,9 +72,7 @@ def test_the_rows_at_and_among_vertices_are_duckdbs(
     for query, join in [(graph.edges_among, "AND"), (graph.edges_at, "OR")]:
         for where in FILTERS:
             wanted = f"(src IN ({listed}) {join} dst IN ({listed})) AND ({where or 'true'})"
-            found = duckdb.sql(
-                f"SELECT * REPLACE (exact::TEXT::DOUBLE AS exact) FROM (FROM ({loaded}) WHERE {wanted})"
-            )
+            found = duckdb.sql(f"FROM ({loaded}) WHERE {wanted}")
             expected = rows(pa.table(found))
             assert expected
             assert rows(query(ids, edge_where=where, limit=10**6)) == expected, (join, where)

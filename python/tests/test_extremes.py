@@ -32,7 +32,7 @@ COLUMNS = {
 
 @pytest.fixture(scope="module")
 def graph(cluster):
-    edges = pa.table({"src": [IDS[1]] * 4, "dst": IDS, **COLUMNS})
+    edges = pa.table({"src": [IDS[1], IDS[0], IDS[1], IDS[1]], "dst": IDS, **COLUMNS})
     vertices = pa.table({"id": IDS, "ring": [1, 2, 2, 1], **COLUMNS})
     return cluster.load("extremes", edges, vertices, edge_columns=list(COLUMNS))
 
