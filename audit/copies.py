@@ -59,14 +59,20 @@ class CopyFinder:
         return [blob for part in manifest["parts"] for blob in chain([part["keys"]], *part["with"])]
 
     def find_every_part(self, job: dict, without: list[str]):
-        """Looks for all parts of a result, on every node but those at these URLs."""
-        blobs = self.parts(job) + self.parts(job, "keys")
+        """Looks for all parts of an output, on every node but those at these URLs."""
+        self._find_all(job, self.parts(job), without)
+
+    def find_all_ids(self, job: dict, without: list[str]) -> None:
+        """The same for the ids that the output is read with."""
+        self._find_all(job, self.blobs_of_snapshot(job, []), without)
+
+    def _find_all(self, job: dict, blobs: list[dict], without: list[str]) -> None:
         with ThreadPoolExecutor(SEARCHES_AT_ONCE) as pool:
             list(pool.map(lambda blob: self._search(job, blob, time.time(), without), blobs))
 
-    def parts(self, job: dict, kind: str = "output") -> list[dict]:
+    def parts(self, job: dict) -> list[dict]:
         manifest = until(f"the manifest of {job['name']}", lambda: self._manifest(job))
-        return [part[kind] for part in manifest["parts"]]
+        return [part["output"] for part in manifest["parts"]]
 
     def fetch(self, url: str, blob: dict, seconds: float) -> dict:
         status, body = self.client.request(url, f"/v1/blobs/{blob['name']}", seconds=seconds)

@@ -102,3 +102,4 @@ def _drain(workload: Workload, machine: Machine, node: Process, witness: dict, d
     workload.copies.retired.add(node.url)
     machine.remove_folder(node)
     workload.copies.find_every_part(witness, without=[node.url])
+    workload.copies.find_all_ids(witness, without=[node.url])
