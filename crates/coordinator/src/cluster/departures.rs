@@ -52,13 +52,24 @@ impl Cluster {
 
     /// Until the copies of a node that is down have been rebuilt from the others, nobody knows that those are sound.
     fn check_copies_are_rebuilt(&self, name: &str) -> Result<()> {
-        if self.replication.is_all_durable(&self.members) {
-            return Ok(());
+        if !self.replication.is_all_durable(&self.members) {
+            return Err(ErrorKind::Refused.because(format!(
+                "{name} is down and may hold the only sound copy of something; try again when `phantom status` \
+                 shows nothing under-replicated, or first remove what is lost"
+            )));
         }
-        Err(ErrorKind::Refused.because(format!(
-            "{name} is down and may hold the only sound copy of something; try again when `phantom status` shows \
-             nothing under-replicated, or first remove what is lost"
-        )))
+        if self.may_hold_unlisted_data(name) {
+            return Err(ErrorKind::Refused.because(format!(
+                "{name} is down and may hold the only copy of something that is kept for a newer backup, or for a \
+                 record that is set aside; start it, or first give that up with `--abandon-term` (docs/backup.md)"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether a node may have the last copy of something that the catalogue does not list. Nothing would then seem to be missing.
+    fn may_hold_unlisted_data(&self, name: &str) -> bool {
+        !self.tables.lists_everything() && self.members.may_have_unseen_last_copy(name)
     }
 
     /// Retires each node that is to leave, and has no duty left.
@@ -68,23 +79,31 @@ impl Cluster {
         if free.is_empty() || self.members.doubt_about_catalogue().is_some() {
             return;
         }
-        // A node that is down, or cannot read all that it has, may hold whatever lacks a copy.
+        // A node that is down or cut off, or cannot read all that it has, may hold whatever lacks a copy.
         if !self.replication.is_all_durable(&self.members) {
             free.retain(|&node| self.members.has_listed_all(node));
         }
         for node in free {
             let may_have_last_copy = self.members.withholds(node) && self.replication.is_anything_missing();
             let departure = if may_have_last_copy { Departure::GivenUp } else { Departure::Drained };
-            self.replication.forget_node(node);
-            self.members.retire(node, departure, &mut self.cx);
+            self.retire(node, departure);
             self.update_ring();
         }
     }
 
+    /// Takes a node out of the cluster. The caller then updates the ring.
+    pub(super) fn retire(&mut self, node: NodeId, departure: Departure) {
+        self.replication.forget_node(node);
+        self.members.retire(node, departure, &mut self.cx);
+    }
+
     /// Whether a node has a copy or a checkpoint to give, or a vote.
     fn has_duty(&self, node: NodeId) -> bool {
-        self.has_duty_to_catalogue(&self.members.roster().process(node).id)
-            || self.replication.depends_on(node)
+        let roster = self.members.roster();
+        let name = &roster.process(node).id;
+        // One that is cut off cannot have the others read their copies back, and so never drops its own.
+        let has_copies = !roster.is_cut_off(node) && self.replication.depends_on(node);
+        has_copies || self.has_duty_to_catalogue(name) || self.may_hold_unlisted_data(name)
     }
 
     fn has_duty_to_catalogue(&self, name: &str) -> bool {

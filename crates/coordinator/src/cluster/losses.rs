@@ -9,6 +9,7 @@ use tracing::{info, warn};
 use super::Cluster;
 use crate::origin::are_proved_alike;
 use crate::queries::{jobs, losses, results};
+use crate::tables::records::Departure;
 
 impl Cluster {
     /// Forgets nodes that are down. The jobs that waited for them then fail like any whose input is lost. Nothing is
@@ -16,7 +17,7 @@ impl Cluster {
     pub fn give_up_nodes(&mut self, names: &[String]) -> Result<()> {
         for node in losses::nodes_to_give_up(self.view(), names)? {
             warn!(node = self.members.roster().process(node).id, "the operator has given a node up");
-            self.members.retire(node, crate::tables::records::Departure::GivenUp, &mut self.cx);
+            self.retire(node, Departure::GivenUp);
         }
         self.update_ring();
         Ok(())

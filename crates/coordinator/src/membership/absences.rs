@@ -37,9 +37,9 @@ impl Membership {
         self.roster.iter().any(|(id, _)| self.expects_copies_from(id))
     }
 
-    /// Whether a node is up, and is not expected to have more than it has listed.
+    /// Whether a node can be reached, and is not expected to have more than it has listed.
     pub fn has_listed_all(&self, id: NodeId) -> bool {
-        self.roster.session_of(id).is_some() && !self.roster.is_hung(id) && !self.expects_copies_from(id)
+        self.roster.get(id).and_then(Node::address).is_some() && !self.expects_copies_from(id)
     }
 
     fn expects_copies_from(&self, id: NodeId) -> bool {

@@ -31,21 +31,31 @@ impl Cuts {
 
     /// Chooses nodes to leave out until no cut joins two of the rest: a greedy vertex cover. `machines` has the
     /// machine of every node that is up, and the cluster needs `copies` machines with a node that `stores`. Each comes with
-    /// the other end of the cut.
+    /// the other end of the cut. Without one of the `lone_racks` all would be stored in one rack, so such a machine stays if
+    /// only one other is cut from it.
     pub fn cover(
         &self,
         machines: &BTreeMap<NodeId, &str>,
         stores: impl Fn(NodeId) -> bool,
+        lone_racks: &BTreeSet<&str>,
         copies: usize,
     ) -> BTreeMap<NodeId, NodeId> {
         let mut left_out = BTreeMap::new();
         let mut chosen = Vec::new();
+        let is_cut_from_one = |machine: &&str| {
+            let ends = self.iter().map(|(from, to)| [machines[&from], machines[&to]]);
+            BTreeSet::from_iter(ends.filter(|ends| ends.contains(machine)).flatten()).len() == 2
+        };
+        let staying = Vec::from_iter(lone_racks.iter().copied().filter(is_cut_from_one));
         while self.iter().any(|(from, to)| !left_out.contains_key(&from) && !left_out.contains_key(&to)) {
             let storing = machines.iter().filter(|&(&node, _)| stores(node) && !left_out.contains_key(&node));
             let storing = BTreeSet::from_iter(storing.map(|(_, &machine)| machine));
             let is_spare = |machine: &str| !storing.contains(machine) || storing.len() > copies;
-            let (node, far_end) =
-                self.likeliest_cause(machines, &left_out, is_spare).expect("a cut is uncovered");
+            let (node, far_end) = self
+                .likeliest_cause(machines, &left_out, |machine| {
+                    is_spare(machine) && !staying.contains(&machine)
+                })
+                .expect("a cut is uncovered");
             // Cables and firewalls belong to machines, and finding each node's cut in turn would take a timeout
             // apiece. So the whole machine is left out, if the cluster can spare it.
             let machine = machines[&node];

@@ -3,8 +3,11 @@
 //! A drained node exits, and most supervisors start it again. If it were then given copies, the operator who has been told
 //! that it holds nothing would switch it off with them. So it joins again only with a blank folder, or under another name.
 
+use std::collections::BTreeSet;
+
 use phantom_protocol::NodeHello;
 
+use super::node::Node;
 use super::{Membership, Roster};
 use crate::context::Context;
 use crate::tables::records::{Departure, NodeRecord, Record};
@@ -46,6 +49,16 @@ impl Roster {
 }
 
 impl Membership {
+    /// Whether this leader does not know what a node has, and the machine with the other copies may be missing too.
+    pub fn may_have_unseen_last_copy(&self, name: &str) -> bool {
+        let roster = &self.roster;
+        let given_up = roster.former.values().filter(|it| matches!(it.left, Some((Departure::GivenUp, _))));
+        let lacking = roster.down().chain(self.blank_nodes()).map(|node| roster.process(node));
+        let missing = lacking.chain(given_up.map(|record| &record.process)).filter(|process| !process.spot);
+        roster.named(name).and_then(|node| roster.get(node)).is_none_or(Node::is_unheard)
+            && BTreeSet::from_iter(missing.map(|process| &process.machine)).len() >= self.copies
+    }
+
     /// Records that nothing is needed of a node that was given up.
     pub fn call_drained(&mut self, name: &str, cx: &mut Context) {
         let record = NodeRecord { draining: true, ..self.roster.former[name].clone() };

@@ -47,11 +47,11 @@ impl Membership {
         distances.max().unwrap_or(Spread::OneMachine)
     }
 
-    /// Whether a node is up, and its disk can be relied on to deliver what it lists.
-    pub fn counts_copies_at(&self, node: NodeId) -> bool {
-        self.roster
-            .get(node)
-            .is_some_and(|node| node.session.as_ref().is_some_and(|it| !it.is_endangered) && !node.is_hung())
+    /// Whether a node is up, and its disk can be relied on to deliver what it lists. One that is drained while it is cut off
+    /// leaves with its copies.
+    pub fn counts_copies_at(&self, id: NodeId) -> bool {
+        let Some(node @ Node { session: Some(session), .. }) = self.roster.get(id) else { return false };
+        !(node.is_hung() || session.is_endangered || (node.record.draining && session.cut_from.is_some()))
     }
 
     /// Whether some node is up whose copies do not count.

@@ -21,6 +21,7 @@ mod hung;
 mod node;
 mod outages;
 mod ring;
+mod room;
 mod roster;
 mod silence;
 mod slow;

@@ -41,6 +41,8 @@ pub(super) struct Node {
     reconnected_at: VecDeque<Duration>,
     /// As of its last heartbeat.
     pub memory: Usage,
+    /// Its host, and the room on its disk when it last said.
+    pub free_space: Option<(String, FreeSpace)>,
     /// As it last said, which may be why it is down.
     pub disk: DiskState,
     /// When it was last turned away for that, unless it has joined since.
@@ -59,8 +61,6 @@ pub(super) struct Session {
     pub spare_name: Option<String>,
     /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
-    /// As of its last heartbeat.
-    pub free_space: Option<FreeSpace>,
     /// Since when its disk has failed to read some of its copies, if it does.
     pub withholds_since: Option<Duration>,
     /// Whether a restart would cost it some of its copies. None of them counts then, and it is given no work.
@@ -95,6 +95,7 @@ impl Node {
             reconnected_at: VecDeque::new(),
             memory: Usage::default(),
             disk: DiskState::Answering,
+            free_space: None,
             hung_call_at: None,
             came_back_blank: false,
             is_written_off: false,
@@ -126,7 +127,6 @@ impl Node {
             address: hello.address.clone(),
             spare_name: hello.spare_name.clone(),
             threads: hello.threads,
-            free_space: None,
             withholds_since: hello.stock.is_withholding.then_some(now),
             is_endangered: hello.stock.is_endangered,
             is_engaged: false,

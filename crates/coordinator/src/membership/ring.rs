@@ -67,12 +67,22 @@ impl Membership {
         (ring, shunned)
     }
 
+    /// The machines each of which is all that is up of one of just two racks.
+    fn lone_racks(&self) -> BTreeSet<&str> {
+        let mut racks = BTreeMap::<_, BTreeSet<&str>>::new();
+        for process in self.roster.up().map(|node| self.roster.process(node)).filter(|process| !process.spot)
+        {
+            racks.entry(process.rack.as_ref().ok_or(&process.machine)).or_default().insert(&process.machine);
+        }
+        racks.values().filter(|machines| racks.len() == 2 && machines.len() == 1).flatten().copied().collect()
+    }
+
     /// Has one end of every cut sit out.
     fn mark_cut_off(&mut self) {
         let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
         let machines = up.map(|(id, node)| (id, node.machine())).collect();
         let stores = |node| self.counts_copies_at(node) && !self.roster.process(node).spot;
-        let cut_off = self.cuts.cover(&machines, stores, self.copies);
+        let cut_off = self.cuts.cover(&machines, stores, &self.lone_racks(), self.copies);
         let name = |(node, far_end)| (node, self.roster.process(far_end).id.clone());
         let mut cut_off: BTreeMap<_, _> = cut_off.into_iter().map(name).collect();
         for (id, node) in self.roster.iter_mut() {

@@ -62,25 +62,6 @@ impl Roster {
         self.nodes.keys().map(|&node| self.threads(node)).sum()
     }
 
-    /// The room on all nodes' disks, if half of them have said, and more than one of several. A disk that several nodes
-    /// share counts once. A node that is down counts as an average one, so that an outage does not shrink anyone's
-    /// quota.
-    pub fn free_disk_bytes(&self) -> Option<u64> {
-        let mut disks = BTreeMap::new();
-        let mut heard = 0;
-        for session in self.nodes.values().filter_map(|node| node.session.as_ref()) {
-            let Some(free) = session.free_space else { continue };
-            disks.insert((session.address.host(), free.device), free.bytes);
-            heard += 1;
-        }
-        // The few that have spoken may be the ones that are full.
-        if heard < self.nodes.len().div_ceil(2).max(self.nodes.len().min(2)) as u64 {
-            return None;
-        }
-        let bytes = disks.into_values().fold(0, u64::saturating_add);
-        Some(bytes.checked_div(heard)?.saturating_mul(self.nodes.len() as u64))
-    }
-
     /// Whether these nodes talk over no link, and so compete for the same cores.
     pub fn share_a_host(&self, nodes: &[NodeId]) -> bool {
         let addresses = nodes.iter().filter_map(|node| self.nodes[node].address());
@@ -104,6 +85,11 @@ impl Roster {
     /// Whether a node's disk hangs, so that its copies do not count.
     pub fn is_hung(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(Node::is_hung)
+    }
+
+    /// Whether a node sits out because it cannot reach another, or be reached by it.
+    pub fn is_cut_off(&self, node: NodeId) -> bool {
+        self.nodes[&node].session.as_ref().is_some_and(|session| session.cut_from.is_some())
     }
 
     /// Whether a node is out of the ring only because it is slow. Its copies are as sound as any.

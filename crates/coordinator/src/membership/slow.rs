@@ -44,8 +44,8 @@ impl Membership {
         if let Some(session) = node.session.as_mut().filter(|_| vitals.cores > 0) {
             session.threads = vitals.cores;
         }
-        if let Some(session) = &mut node.session {
-            session.free_space = vitals.free_space;
+        if let Some((session, free_space)) = node.session.as_ref().zip(vitals.free_space) {
+            node.free_space = Some((session.address.host().to_owned(), free_space));
         }
         self.health.note_vitals(id, vitals, self.now);
     }

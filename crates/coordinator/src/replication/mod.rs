@@ -306,13 +306,16 @@ impl Replication {
     }
 
     pub fn remove_node(&mut self, node: NodeId) {
+        self.workers.remove(&node);
         self.inventory.remove_node(node);
-        self.forget_node(node);
+        self.unlisted.note_absence(node);
     }
 
-    /// Ends a node's part in repair. It must have no copy of what is listed.
+    /// Stops expecting anything of a node that is leaving the cluster.
     pub fn forget_node(&mut self, node: NodeId) {
-        self.workers.remove(&node);
+        if self.workers.remove(&node).is_some() {
+            self.inventory.update(node, &Stock::default(), self.inventory.commits());
+        }
         self.unlisted.update(node, BTreeMap::new());
     }
 

@@ -2,7 +2,8 @@
 //! backup refers to.
 //!
 //! Nothing says how many shards or pieces those have, so the fullest copy of a shard counts as whole. A shard that is on too
-//! few machines is copied, and no copy is ever dropped.
+//! few machines is copied, and no copy is ever dropped. What a node had when it went down is remembered until the others have it
+//! twice, since nothing else would show that a shard is missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -62,6 +63,13 @@ impl Unlisted {
         }
     }
 
+    /// Stops counting on a node whose session has ended.
+    pub fn note_absence(&mut self, node: NodeId) {
+        self.unheard.remove(&node);
+        let held = self.holdings.iter().filter(|(_, holders)| holders.contains_key(&node));
+        self.unsettled.extend(held.map(|(&object, _)| object));
+    }
+
     /// Plans nothing until these nodes have listed their disks again.
     pub fn await_listings(&mut self, nodes: impl Iterator<Item = NodeId>) {
         self.unheard.extend(nodes);
@@ -79,19 +87,23 @@ impl Unlisted {
             return wants;
         }
         let after = self.planned_up_to.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let is_up = |node| members.roster().session_of(node).is_some();
         let mut settled = Vec::new();
         let mut seen = 0;
         for &object in self.unsettled.range((after, Bound::Unbounded)) {
             let mut by_shard = BTreeMap::<u32, Vec<(NodeId, u32)>>::new();
             for (&node, copies) in &self.holdings[&object] {
                 for copy in copies.iter().filter(|copy| copy.pieces > 0) {
-                    by_shard.entry(copy.shard).or_default().push((node, copy.pieces));
+                    by_shard
+                        .entry(copy.shard)
+                        .or_default()
+                        .extend(is_up(node).then_some((node, copy.pieces)));
                 }
                 seen += copies.len();
             }
             let before = wants.len();
             wants.extend(by_shard.iter().filter_map(|(&shard, copies)| mend(object, shard, copies, members)));
-            if wants.len() == before {
+            if wants.len() == before && !by_shard.values().any(Vec::is_empty) {
                 settled.push(object);
             }
             if seen >= COPIES_PER_ROUND {
@@ -99,7 +111,10 @@ impl Unlisted {
                 break;
             }
         }
-        settled.iter().for_each(|object| _ = self.unsettled.remove(object));
+        for object in settled {
+            self.unsettled.remove(&object);
+            self.holdings.entry(object).and_modify(|holders| holders.retain(|&node, _| is_up(node)));
+        }
         wants
     }
 }
@@ -115,7 +130,7 @@ fn mend(
     let pieces = copies.iter().map(|&(_, pieces)| pieces).max()?;
     let kept = copies
         .iter()
-        .filter(|&&(node, own)| own == pieces && !roster.is_draining(node) && !roster.is_hung(node));
+        .filter(|&&(node, own)| own == pieces && !roster.is_draining(node) && members.counts_copies_at(node));
     let kept = Vec::from_iter(kept.map(|&(node, _)| node));
     if members.are_spread(&kept) {
         return None;

@@ -57,3 +57,38 @@ fn a_node_that_is_given_up_during_its_drain_is_not_called_drained_until_its_copi
     rig.drain(holders[1]).unwrap();
     assert!(rig.cluster.status().given_up.is_empty());
 }
+
+#[test]
+fn a_node_that_is_cut_off_leaves_once_the_others_have_its_copies_though_it_drops_none() {
+    let mut rig = Rig::new(4, None);
+    rig.tell(0, Report::Probed(address(3), false));
+    let held = rig.disks[3].clone();
+    rig.keeps_spares = 3..4;
+    rig.drain(3).unwrap();
+    rig.wait(10);
+    assert_eq!(rig.cluster.status().drained, ["n3"]);
+    let copies = rig.copies_on(0..3);
+    assert!(held.keys().all(|copy| copies[copy].len() == 2));
+}
+
+#[test]
+fn the_holders_of_what_is_kept_for_a_record_that_is_set_aside_are_not_drained_while_both_are_down() {
+    let mut rig = Rig::new(6, None);
+    let holders = rig.copies_on(0..6).pop_first().unwrap().1;
+    let (_, record) = rig.catalogue.iter_mut().find(|(name, _)| name.starts_with("snapshot/")).unwrap();
+    *record = b"{"[..].into();
+    rig.hand_over();
+    rig.wait(30);
+    holders.iter().for_each(|&node| rig.kill(node));
+    rig.wait(100);
+    assert!(rig.cluster.status().under_replicated > 0);
+    assert_eq!(rig.drain(holders[0]).unwrap_err().kind, api::ErrorKind::Refused);
+
+    rig.change_leader();
+    (0..6).filter(|node| !holders.contains(node)).for_each(|node| rig.start(node));
+    rig.wait(100);
+    assert!(rig.drain(holders[0]).unwrap_err().message.contains("set aside"));
+    rig.start(holders[1]);
+    rig.wait(30);
+    rig.drain(holders[0]).unwrap();
+}

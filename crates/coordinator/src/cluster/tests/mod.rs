@@ -200,6 +200,8 @@ struct Rig {
     withholding: Range<usize>,
     /// The nodes that say that a restart would cost them copies.
     endangered: Range<usize>,
+    /// The nodes that fail to drop their spare copies.
+    keeps_spares: Range<usize>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -247,6 +249,7 @@ impl Rig {
             rotten_packs: BTreeMap::new(),
             withholding: 0..0,
             endangered: 0..0,
+            keeps_spares: 0..0,
             versions: BTreeMap::new(),
             passes,
         };

@@ -59,8 +59,9 @@ impl Rig {
             Order::Repair(task) if !task.fetch.is_empty() && self.held_repairs.is_some() => {
                 self.held_repairs.as_mut()?.push((node, task));
             }
-            Order::Repair(task) => {
+            Order::Repair(mut task) => {
                 self.tasks.push(task.clone());
+                task.drop.retain(|_| !self.keeps_spares.contains(&node));
                 self.disks[node].retain(|copy, _| task.drop.iter().all(|it| (it.object, it.shard) != *copy));
                 let fault = self.fetch(node, task.fetch);
                 return Some(Report::Stock(self.stock(node), fault));

@@ -97,3 +97,32 @@ fn all_spot_nodes_try_the_last_ordinary_machines_as_soon_as_one_has_found_a_cut(
     let orders = rig.cluster.reconcile().orders.into_iter();
     assert_eq!(orders.filter(|(_, order)| matches!(order, Order::Probe(_))).count(), 4 * 2);
 }
+
+#[test]
+fn the_last_machine_of_a_rack_sits_out_only_for_several_cuts_and_keeps_its_copies_then() {
+    let mut rig = Rig::new(4, None);
+    rig.label(&[0, 0, 0, 1]);
+    rig.wait(10);
+    let held = rig.disks[3].clone();
+    for (from, left_out) in [(0, "n0"), (1, "n3")] {
+        rig.tell(from, Report::Probed(address(3), false));
+        rig.wait(30);
+        assert_eq!(rig.disks[3], held);
+        assert_eq!(rig.left_out(), [left_out]);
+    }
+}
+
+#[test]
+fn the_room_for_copies_is_that_of_ordinary_machines_which_can_share_it_even_while_one_is_down() {
+    for (rooms, total) in [([10, 10, 20, 900], 40), ([10, 10, 500, 900], 40), ([10, 20, 25, 0], 55)] {
+        let mut rig = Rig::new(4, None);
+        rig.spots = 3..4;
+        rig.label(&[0; 4]);
+        for (node, bytes) in rooms.into_iter().enumerate() {
+            let free_space = Some(phantom_storage::FreeSpace { device: 0, bytes });
+            rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+        }
+        rig.kill(2);
+        assert_eq!(rig.cluster.members.roster().free_disk_bytes(), Some(total));
+    }
+}

@@ -1,0 +1,13 @@
+# A restart of the machine with most room failed a user's queued jobs
+
+**State:** mended. **Found by** an independent test of the operator's tools.
+
+**How it showed.** One machine with a large disk was away for 3 s. A user's default quota fell below what she stored, and her queued jobs failed.
+
+**Cause.** A node that was down counted as an average one.
+
+**Fix.** It counts as it last said. A new leader still takes a node that it has not heard for an average one.
+
+**Test.** `the_room_for_copies_is_that_of_ordinary_machines_which_can_share_it_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
+
+**Cost.** A dead machine's room counts until it is drained or given up.

@@ -1,0 +1,13 @@
+# Disks that can take no copies counted in the default quota
+
+**State:** mended. **Found by** an independent test of the operator's tools.
+
+**How it showed.** With a spot machine that had a large disk, one user filled the ordinary disks within her `stored_bytes`.
+
+**Cause.** The room was the sum over all nodes.
+
+**Fix.** Spot and draining nodes do not count, and no rack or machine counts for more than the others can hold the second copy of.
+
+**Test.** `the_room_for_copies_is_that_of_ordinary_machines_which_can_share_it_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
+
+**Cost.** The default quota is lower on such clusters.
