@@ -40,9 +40,9 @@ impl Target {
             let urls = cluster.split(',').map(|url| url.trim().into()).collect();
             Address { urls, ..Address::default() }
         } else {
-            let cluster = Cluster::open(Path::new(cluster))?;
-            cluster.refuse_strangers()?;
-            cluster.address()?
+            Cluster::open(Path::new(cluster))?.refuse_strangers()?;
+            // It may have been started meanwhile, on other ports.
+            Cluster::open(Path::new(cluster))?.address()?
         };
         let token = self.token_file.as_deref().map(read).transpose()?;
         address.token = token.or(env::var("PHANTOM_TOKEN").ok()).or(address.token);

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use phantom_catalogue::{Backup, Catalogue};
+use anyhow::{Context, Result, bail, ensure};
+use phantom_catalogue::{Backup, Catalogue, Embedded};
 use serde_json::json;
 
 use crate::connect::Target;
@@ -106,9 +106,11 @@ impl Restore {
         let bytes = fs::read(&self.file).with_context(unusable)?;
         let mut backup = Backup::decode(&bytes).with_context(unusable)?;
         let records = backup.contents.len();
-        let catalogue = self.open_store()?;
+        let local = self.dir.as_deref().map(Cluster::find).transpose()?.flatten();
+        let catalogue = self.open_store(local.as_ref())?;
         match catalogue.peek().await {
             Ok(stored) => {
+                local.iter().try_for_each(|cluster| cluster.refuse_catalogue_of_original(&stored))?;
                 ensure!(
                     !phantom_coordinator::is_of_another_cluster(&backup.contents, &stored),
                     "{} is a backup of another cluster than the one in this store, and nothing was changed; to use it all \
@@ -121,14 +123,20 @@ impl Restore {
             Err(error) if error.is_damage() => {}
             Err(error) => return Err(error).with_context(unusable),
         }
+        let was_blank = catalogue.is_blank().await?;
         ensure!(
-            self.replace || catalogue.is_blank().await?,
+            self.replace || was_blank,
             "the store holds a catalogue, which may be newer than the backup; back that one up if it can be \
              read, and then add --replace"
         );
         let term = catalogue.restore(backup, SystemTime::now()).await.with_context(unusable)?;
+        let place = match &self.dir {
+            Some(dir) => format!("--dir {}", dir.display()),
+            None => format!("--etcd-prefix {}", self.etcd.etcd_prefix),
+        };
+        let store = if was_blank { "a new store" } else { "the store" };
         let text = format!(
-            "Restored {records} records. Start the coordinators.\n\n\
+            "Restored {records} records to {store}. Start the coordinators with {place}.\n\n\
              Whatever was loaded or submitted after the backup is no longer listed. The nodes keep its data, in \
              case a newer backup turns up, until a coordinator is given --abandon-term {term}.\n\
              No revoked token works again, but others may have to be issued anew: check `phantom token list`."
@@ -137,11 +145,37 @@ impl Restore {
         Ok(())
     }
 
-    fn open_store(&self) -> Result<Catalogue> {
-        let Some(dir) = &self.dir else { return self.etcd.open(None) };
-        match Cluster::find(dir)? {
-            Some(cluster) => cluster.open_catalogue(),
-            None => open_embedded(dir),
+    fn open_store(&self, local: Option<&Cluster>) -> Result<Catalogue> {
+        match (local, &self.dir) {
+            (Some(cluster), _) => cluster.open_catalogue(),
+            (None, Some(dir)) => check_is_for_a_coordinator(dir).and_then(|()| open_embedded(dir)),
+            (None, None) => self.etcd.open(None),
         }
     }
+}
+
+/// Fails if a folder has no store, and shows that no coordinator will look for one there. An empty one may be on a new disk.
+fn check_is_for_a_coordinator(dir: &Path) -> Result<()> {
+    let has_store = |dir: &Path| Embedded::is_in(&dir.join("catalogue"));
+    let is_a_nodes = |dir: &Path| dir.join("data/values").exists();
+    let is_a_clusters = |dir: &Path| matches!(Cluster::find(dir), Ok(Some(_)));
+    if has_store(dir) {
+        return Ok(());
+    }
+    let mut entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let what = if is_a_nodes(dir) {
+        "a node's folder".to_owned()
+    } else if Embedded::is_in(dir) {
+        "a store within such a folder".to_owned()
+    } else if let Some(inner) =
+        entries.find(|inner| has_store(inner) || is_a_clusters(inner) || is_a_nodes(inner))
+    {
+        format!("the folder above {}", inner.display())
+    } else {
+        return Ok(());
+    };
+    bail!(
+        "{} is not the --dir of a coordinator or of `phantom up`, but {what}; nothing was changed",
+        dir.display()
+    )
 }

@@ -66,7 +66,7 @@ pub struct Policy {
     #[arg(long = "export-root", value_name = "PATH", value_parser = parse_root)]
     #[serde(default)]
     export_roots: Vec<String>,
-    /// Delete what an old or restored catalogue has forgotten; the refusal or the restore names the term
+    /// Delete what an old or restored catalogue has forgotten. Only the very term that the refusal or the restore names does that
     #[arg(long, value_name = "TERM", value_parser = parse_past_term)]
     abandon_term: Option<u64>,
 }
@@ -192,7 +192,8 @@ impl Args {
 
 /// Saves what may be the last copy of acknowledged writes, which cannot be written back over another leader's.
 fn rescue(dir: &Path, backup: Backup) {
-    let file = dir.join(format!("term-{}.backup", backup.term));
+    let Some(name) = phantom_coordinator::name_of_state(&backup.contents) else { return };
+    let file = dir.join(name);
     tokio::task::spawn_blocking(move || match replace_durably(&file, &backup.encode()) {
         Ok(()) => warn!(
             "the store no longer has the catalogue that this coordinator led, so that is saved as {}; see docs/etcd.md",

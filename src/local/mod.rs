@@ -5,11 +5,14 @@
 //! credentials/     see `crate::credentials`
 //! logs/ID.log
 //! run/ID.pid       locked while the process lives; outside its folder, which may be wiped under it
+//! run/home         the path at which it was last started
 //! ID/              each process's data
 //! ```
 //!
-//! `plan` is the contents of `cluster.json`, `limits` checks that the host can run it, and `start` starts it.
+//! `plan` is the contents of `cluster.json`, `limits` checks that the host can run it, and `start` starts it. `copies` tells
+//! a copy of the folder from the original.
 
+mod copies;
 mod limits;
 mod plan;
 mod start;
@@ -33,8 +36,8 @@ use crate::credentials;
 use crate::daemon::catalogue::{EtcdFlags, open_embedded};
 use crate::daemon::pid_file;
 
-/// How long a process that is ending may still listen after it has let go of its pid file.
-const LISTENS_WHILE_ENDING: Duration = Duration::from_secs(2);
+/// How long a command waits for a cluster that is being started.
+const TIME_TO_START: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -115,8 +118,8 @@ impl Cluster {
         })
     }
 
-    /// Fails if none of its processes runs, and yet something listens at its address. A copy of a folder has the original's
-    /// ports and token, so its commands would be obeyed there.
+    /// Fails unless one of its processes runs, or soon does. A copy of a folder has the original's ports and token, so its
+    /// commands would be obeyed there.
     pub fn refuse_strangers(&self) -> Result<()> {
         // A folder without data only says how to reach a cluster.
         if !self.plan.ids().any(|id| self.dir.join(id).exists()) {
@@ -128,16 +131,20 @@ impl Cluster {
         // Wherever that file is, it locks its store. One that is starting would not wait for that lock, so it is tried last.
         let stores = |id: String| ["catalogue", "data"].map(|name| self.dir.join(&id).join(name));
         let start = Instant::now();
-        while is_idle()
-            && let Some(url) = self.plan.urls.iter().find(|url| accepts_connections(url))
-            && self.plan.ids().flat_map(stores).all(|path| pid_file::is_free(&path))
-        {
-            if start.elapsed() > LISTENS_WHILE_ENDING && is_idle() {
-                let reason = format!(
-                    "the cluster in {0} is not running, and something else listens at {url}; start it with \
-                     `phantom up --dir {0}`, or pass that URL to --cluster if you mean what is there",
-                    self.dir.display()
+        while is_idle() {
+            let url = self.plan.urls.iter().find(|url| accepts_connections(url));
+            if url.is_some() && !self.plan.ids().flat_map(stores).all(|path| pid_file::is_free(&path)) {
+                break;
+            }
+            if start.elapsed() > TIME_TO_START && is_idle() {
+                let dir = self.dir.display();
+                let mut reason = format!(
+                    "cannot reach the cluster in {dir}, which is not running; start it with `phantom up --dir {dir}`"
                 );
+                if let Some(url) = url {
+                    reason +=
+                        &format!(", or pass {url} to --cluster if you mean whatever else listens there");
+                }
                 return Err(ErrorKind::Unavailable.because(reason).into());
             }
             thread::sleep(Duration::from_millis(100));
@@ -154,8 +161,18 @@ impl Cluster {
     /// They are simply killed, which is safe because whatever was acknowledged is on disk already. Coordinators
     /// go first, so that they do not count their nodes as failed.
     pub fn stop(&self) -> Result<usize> {
-        let running_pids =
-            || self.plan.ids().filter_map(|id| pid_file::holder(&self.pid_file(&id))).collect::<Vec<_>>();
+        self.stop_first(usize::MAX)
+    }
+
+    /// Stops so many of [`Plan::ids`].
+    fn stop_first(&self, processes: usize) -> Result<usize> {
+        let running_pids = || {
+            self.plan
+                .ids()
+                .take(processes)
+                .filter_map(|id| pid_file::holder(&self.pid_file(&id)))
+                .collect::<Vec<_>>()
+        };
         let start = Instant::now();
         let mut pids = running_pids();
         let count = pids.len();

@@ -18,7 +18,7 @@ use crate::units::parse_limit;
 /// of its memory might refuse even those.
 const LEAST_SHARE: u64 = 256 << 20;
 
-/// The flags of `up`. On an existing cluster, what is left out stays as it was.
+/// The flags of `up`. On an existing cluster, what is left out stays as it was, and a change restarts the processes that it concerns.
 #[derive(clap::Args, Default)]
 #[command(about = None, long_about = None)]
 pub struct Shape {
@@ -200,6 +200,28 @@ impl Plan {
     pub fn ids(&self) -> impl Iterator<Item = String> {
         let coordinators = (0..self.coordinators.len()).map(|number| format!("coordinator-{number}"));
         coordinators.chain((0..self.nodes.len()).map(|number| format!("node-{number}")))
+    }
+
+    /// The flags that all coordinators have.
+    pub fn settings_of_coordinators(&self) -> Vec<String> {
+        let mut flags = Vec::new();
+        if !self.etcd.is_empty() {
+            flags.extend([format!("--etcd={}", self.etcd.join(",")), format!("--etcd-prefix={}", self.name)]);
+        }
+        flags.extend(self.has_one_machine().then(|| "--single-copy".to_owned()));
+        flags.extend(self.policy.flags());
+        flags
+    }
+
+    /// What the operator has chosen for all nodes. A default share of the host is no such choice.
+    pub fn settings_of_nodes(&self) -> impl PartialEq + use<> {
+        (
+            self.threads,
+            self.memory,
+            self.routing.clone(),
+            self.policy.failure_timeout,
+            self.coordinators.len(),
+        )
     }
 
     pub fn has_one_machine(&self) -> bool {

@@ -30,6 +30,8 @@ impl Cluster {
     /// all are ready. On failure it stops those that it started.
     pub async fn start(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
         let mut cluster = Self::prepare(dir, shape, console)?;
+        cluster.refuse_shared_catalogue().await?;
+        cluster.note_home();
         let mut lost_races = 0;
         while let Err(error) = cluster.launch(console).await {
             // Another program may take a port between its being chosen and the coordinator's listening on it, and may
@@ -44,6 +46,17 @@ impl Cluster {
             }
         }
         Ok(cluster)
+    }
+
+    /// If the catalogue cannot be read, it is left to the coordinators to say why.
+    async fn refuse_shared_catalogue(&self) -> Result<()> {
+        if self.plan.etcd.is_empty() || !self.is_stopped() {
+            return Ok(());
+        }
+        self.open_catalogue()?
+            .peek()
+            .await
+            .map_or(Ok(()), |contents| self.refuse_catalogue_of_original(&contents))
     }
 
     /// Starts the missing processes and waits for all. If that fails, it kills those that it started.
@@ -66,8 +79,7 @@ impl Cluster {
     fn prepare(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
         let asked = shape.nodes;
         let old = Plan::read(dir)?;
-        let had_one_machine = old.as_ref().is_some_and(Plan::has_one_machine);
-        let old_sizes = old.as_ref().map(|old| (old.threads, old.memory));
+        let old_settings = old.as_ref().map(|old| (old.settings_of_nodes(), old.settings_of_coordinators()));
         let old_racks = Vec::from_iter(
             old.iter().flat_map(|old| old.nodes.iter().map(|machine| old.racks.get(machine).copied())),
         );
@@ -93,13 +105,15 @@ impl Cluster {
         if !cluster.credentials().join(credentials::SECRET).exists() {
             credentials::create(&cluster.credentials(), &[])?;
         }
-        if has_new_labels || (had_one_machine && !cluster.plan.has_one_machine()) {
-            // A running node would keep its old rack, and a running coordinator would go on keeping one copy.
-            cluster.stop()?;
+        // A running process would keep its old settings. It is stopped before the new ones are saved, or a second try would miss it.
+        if let Some((of_nodes, of_coordinators)) = old_settings {
+            if has_new_labels || of_nodes != cluster.plan.settings_of_nodes() {
+                cluster.stop()?;
+            } else if of_coordinators != cluster.plan.settings_of_coordinators() {
+                cluster.stop_first(cluster.plan.coordinators.len())?;
+            }
         }
-        if !cluster.is_stopped() && old_sizes != Some((cluster.plan.threads, cluster.plan.memory)) {
-            console.note("warning: running nodes keep their old --threads and --memory until `phantom down`");
-        }
+        cluster.leave_ports_of_original();
         cluster.choose_and_save_ports()?;
         Ok(cluster)
     }
@@ -130,7 +144,6 @@ impl Cluster {
     }
 
     fn coordinator_flags(&self, number: usize) -> Vec<String> {
-        let plan = &self.plan;
         let ports = self.plan.coordinators[number];
         let mut flags = vec![
             "coordinator".to_owned(),
@@ -138,11 +151,7 @@ impl Cluster {
             format!("--port={}", ports.nodes),
             format!("--http-port={}", ports.clients),
         ];
-        if !plan.etcd.is_empty() {
-            flags.extend([format!("--etcd={}", plan.etcd.join(",")), format!("--etcd-prefix={}", plan.name)]);
-        }
-        flags.extend(plan.has_one_machine().then(|| "--single-copy".to_owned()));
-        flags.extend(plan.policy.flags());
+        flags.extend(self.plan.settings_of_coordinators());
         flags
     }
 

@@ -1,7 +1,7 @@
 //! The catalogue survives damage, and can be backed up and restored.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 
 use anyhow::{Context, Result, ensure};
@@ -11,19 +11,19 @@ use serde_json::{Value as Json, json};
 use crate::fixture::{Fixture, files_under};
 use crate::samples::Sample;
 
-fn sample() -> Sample {
+pub fn sample() -> Sample {
     Sample::skewed(100, 400)
 }
 
-fn job(name: &str) -> Json {
+pub fn job(name: &str) -> Json {
     json!({"name": name, "algorithm": "pagerank"})
 }
 
-fn restore(fixture: &Fixture, backup: &str) -> Command {
+pub fn restore(fixture: &Fixture, backup: &str) -> Command {
     fixture.command("catalogue restore").arg(fixture.path(backup)).path("--dir", fixture.cluster.dir())
 }
 
-fn run_and_back_up(fixture: &Fixture, name: &str) -> Result<()> {
+pub fn run_and_back_up(fixture: &Fixture, name: &str) -> Result<()> {
     fixture.check("g", &sample().reference(), &[job(name)], "--no-sharing")?;
     fixture.command("catalogue backup").arg(fixture.path(name)).succeed().map(drop)
 }
@@ -174,11 +174,14 @@ fn a_restored_catalogue_takes_no_token_until_it_has_heard_a_node() -> Result<()>
 
 /// The start of the answer to one request. A client would try again.
 fn get(url: &str, path: &str, token: &str) -> Result<String> {
+    Ok(fetch(url, path, token)?.chars().take(12).collect())
+}
+
+pub fn fetch(url: &str, path: &str, token: &str) -> Result<String> {
     let mut stream = TcpStream::connect(url.trim_start_matches("http://"))?;
-    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n")?;
-    let mut start = [0; 12];
-    stream.read_exact(&mut start)?;
-    Ok(String::from_utf8_lossy(&start).into())
+    let headers = format!("Host: localhost\r\nConnection: close\r\nAuthorization: Bearer {token}");
+    write!(stream, "GET {path} HTTP/1.1\r\n{headers}\r\n\r\n")?;
+    Ok(std::io::read_to_string(stream)?)
 }
 
 #[test]
@@ -246,6 +249,7 @@ fn the_log_of_a_coordinator_that_has_lost_its_catalogue_says_so() -> Result<()> 
     fixture.cluster.down()?;
     let dir = fixture.cluster.dir();
     fs::remove_dir_all(dir.join("coordinator-0"))?;
+    crate::lost_catalogue::remove_tails(&fixture)?;
     let mut up = fixture.command("up").path("--dir", dir).spawn()?;
     let said = eventually(|| {
         // Both nodes are awaited, since one that has yet to lock its pid file would outlive the test.

@@ -256,7 +256,8 @@ fn bit_rot_is_never_served_and_is_found_and_repaired() -> Result<()> {
 }
 
 #[test]
-fn a_catalogue_from_an_old_disk_is_refused_until_the_operator_gives_up_what_it_lacks() -> Result<()> {
+fn an_old_catalogue_that_no_node_can_mend_is_refused_until_the_operator_gives_up_what_it_lacks() -> Result<()>
+{
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let cluster = &fixture.cluster;
     let reference = sample().reference();
@@ -264,6 +265,7 @@ fn a_catalogue_from_an_old_disk_is_refused_until_the_operator_gives_up_what_it_l
     let copies = ["first.journal", "second.journal"].map(|name| catalogue.join(name));
     let stop_with = |bytes: &[u8]| {
         cluster.down()?;
+        crate::lost_catalogue::remove_tails(&fixture)?;
         anyhow::Ok(copies.iter().try_for_each(|copy| fs::write(copy, bytes))?)
     };
     let up = || fixture.command("up").path("--dir", cluster.dir());
@@ -282,7 +284,7 @@ fn a_catalogue_from_an_old_disk_is_refused_until_the_operator_gives_up_what_it_l
     fixture.check_result("ranks", &reference, &job())?;
 
     stop_with(&old)?;
-    up().words("--abandon-term 3").succeed()?;
+    up().words("--abandon-term 2").succeed()?;
     ensure!(cluster.jobs()?.is_empty());
     fixture.check("g", &reference, &[job()], "")
 }

@@ -59,7 +59,7 @@ fn the_tails_of_an_earlier_build_give_back_what_etcd_has_forgotten() -> Result<(
 }
 
 /// Starts a process of a cluster that is down. The cluster's `down` ends it.
-fn start(process: &Process) -> Result<Child> {
+pub fn start(process: &Process) -> Result<Child> {
     let (binary, words) = process.command.split_first().context("it has a command")?;
     words.iter().fold(Command::new(binary, ""), Command::arg).spawn()
 }

@@ -25,6 +25,8 @@ mod large_values;
 mod leiden;
 mod lifted;
 mod like;
+mod local;
+mod lost_catalogue;
 mod memory;
 mod money;
 mod privacy;

@@ -97,7 +97,12 @@ pub fn mark_as_restored(term: u64) -> Change {
     Change::Put(RESTORED.into(), term.to_string().into())
 }
 
-/// The term in which these contents were last restored from a backup, if they ever were. They may lack any
+/// The change after which a catalogue no longer counts as restored.
+pub fn unmark_as_restored() -> Change {
+    Change::Delete(RESTORED.into())
+}
+
+/// The term in which these contents were last restored from a backup, if they count as restored. They may lack any
 /// write of that term or an earlier one.
 pub fn restored_in_term(contents: &Contents) -> Option<u64> {
     std::str::from_utf8(contents.get(RESTORED)?).ok()?.parse().ok()

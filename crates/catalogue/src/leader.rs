@@ -132,7 +132,7 @@ impl Leader {
         self.enqueue(Vec::new(), Sequel::Disown).await.map(drop)
     }
 
-    /// The latest writes that have been committed, if the store is shared.
+    /// The latest writes that have been committed.
     pub fn tail(&self) -> &Tail {
         &self.tail
     }

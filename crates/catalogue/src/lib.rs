@@ -23,7 +23,9 @@ pub mod store;
 mod tail;
 mod term;
 
-pub use backup::{Backup, LAST_TERM_OF_CLOCK, mark_as_restored, restored_in_term, term_of_clock};
+pub use backup::{
+    Backup, LAST_TERM_OF_CLOCK, mark_as_restored, restored_in_term, term_of_clock, unmark_as_restored,
+};
 pub use campaign::Catalogue;
 pub use change::{Change, Contents};
 pub use leader::Leader;

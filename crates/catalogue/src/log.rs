@@ -42,7 +42,6 @@ pub(crate) struct Log {
     high_water: Arc<AtomicU64>,
     head: Head,
     contents: Contents,
-    /// It stays empty unless the store is shared.
     tail: Tail,
     sizes: Sizes,
     space: Space,
@@ -141,7 +140,7 @@ impl Log {
         } else {
             self.commit(changes.into_iter(), self.head.start).await?;
         }
-        draft.into_iter().for_each(|draft| self.tail.push(draft, true));
+        self.tail.push(draft, true);
         Ok(())
     }
 
@@ -228,22 +227,20 @@ impl Log {
     }
 
     /// What earlier leaders wrote is not held for this one's keepers.
-    fn remember_inherited(&self, draft: Option<Draft>, is_last: bool) {
-        draft.into_iter().for_each(|draft| self.tail.push(draft, is_last));
+    fn remember_inherited(&self, draft: Draft, is_last: bool) {
+        self.tail.push(draft, is_last);
         self.tail.hold_from(self.tail.steps());
     }
 
     /// Makes all the changes in memory, even if a heartbeat between them fails. The draft is for the tail, once they have
     /// been committed.
-    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<Option<Draft>, Deposed> {
-        let mut draft = self.store.is_shared().then(|| self.tail.draft());
+    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<Draft, Deposed> {
+        let mut draft = self.tail.draft();
         self.sizes.plain += WRITE_OVERHEAD;
         let mut outcome = Ok(());
         for (index, change) in changes.into_iter().enumerate() {
             let name_bytes = change.name().len();
-            if let Some(draft) = &mut draft {
-                draft.add(change.clone(), self.contents.get(change.name()).cloned());
-            }
+            draft.add(change.clone(), self.contents.get(change.name()).cloned());
             self.sizes.plain += change.bytes() as u64;
             if let Change::Put(..) = change {
                 self.sizes.contents += change.bytes() as u64;

@@ -74,7 +74,7 @@ pub struct Leadership {
     acknowledgement: Notify,
     /// Whether a client may have been answered in this term. It changes only under the state's lock.
     has_answered: AtomicBool,
-    /// What [`Cluster::check`] said of [`Access::Status`] after the last event. It too changes only under that lock.
+    /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
     /// Each node that has called shares it until it is let in or turned away. It is granted in order of arrival, so whoever takes
     /// it alone comes after those nodes, and waits for no later ones.
@@ -193,7 +193,7 @@ impl Leadership {
         let acknowledged = state.cluster.history().acknowledged();
         let outcome = event(&mut state.cluster);
         let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
-        *self.not_lost.lock() = state.cluster.check(Access::Status);
+        *self.not_lost.lock() = state.cluster.check_not_lost();
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
@@ -271,8 +271,8 @@ impl Leadership {
         scope_of: impl FnOnce(&T) -> Scope,
     ) -> Result<T> {
         // Before the nodes are back, every output would look lost.
-        while !self.act(|cluster| cluster.is_assembled()) {
-            self.confirm().await?;
+        while !self.act(|cluster| cluster.is_assembled() || cluster.check_history().is_err()) {
+            self.confirm_lead().await?;
             sleep(TICK / 10).await;
         }
         // Nodes that only wait for the store are not down, and the answer must wait for the store anyway.
@@ -285,17 +285,18 @@ impl Leadership {
             let scope = if let Ok(Ok(answer)) = &outcome { scope_of(answer) } else { Scope::Everything };
             (outcome, state.pending.stamp_for(scope, history))
         };
-        self.confirm().await?;
-        let outcome = outcome?;
-        // The embedded store forgets nothing that it has committed.
-        if self.leader.has_shared_store() && access > Access::Status {
-            self.await_acknowledgement(stamp).await?;
+        self.confirm_lead().await?;
+        if access == Access::Status {
+            return outcome?;
         }
+        self.check_history()?;
+        let outcome = outcome?;
+        self.await_acknowledgement(stamp).await?;
         outcome
     }
 
     /// Waits until a majority of the voters has written down a stamp that has been committed. It fails once too few are up for that.
-    pub async fn await_acknowledgement(&self, stamp: Option<RunId>) -> Result<()> {
+    async fn await_acknowledgement(&self, stamp: Option<RunId>) -> Result<()> {
         while let acknowledgement = self.acknowledgement.notified()
             && self.state.lock().cluster.history().acknowledged() < stamp
         {
@@ -343,36 +344,30 @@ impl Leadership {
 
     /// Succeeds if all that has happened so far is durable, and this coordinator still leads.
     pub async fn confirm(&self) -> Result<()> {
-        let confirmed = self.leader.write(Vec::new()).await;
-        confirmed.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))?;
+        self.confirm_lead().await?;
         self.check_history()
     }
 
-    /// Fails for the rest of the term once a node has shown that the catalogue has gone back.
+    async fn confirm_lead(&self) -> Result<()> {
+        let confirmed = self.leader.write(Vec::new()).await;
+        confirmed.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))
+    }
+
+    /// Fails for the rest of the term once a node has shown that the catalogue has gone back. Clients then try again, and find the
+    /// next term.
     pub fn check_history(&self) -> Result<()> {
-        let history = self.state.lock().cluster.check_history();
-        if history.is_err() && self.leader.has_shared_store() {
-            // Clients then try again, and find the next term.
-            return Err(ErrorKind::NotLeader
-                .because("the catalogue has gone back, and the nodes are being asked for what it lacks; start any that are down"));
-        }
-        history
+        self.state.lock().cluster.check_history().map_err(|error| ErrorKind::NotLeader.because(error.message))
     }
 
     /// Fails while clients had better look for another leader, since this one's catalogue is not that of the nodes. This does
-    /// not wait for the state.
+    /// not wait for the state. The embedded store has no other leader.
     pub fn check_not_lost(&self) -> Result<()> {
-        self.not_lost.lock().clone()
+        if self.leader.has_shared_store() { self.not_lost.lock().clone() } else { Ok(()) }
     }
 
     /// See [`Cluster::check`].
     pub fn check(&self, access: Access) -> Result<()> {
         self.state.lock().cluster.check(access)
-    }
-
-    /// Fails while the nodes may yet give back a token that the catalogue lacks. Calling it wrong would end a command that has only to wait.
-    pub fn check_no_token_is_forgotten(&self) -> Result<()> {
-        self.check(if self.leader.has_shared_store() { Access::Read } else { Access::Status })
     }
 
     /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
@@ -469,7 +464,10 @@ impl Leadership {
             return Ok(());
         }
         let history = self.state.lock().cluster.check_history();
-        let may_disown = self.leader.has_shared_store() && !self.has_answered.load(Relaxed);
+        if self.abandon_if_told().await {
+            return Ok(());
+        }
+        let may_disown = !self.has_answered.load(Relaxed);
         if history.is_err() && may_disown {
             // The leader whose writes were forgotten may only be cut off. An offer of the lead would hold this up.
             self.leader.show_progress(Duration::MAX);
@@ -478,6 +476,10 @@ impl Leadership {
         if let Some(stamp) = self.state.lock().cluster.history().sought() {
             warn!("no tail leads to the write that a keeper has named; leading again without it");
             self.experience.lock().sought_in_vain = Some(stamp);
+            return Ok(());
+        }
+        if self.state.lock().cluster.history().is_adopted() {
+            warn!(reason = history.err().map(|error| error.message), "no node has given the catalogue back");
             return Ok(());
         }
         if may_disown && self.state.lock().cluster.history().awaits_a_tail() {

@@ -70,7 +70,9 @@ use crate::leader::{Experience, Leadership};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
-pub use crate::tables::{has_forgotten, is_of_another_cluster, prepare_restore};
+pub use crate::tables::{
+    folders_of_nodes, has_forgotten, is_of_another_cluster, name_of_state, prepare_restore,
+};
 
 /// The usual [`Config::longest_absence`].
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(6 * 3600);
@@ -90,7 +92,7 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How long jobs wait for a node that is down, if it may have the only copy of their input.
     pub longest_absence: Duration,
-    /// The operator's word that what the catalogue has forgotten of this term and earlier ones is given up.
+    /// The operator's word that the loss for which a restore or a leader has named this term is given up.
     pub abandoned_term: u64,
     /// For fault tests: whether to split jobs and move passes at random, as well as where that pays.
     pub is_restless: bool,

@@ -25,8 +25,6 @@ use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
 
-/// How long one try of a revocation waits for the nodes to write it down, if the store is embedded.
-const WITNESSING: Duration = Duration::from_secs(10);
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
@@ -146,8 +144,7 @@ impl Coordinator {
     async fn read_tokens<T>(&self, read: impl FnOnce(&Tokens) -> T) -> Result<T> {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
-        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss())
-            && leadership.check(Access::Read).is_err()
+        if leadership.peek(|view| view.tables.root.is_stamp_due()) && leadership.check(Access::Read).is_err()
         {
             leadership.ask(|_| Ok(())).await?;
         }
@@ -156,17 +153,9 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
-    /// A revocation must outlast the loss of any store, so this always waits for the nodes to write it down.
     async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<String>) -> Result<String> {
-        let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());
-        let answer = leadership.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await?;
-        let revocation = leadership.peek(|view| view.tables.root.latest_revocation());
-        let reason =
-            "too few nodes have noted the last revocation of a token, which a restore could therefore undo";
-        let noted = tokio::time::timeout(WITNESSING, leadership.await_acknowledgement(revocation)).await;
-        noted.map_err(|_| ErrorKind::Unavailable.because(reason))??;
-        Ok(answer)
+        self.leadership()?.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await
     }
 }
 
@@ -189,6 +178,7 @@ impl Service for Coordinator {
     }
 
     async fn give_up(&self, names: &[String]) -> Result<()> {
+        self.leadership()?.answer(Access::Status, |cluster| cluster.stop_awaiting(names)).await?;
         self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
     }
 
@@ -450,8 +440,9 @@ impl Service for Coordinator {
     }
 
     async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
+        // The nodes may yet give back a token that the catalogue lacks, and to call it wrong would end a command that has only to wait.
         // This is asked first, since the node that ends the doubt may be the one that shows a loss.
-        let is_list_whole = self.leadership()?.check_no_token_is_forgotten();
+        let is_list_whole = self.leadership()?.check(Access::Read);
         match self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await? {
             Some(user) => Ok(Some(user)),
             None => is_list_whole.map(|()| None),

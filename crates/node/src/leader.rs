@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::context::Context;
-use crate::{keeping, upkeep, witness};
+use crate::{keeping, upkeep};
 
 /// The name under which the disk remembers its cluster.
 pub const CLUSTER: &str = "cluster";
@@ -94,11 +94,17 @@ pub async fn await_numbers(node: &Context) {
     }
 }
 
-/// Writes down whose disk this is, so that no other cluster can adopt it.
-pub async fn record_cluster(node: &Context, cluster: ClusterId) {
-    if let Err(error) = node.store.raise(CLUSTER, cluster.0).await {
+/// Writes down whose disk this is, so that no other cluster can adopt it. Says whether the node may follow that cluster, which it may
+/// not while its disk names another.
+pub async fn record_cluster(node: &Context, cluster: ClusterId) -> bool {
+    if let Err(error) = node.witness.join(&node.store, cluster).await {
         warn!(%error, "cannot write down the cluster's id");
     }
+    let names_another = node.store.number(CLUSTER).is_some_and(|own| own != cluster.0);
+    if names_another {
+        sleep(AFTER_REFUSAL).await;
+    }
+    !names_another
 }
 
 /// Opens a session and says hello.
@@ -117,7 +123,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
         clock: node.witness.clock(),
         leased_at: *node.witness.leased_at.lock(),
         kept: node.store.number(keeping::KEPT).map(RunId),
-        revocation: node.store.number(witness::REVOCATION).map(RunId),
+        milestones: node.witness.milestones(&node.store),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
         is_disk_hung,

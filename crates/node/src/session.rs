@@ -46,7 +46,9 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
     let Connection { coordinator, mut reports, mut orders, cluster, epoch } = connection;
     let (queue, mut unsent) = ReportQueue::new(&node.workers);
     let receive_orders = async {
-        leader::record_cluster(node, cluster).await;
+        if !leader::record_cluster(node, cluster).await {
+            return Ending::Disconnected;
+        }
         let mut session = Session::new(node.clone(), queue.clone(), epoch);
         loop {
             let order = tokio::select! {
@@ -253,13 +255,13 @@ impl Session {
                     Some((Duration::from_millis(millis), tokio::time::Instant::now()));
             }
             Order::Lease(clock) => *self.node.witness.leased_at.lock() = Some(clock),
-            Order::Stamp(stamp, revocation) => {
+            Order::Stamp(stamp, milestones) => {
                 self.node.witness.take(stamp);
                 let node = self.node.clone();
                 let reports = self.reports.clone();
                 // Not one of the session's tasks: it matters most when the leader is about to vanish.
                 tokio::spawn(async move {
-                    match node.witness.write(&node.store, revocation).await {
+                    match node.witness.write(&node.store, milestones).await {
                         Ok(()) => reports.send(Report::Witnessed(stamp)),
                         Err(error) => warn!(%error, "cannot write down the catalogue's stamp"),
                     }

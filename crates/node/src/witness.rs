@@ -3,13 +3,19 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::RunId;
+use phantom_protocol::{ClusterId, Milestones, RunId};
 use phantom_storage::{Result, Store};
 use tokio::time::Instant;
 
-/// The names under which the disk remembers the latest stamp, and that of the latest revocation of a token.
+use crate::keeping::KEPT;
+use crate::leader::CLUSTER;
+
+/// The names under which the disk remembers the latest stamp and the milestones.
 const STAMP: &str = "stamp";
-pub const REVOCATION: &str = "revocation";
+const REVOCATION: &str = "revocation";
+const LAST_ID: &str = "last_id";
+/// It is zero until the cluster is used. A disk that has a stamp without it is from before it was noted.
+const FIRST_USE: &str = "first_use";
 
 pub struct Witness {
     started: Instant,
@@ -40,15 +46,37 @@ impl Witness {
         store.number(STAMP).map(RunId).max(*self.stamp.lock())
     }
 
+    pub fn milestones(&self, store: &Store) -> Milestones {
+        let first_use = store.number(FIRST_USE).or(self.stamp(store).map(|_| Milestones::LONG_AGO));
+        Milestones {
+            first_use: first_use.filter(|&time| time > 0),
+            revocation: store.number(REVOCATION).map(RunId),
+            last_id: store.number(LAST_ID).unwrap_or(0),
+        }
+    }
+
+    /// Writes down whose disk this is. If it was another cluster's, which never used it, that one's history is forgotten first.
+    pub async fn join(&self, store: &Store, cluster: ClusterId) -> Result<()> {
+        if store.number(CLUSTER).is_some_and(|own| own != cluster.0) {
+            let _turn = self.writing.lock().await;
+            store.remove_numbers(&[CLUSTER, STAMP, KEPT, REVOCATION, LAST_ID, FIRST_USE]).await?;
+            *self.stamp.lock() = None;
+            *self.leased_at.lock() = None;
+        }
+        store.raise(CLUSTER, cluster.0).await
+    }
+
     pub fn take(&self, stamp: RunId) {
         let mut latest = self.stamp.lock();
         *latest = latest.max(Some(stamp));
     }
 
     /// Writes down the highest stamp that it has taken. Every commit draws one, so those that come during a write share the next.
-    pub async fn write(&self, store: &Store, revocation: Option<RunId>) -> Result<()> {
+    pub async fn write(&self, store: &Store, milestones: Milestones) -> Result<()> {
         let _turn = self.writing.lock().await;
-        if let Some(revocation) = revocation {
+        store.raise(FIRST_USE, milestones.first_use.unwrap_or(0)).await?;
+        store.raise(LAST_ID, milestones.last_id).await?;
+        if let Some(revocation) = milestones.revocation {
             store.raise(REVOCATION, revocation.0).await?;
         }
         let Some(stamp) = *self.stamp.lock() else { return Ok(()) };

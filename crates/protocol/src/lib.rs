@@ -37,7 +37,9 @@ pub use order::{
     Awaited, Build, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum,
 };
 pub use phantom_format::pass::{PassReport, Step};
-pub use report::{Answer, Answers, Event, Fault, Hello, NodeHello, Report, SilentMount, check_sampled_ids};
+pub use report::{
+    Answer, Answers, Event, Fault, Hello, Milestones, NodeHello, Report, SilentMount, check_sampled_ids,
+};
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};

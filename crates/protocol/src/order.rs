@@ -56,8 +56,8 @@ pub enum Order {
     Repair(RepairTask),
     /// Delete objects that nothing refers to.
     Delete(Vec<Object>),
-    /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
-    Stamp(RunId, Option<RunId>),
+    /// Remember that the catalogue has come this far, and past these milestones, and tell any later leader.
+    Stamp(RunId, crate::Milestones),
     /// Remember that you have been sent every stamp that was drawn before your [clock](crate::Vitals::clock) read this.
     Lease(Duration),
     /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk. The tail then

@@ -49,8 +49,8 @@ pub struct NodeHello {
     pub clock: Duration,
     /// Its latest [lease](crate::Order::Lease), unless it has had none since it started.
     pub leased_at: Option<Duration>,
-    /// The latest revocation of a token that came with a stamp.
-    pub revocation: Option<RunId>,
+    /// The furthest that came with a stamp.
+    pub milestones: Milestones,
     /// How its last process crashed. A kill or a loss of power is no crash.
     pub crash: Option<String>,
     /// Whether its disk hangs. It then lists nothing, and asks only for that to be known.
@@ -58,6 +58,29 @@ pub struct NodeHello {
     pub is_disk_hung: bool,
     /// All that is on its disk.
     pub stock: Stock,
+}
+
+impl NodeHello {
+    /// Whether the node has nothing that a client could miss, and so may join any cluster.
+    pub fn is_unbound(&self) -> bool {
+        self.milestones.first_use.is_none() && !self.is_disk_hung && self.stock == Stock::default()
+    }
+}
+
+/// What nodes remember beside a stamp, since it must outlast even a restore of the catalogue. Each only ever rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Milestones {
+    /// When the cluster first wrote something for a client, in milliseconds since 1970.
+    pub first_use: Option<u64>,
+    /// The latest revocation of a token or a grant.
+    pub revocation: Option<RunId>,
+    /// The highest id of a job or a batch.
+    pub last_id: u64,
+}
+
+impl Milestones {
+    /// The first use of a cluster that is from before that was noted.
+    pub const LONG_AGO: u64 = 1;
 }
 
 /// A message from a node.

@@ -10,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use phantom_api::ErrorKind::{Forbidden, NotLeader, Unauthenticated};
+use phantom_api::ErrorKind::{Forbidden, NotLeader, Unauthenticated, Unavailable};
 use phantom_api::{JobStatus, Result};
 
 use crate::failure::Failure;
@@ -102,9 +102,11 @@ pub(crate) async fn authenticate(
     } else {
         // The time that a search takes can tell only of hashes, from which no token follows.
         let user = match server.service.user_with_token(&shown.to_hex()).await {
-            // A standby cannot check the token. It says only that it does not lead, as its refusal would.
-            Err(error) if error.kind == NotLeader && request.uri().path() == "/metrics" => {
-                return Ok(metrics::respond(metrics::of_standby()).into_response());
+            // A standby cannot check the token, nor can every leader that waits.
+            Err(error)
+                if matches!(error.kind, NotLeader | Unavailable) && request.uri().path() == "/metrics" =>
+            {
+                return Ok(metrics::respond(metrics::for_anyone(&*server.service).await).into_response());
             }
             user => user?,
         };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -12,8 +13,12 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tokio::time::sleep;
 
 use crate::since_1970;
+
+/// How long a scrape waits for the listings of a leader that is itself waiting.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -45,9 +50,14 @@ pub(crate) async fn scrape(service: &dyn Service, user: Option<&str>) -> Result<
     Ok(finish(gauges, leads))
 }
 
-/// All that a standby reports.
-pub(crate) fn of_standby() -> String {
-    finish(Gauges(Registry::with_prefix("phantom")), false)
+/// All that is told to a caller whose token cannot be checked, which is no more than the refusal would say.
+pub(crate) async fn for_anyone(service: &dyn Service) -> String {
+    let mut gauges = Gauges(Registry::with_prefix("phantom"));
+    let leads = service.check_lead().await.map_or_else(|error| error.kind != ErrorKind::NotLeader, |_| true);
+    if leads {
+        add_wait(&mut gauges, true);
+    }
+    finish(gauges, leads)
 }
 
 pub(crate) fn respond(text: String) -> impl IntoResponse {
@@ -62,36 +72,65 @@ fn finish(mut gauges: Gauges, leads: bool) -> String {
 }
 
 async fn add_cluster(gauges: &mut Gauges, service: &dyn Service, user: Option<&str>) -> Result<()> {
-    let status = service.status().await?;
-    gauges.one(
-        "catalogue_waits",
-        "Whether the leader waits for machines before it answers or writes",
-        status.waiting.is_some().into(),
-    );
-    let graphs = match service.graphs(None).await {
-        // A new leader lists nothing until enough nodes are up, and the alert for that must fire.
-        Err(error) if error.kind == ErrorKind::Unavailable => {
-            add_nodes(gauges, &status.nodes);
-            return Ok(());
+    let is_held_up = async {
+        loop {
+            sleep(PATIENCE).await;
+            if !service.status().await.is_ok_and(|status| status.waiting.is_none()) {
+                break;
+            }
         }
-        graphs => graphs?,
     };
-    let batches = service.batches(None, JobId::default()).await?;
+    // A leader that waits may list nothing, and the alerts for that must fire.
+    let listing = tokio::select! {
+        listing = list(service, user) => match listing {
+            Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotLeader) => None,
+            listing => Some(listing?),
+        },
+        () = is_held_up => None,
+    };
+    let status = service.status().await?;
+    add_wait(gauges, status.waiting.is_some());
+    add_nodes(gauges, &status.nodes);
+    let Some(Listing { lost, graphs, batches, failed }) = listing else { return Ok(()) };
     gauges.one("epoch", "Rises with every change of membership or leader", status.epoch);
     gauges.one(
         "under_replicated",
         "Shards and output parts with fewer than two copies",
         status.under_replicated,
     );
-    let lost = graphs.iter().filter(|graph| graph.lost).count();
     gauges.one("lost_snapshots", "Snapshots that must be loaded again", lost as u64);
-    let graphs = if user.is_some() { service.graphs(user).await? } else { graphs };
     add_snapshots(gauges, &graphs, &batches);
-    let failed = service.failed_loads(None).await?.len() as u64;
     gauges.one("failed_loads", "Loads of the last day that failed, were refused or were cancelled", failed);
-    add_nodes(gauges, &status.nodes);
     add_jobs(gauges, &batches);
     Ok(())
+}
+
+/// What the metrics show of the catalogue.
+struct Listing {
+    /// How many snapshots are lost, whoever may use them.
+    lost: usize,
+    graphs: Vec<Graph>,
+    batches: Vec<BatchSummary>,
+    /// How many loads have failed.
+    failed: u64,
+}
+
+async fn list(service: &dyn Service, user: Option<&str>) -> Result<Listing> {
+    let graphs = service.graphs(None).await?;
+    Ok(Listing {
+        lost: graphs.iter().filter(|graph| graph.lost).count(),
+        batches: service.batches(None, JobId::default()).await?,
+        graphs: if user.is_some() { service.graphs(user).await? } else { graphs },
+        failed: service.failed_loads(None).await?.len() as u64,
+    })
+}
+
+fn add_wait(gauges: &mut Gauges, waits: bool) {
+    gauges.one(
+        "catalogue_waits",
+        "Whether the leader waits for machines before it answers or writes",
+        waits.into(),
+    );
 }
 
 fn add_nodes(gauges: &mut Gauges, nodes: &[NodeStatus]) {

@@ -413,6 +413,11 @@ impl Store {
         self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
     }
 
+    /// Removes some numbers durably, all or none.
+    pub async fn remove_numbers(&self, names: &'static [&str]) -> Result<()> {
+        self.blocking(move |inner| inner.with_values(|values| values.remove(names))).await
+    }
+
     /// Adds notes durably to a series of which only a base and the latest are kept. Says whether the disk lacks the base,
     /// or some of the notes since.
     pub async fn extend_tail(&self, notes: Vec<Note>) -> Result<bool> {

@@ -115,10 +115,21 @@ impl Values {
         self.set(name, number)
     }
 
+    /// Removes these numbers durably, all or none.
+    pub fn remove(&mut self, names: &[&str]) -> io::Result<()> {
+        let mut values = self.values.clone();
+        values.retain(|name, _| !names.contains(&name.as_str()));
+        self.write(values)
+    }
+
     fn set(&mut self, name: &str, number: u64) -> io::Result<()> {
-        let generation = self.generation.wrapping_add(1);
         let mut values = self.values.clone();
         values.insert(name.into(), Bytes::copy_from_slice(&number.to_le_bytes()));
+        self.write(values)
+    }
+
+    fn write(&mut self, values: BTreeMap<String, Bytes>) -> io::Result<()> {
+        let generation = self.generation.wrapping_add(1);
         let offset = generation % 2 * SLOT_BYTES as u64;
         self.file.write_at(offset, &encode(&(generation, values.clone())))?;
         self.file.sync()?;

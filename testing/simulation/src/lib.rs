@@ -18,6 +18,7 @@
 
 mod client;
 mod cramped;
+mod embedded;
 mod faults;
 mod garbage;
 mod greetings;
@@ -45,6 +46,7 @@ mod workload;
 mod world;
 
 pub use cramped::{cramped_storm, loss_when_cramped};
+pub use embedded::embedded_store_storm;
 pub use greetings::nodes_return_before_the_store;
 pub use history::{
     accepts_a_batch_that_no_node_has, bases_are_cut_short, cluster_goes_on_without_a_restore,

@@ -23,6 +23,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Backend {
     pub memory: Memory,
+    /// The machine of the only coordinator, if this stands in for its embedded store.
+    pub machine: Option<usize>,
     /// Swaps that were sent down a cut link. They arrive when it heals, whoever leads by then.
     pub delayed_swaps: Vec<Swap>,
     /// If set, the coordinator that takes a step after this many is stopped. A swap's request and its reply
@@ -80,6 +82,10 @@ impl Link {
 }
 
 impl Store for Link {
+    fn is_shared(&self) -> bool {
+        self.backend.lock().machine.is_none()
+    }
+
     fn head(&self) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         Box::pin(async { self.reply(self.request().await?.head().await).await })
     }

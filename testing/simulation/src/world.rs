@@ -139,9 +139,13 @@ impl World {
         self.shape.nodes..self.processes.len()
     }
 
-    /// Each coordinator has a machine to itself.
+    /// Each coordinator has a machine to itself, unless the store is embedded.
     pub fn machine_of(&self, host: HostId) -> usize {
-        if host < self.shape.nodes { host % self.shape.machines } else { host }
+        if host < self.shape.nodes {
+            host % self.shape.machines
+        } else {
+            self.backend.lock().machine.unwrap_or(host)
+        }
     }
 
     /// The hosts on the same machine, this one included.

@@ -169,9 +169,7 @@ impl Cluster {
         self.runs.forgive_faults(&Work::Pass(id));
         self.replace_checkpoint(id, Some(checkpoint));
         // The one before is about to be deleted, so a store that went back would leave the pass with none.
-        if self.history.is_shared() {
-            self.stamp();
-        }
+        self.stamp();
         for (job, share) in self.passes[id].pieces() {
             self.tables.jobs.note_checkpoint(job, share, superstep);
             self.members.crashes_mut().clear(&Suspect::Job(job));

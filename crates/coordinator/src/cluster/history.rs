@@ -3,16 +3,20 @@
 //! While there is any [doubt](History::doubt), it takes no write, starts nothing that stores, withdraws no exported table, and
 //! deletes no garbage.
 
+use std::collections::BTreeSet;
+
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{NodeHello, Order, RunId};
+use phantom_protocol::{Milestones, NodeHello, Order, RunId};
+use tracing::warn;
 
 use super::Cluster;
 use crate::history::{Attendee, History};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::Roster;
+use crate::queries::losses;
 
-/// With a shared store, a write draws a stamp once so much has been written without one.
+/// A write draws a stamp once so much has been written without one.
 const MOST_UNSTAMPED_BYTES: usize = 1 << 20;
 
 /// What a client wants of the catalogue. Each needs all that those before it do.
@@ -36,22 +40,50 @@ impl Cluster {
 
     /// Fails with what must happen before a client can have this access.
     pub fn check(&self, access: Access) -> Result<()> {
-        // A catalogue that has been lost altogether looks like a new cluster's, except that the nodes which call belong to another.
-        let is_blank =
-            self.tables.snapshots.iter().next().is_none() && self.tables.jobs.all().next().is_none();
-        if is_blank && self.members.is_outnumbered() {
-            return Err(ErrorKind::Unavailable.because(
-                "the catalogue is blank, and the nodes that call belong to another: restore a backup \
-                 (docs/backup.md), or empty those nodes' folders, or stop them if they are strays",
-            ));
+        if access > Access::Status {
+            self.check_not_lost()?;
         }
         let least_refused = if self.history.is_sound() { Access::Write } else { Access::Read };
         let doubt = self.history.doubt().filter(|_| access >= least_refused);
         doubt.map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
     }
 
+    /// See [`History::check_not_lost`].
+    pub fn check_not_lost(&self) -> Result<()> {
+        let lists_nothing =
+            self.tables.snapshots.iter().next().is_none() && self.tables.jobs.all().next().is_none();
+        self.history.check_not_lost(&self.tables.root, lists_nothing)
+    }
+
+    /// Why clients are not answered, or their writes not taken.
+    pub(super) fn awaited_by_catalogue(&self) -> Option<String> {
+        let refusal = self.check_history().and(self.check_not_lost()).err();
+        refusal.map(|refusal| refusal.message).or_else(|| self.history.waiting())
+    }
+
+    /// Takes a node for a new one if all that it has of another cluster is that one's name.
+    pub(super) fn unbind(&self, hello: &mut NodeHello) {
+        if hello.cluster != Some(self.tables.root.cluster()) && hello.is_unbound() {
+            hello.cluster = None;
+            hello.stamp = None;
+            hello.milestones = Milestones::default();
+        }
+    }
+
+    /// See [`History::note_stranger`].
+    pub(super) fn note_stranger(&mut self, hello: &NodeHello) {
+        if self.history.note_stranger(hello, &mut self.tables.root, self.cx.now())
+            && let Err(error) = self.check_not_lost()
+        {
+            warn!(node = hello.process.id, %error, "a node has been turned away");
+        }
+    }
+
     /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
     pub fn stamp(&mut self) {
+        if self.history.is_sound() {
+            self.tables.root.note_use(&self.cx);
+        }
         self.history.stamp(&mut self.tables.root, &mut self.cx);
     }
 
@@ -72,10 +104,19 @@ impl Cluster {
 
     /// See [`History::accept_loss`].
     pub fn accept_loss(&mut self) -> Result<()> {
+        self.check_not_lost()?;
         self.review_history();
         self.history.accept_loss(&mut self.tables.root, &mut self.cx)?;
         self.review_history();
         Ok(())
+    }
+
+    /// Lets writes go on if they wait only for the nodes that the operator is about to give up, which takes a write.
+    pub fn stop_awaiting(&mut self, names: &[String]) -> Result<()> {
+        let nodes = losses::nodes_to_give_up(self.view(), names).unwrap_or_default();
+        let roster = self.members.roster();
+        let names = BTreeSet::from_iter(nodes.into_iter().map(|node| roster.process(node).id.as_str()));
+        if self.history.waits_only_for(&names) { self.accept_loss() } else { Ok(()) }
     }
 
     pub(super) fn admit_to_history(&mut self, node: NodeId, hello: &NodeHello) {
@@ -119,9 +160,9 @@ impl Cluster {
         let (stamp, unstamped) = &mut self.unstamped;
         *unstamped += self.cx.changes().iter().map(bytes).sum::<usize>();
         let is_stamped = *stamp != self.history.visible();
-        let is_due = self.history.is_shared() && !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
+        let is_due = !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
         if is_due && self.history.doubt().is_none() && self.members.too_few_machines().is_none() {
-            self.stamp();
+            self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
         if self.unstamped.0 != self.history.visible() {
             self.unstamped = (self.history.visible(), 0);

@@ -64,7 +64,7 @@ use crate::Config;
 use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
-use crate::history::History;
+use crate::history::{History, Setting};
 use crate::membership::{Coordinators, Membership};
 use crate::replication::Replication;
 use crate::runs::Runs;
@@ -126,7 +126,7 @@ impl Cluster {
         let abandoned = Term(config.abandoned_term);
         let (tables, rows) = Tables::read(contents, term, abandoned, ClusterId(config.seed), &mut cx)?;
         let nodes = rows.nodes.iter().map(|node| &node.process);
-        let history = History::new(rows.voters, nodes, &tables.root, config.failure_timeout, &mut cx);
+        let history = History::new(rows.voters, nodes, &tables.root, contents, Setting::of(&config), &mut cx);
         let mut cluster = Self {
             algorithms: config.algorithms,
             tables,
@@ -190,7 +190,7 @@ impl Cluster {
             racks_with_both_copies: self.replication.racks_with_both_copies(&self.members),
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
-            waiting: self.history.waiting(),
+            waiting: self.awaited_by_catalogue(),
             voters: self.history.voters(),
             expected_finish: self.scheduler.seconds_left(self.view()).map(after),
             ..Status::default()

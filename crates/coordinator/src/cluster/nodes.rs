@@ -8,7 +8,7 @@ use phantom_storage::{Kind, Object, Stock};
 use phantom_transport::Address;
 use tracing::{info, warn};
 
-use super::{Access, Cluster, SETTLING};
+use super::{Cluster, SETTLING};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::{Overlap, RingChange, Suspect, Workload};
 use crate::runs::{Attempt, Group, PassProgress, Work};
@@ -31,15 +31,15 @@ impl Cluster {
         };
         self.coordinators.note_own_caller(&hello.process.id);
         hello.process.id = self.members.name_for(&hello);
+        self.unbind(&mut hello);
         self.take_testimony(&hello);
+        if self.check_history().is_err() {
+            return;
+        }
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
                 self.members.note_refusal(&hello);
-                if self.members.note_stranger(&hello, self.tables.root.cluster())
-                    && let Err(error) = self.check(Access::Status)
-                {
-                    warn!(node = hello.process.id, %error, "a node has been turned away");
-                }
+                self.note_stranger(&hello);
                 self.cx.send(session, Order::Refuse(reason));
                 self.cx.hang_up(session);
             }
@@ -113,7 +113,7 @@ impl Cluster {
         }
         let node = self.members.join(session, hello, self.tables.root.cluster(), &mut self.cx);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
-        if self.tables.root.learn_of_revocation(hello, &mut self.cx) {
+        if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();
         }
         self.admit_to_history(node, hello);

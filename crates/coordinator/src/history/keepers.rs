@@ -1,6 +1,6 @@
 //! Which nodes keep the catalogue's latest writes.
 //!
-//! etcd can forget writes that it has acknowledged, and their leader may be lost at the same time. So a node on each of
+//! The store can forget writes that it has acknowledged, and their leader may be lost at the same time. So a node on each of
 //! three machines is a *keeper*, which is sent the catalogue's [tail](Tail) with every stamp. The stamp is put to the vote only once
 //! two machines have the write on their disks, in two racks if there are two. A keeper that fails or falls silent is replaced by another node. However slow
 //! they all are, one must have the write, and the leader holds on to what they lack.
@@ -19,6 +19,7 @@ use phantom_catalogue::{Base, BasePart, Stretch, Tail};
 use phantom_protocol::RunId;
 
 use crate::ids::SessionId;
+use crate::tables::records::Voter;
 
 /// One more than must answer, so that one slow machine delays nobody.
 const KEEPERS: usize = 3;
@@ -321,6 +322,17 @@ impl Keepers {
     pub fn have_a_copy(&self, stamp: RunId) -> bool {
         let is_hopeless = self.sound().next().is_none() && self.forgiven_at >= Some(stamp);
         self.kept.stamp.max(self.given_up) >= Some(stamp) || is_hopeless
+    }
+
+    /// Whether this stamp's write would outlast the `host`'s machine and its rack, as far as there are keepers to see to that.
+    pub fn have_apart_from(&self, host: &Voter, stamp: RunId) -> bool {
+        let have_among = |is_apart: &dyn Fn(&Keeper) -> bool| {
+            let apart = self.sound().filter(|keeper| is_apart(keeper) && !keeper.lacks_base);
+            apart.map(|keeper| keeper.kept.stamp).max().is_none_or(|kept| kept >= Some(stamp))
+        };
+        self.given_up >= Some(stamp)
+            || (have_among(&|keeper| keeper.machine != host.machine)
+                && have_among(&|keeper| keeper.rack != host.rack))
     }
 
     fn sound(&self) -> impl Iterator<Item = &Keeper> {

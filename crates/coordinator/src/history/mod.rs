@@ -1,6 +1,6 @@
 //! How a leader knows that its catalogue lacks no acknowledged write, and keeps that so.
 //!
-//! etcd can forget writes, and the embedded store can be put back from an old copy. So each write that matters draws a
+//! etcd can forget writes, and the embedded store can be lost or put back from an old copy. So each write that matters draws a
 //! [stamp](crate::tables::Root), which the nodes keep on their disks. A write is *acknowledged* once a majority of the
 //! [`voters`] has its stamp. Until then no client is told of it, and nothing is deleted because of it.
 //!
@@ -10,10 +10,11 @@
 //! - [`proof`] weighs what nodes tell a new leader, [`quorum`] counts the votes, and [`turnout`] says who should vote;
 //! - [`keepers`] hold the writes themselves, and [`release`] holds back the orders that must wait for them or for the votes;
 //! - [`pending`] says which answers must wait for a write;
-//! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue.
+//! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue;
+//! - [`strangers`] tells a new cluster from one that has lost its catalogue altogether.
 //!
-//! The embedded store forgets nothing under a running leader. With it no answer waits for the nodes, the voters are simply those
-//! that were last up, and half of them are proof enough.
+//! The rules are the same for both stores. The embedded one is on one machine, its *host*, so each write must also be kept
+//! elsewhere. And that store is old only if the host's disk is, so until it is seen to have gone back no other disk is suspected.
 
 mod keepers;
 mod pending;
@@ -21,6 +22,7 @@ mod proof;
 mod quorum;
 mod release;
 mod sequel;
+mod strangers;
 #[cfg(test)]
 mod tests;
 mod turnout;
@@ -32,6 +34,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use phantom_api::{ErrorKind, Process, Result};
+use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{Order, RunId};
 use tracing::{info, warn};
 
@@ -40,9 +43,11 @@ pub use self::pending::{Pending, Scope};
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};
+use self::strangers::Strangers;
 pub use self::turnout::Attendee;
 use self::turnout::Turnout;
 use self::voters::{Testimony, Voters};
+use crate::Config;
 use crate::context::Context;
 use crate::tables::Root;
 use crate::tables::records::{Record, Voter, VotersRecord};
@@ -53,6 +58,30 @@ const LEASE_BEYOND_TIMEOUT: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long voters that may only be restarting keep their votes, though the others are a majority with no slack.
 const TIME_TO_RESTART: Duration = Duration::from_secs(2);
+/// Each step sends stamps to every node. So among more than `FEW_VOTERS`, newcomers are gathered for this long for each further one.
+const GATHERING: Duration = Duration::from_millis(5);
+const FEW_VOTERS: usize = 32;
+/// The name of the mark that a catalogue has from when writes are given back to it until it is sound.
+const RECOVERING: &str = "recovering";
+
+/// What a leader's coordinator was started with.
+pub struct Setting {
+    /// Where that runs.
+    pub place: Voter,
+    /// On how many machines everything is stored.
+    pub copies: usize,
+    pub failure_timeout: Duration,
+}
+
+impl Setting {
+    pub fn of(config: &Config) -> Self {
+        Self {
+            place: Voter::of(&config.process),
+            copies: config.copies,
+            failure_timeout: config.failure_timeout,
+        }
+    }
+}
 
 /// What a leader knows of its catalogue.
 enum Standing {
@@ -62,12 +91,24 @@ enum Standing {
     GoneBack(Loss),
 }
 
+/// What has shown that a catalogue has gone back.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    /// A node has a stamp that it never drew.
+    Stamp,
+    /// A keeper has a later write, of which no client need have been told.
+    KeptWrite,
+    /// It has confirmed nothing, and the nodes are of another cluster.
+    Strangers,
+}
+
 struct Loss {
-    reason: String,
+    evidence: Evidence,
+    /// The latest stamp that has been shown so, and by which node.
+    furthest: RunId,
+    witness: String,
     /// The stamps of the last term that had drawn any by that moment. No later one is committed.
     last_committed: Option<RangeInclusive<RunId>>,
-    /// The stamp of a keeper's write, if that and not a voter has shown it.
-    sought: Option<RunId>,
     /// The nodes that have called since, and so have been asked for their tails.
     callers: BTreeSet<String>,
 }
@@ -76,12 +117,15 @@ pub struct History {
     standing: Standing,
     quorum: Quorum,
     turnout: Turnout,
-    /// Whether the store is one that may forget writes under a running leader.
+    strangers: Strangers,
+    setting: Setting,
+    /// Whether the store is apart from the coordinator's machine.
     is_shared: bool,
-    failure_timeout: Duration,
+    /// Whether the catalogue is known to have gone back, and has not been sound since.
+    is_recovering: bool,
     took_over_at: Duration,
-    /// Every machine that could vote when this leader took over.
-    everyone: Voters,
+    /// When the last step began.
+    stepped_at: Duration,
     /// The latest stamp of a write that clients can see. Those of steps do not hold up reads.
     visible: Option<RunId>,
     /// Since when some voters have been away, and what was visible then.
@@ -102,18 +146,41 @@ impl History {
         matches!(self.standing, Standing::Unproven(_))
     }
 
-    pub fn is_shared(&self) -> bool {
-        self.is_shared
+    /// Where the store is, if it is on one machine. The nodes there tell its rack.
+    pub fn host(&self) -> Option<&Voter> {
+        let place = Some(&self.setting.place).filter(|_| !self.is_shared)?;
+        let mut voters = self.quorum.sets().iter().rev().flat_map(Voters::iter);
+        voters.find(|voter| voter.machine == place.machine).or(Some(place))
+    }
+
+    /// Whether this node may not leave yet. Once a list of voters without it is acknowledged, other keepers have taken its place too.
+    pub fn depends_on(&self, node: &str) -> bool {
+        !self.quorum.is_list_acknowledged() || self.quorum.sets().iter().any(|set| set.get(node).is_some())
     }
 
     /// Fails for good once a node has shown that the catalogue has gone back.
     pub fn check(&self) -> Result<()> {
-        self.loss().map_or(Ok(()), |loss| Err(ErrorKind::Unavailable.because(&loss.reason)))
+        self.loss().map_or(Ok(()), |loss| Err(ErrorKind::Unavailable.because(loss.reason())))
     }
 
     /// The stamp of a keeper's write, if only that has shown that the catalogue has gone back.
     pub fn sought(&self) -> Option<RunId> {
-        self.loss()?.sought
+        self.loss_shown_by(Evidence::KeptWrite)
+    }
+
+    /// Whether the catalogue was blank, and is being sought whole.
+    pub fn is_adopted(&self) -> bool {
+        self.loss_shown_by(Evidence::Strangers).is_some()
+    }
+
+    /// The change that gives up what the catalogue has forgotten, if that is the very loss that the operator has named.
+    pub fn abandonment(&self, root: &Root) -> Option<Change> {
+        root.abandonment_of(self.loss_shown_by(Evidence::Stamp)?)
+    }
+
+    /// What must be written together with the writes that are given back.
+    pub fn mark_as_recovering(&self) -> Option<Change> {
+        self.host().map(|_| Change::Put(RECOVERING.into(), "true".into()))
     }
 
     /// Whether the catalogue has gone back, and some voter that may have kept what it lacks has yet to call.
@@ -128,8 +195,7 @@ impl History {
 
     /// What answers wait for, if that is more than the nodes' disks.
     pub fn waiting(&self) -> Option<String> {
-        let is_halved =
-            self.is_sound() && self.is_shared && !self.quorum.is_majority(|it| self.turnout.is_prompt(it));
+        let is_halved = self.is_sound() && !self.quorum.is_majority(|it| self.turnout.is_prompt(it));
         let seconds = self.lease().as_secs();
         let halved = || {
             format!("half of the voters are away, so a write waits up to {seconds} s for their leases to end")
@@ -155,8 +221,12 @@ impl History {
         if let Standing::GoneBack(loss) = &self.standing { Some(loss) } else { None }
     }
 
+    fn loss_shown_by(&self, evidence: Evidence) -> Option<RunId> {
+        self.loss().filter(|loss| loss.evidence == evidence).map(|loss| loss.furthest)
+    }
+
     fn lease(&self) -> Duration {
-        self.failure_timeout + LEASE_BEYOND_TIMEOUT
+        self.setting.failure_timeout + LEASE_BEYOND_TIMEOUT
     }
 }
 
@@ -167,13 +237,14 @@ impl History {
         listed: Option<VotersRecord>,
         nodes: impl Iterator<Item = &'a Process>,
         root: &Root,
-        failure_timeout: Duration,
+        contents: &Contents,
+        setting: Setting,
         cx: &mut Context,
     ) -> Self {
-        let everyone = Vec::from_iter(nodes.filter(|process| !process.spot).map(Voter::of));
         let listed = listed.unwrap_or_else(|| {
-            let record = VotersRecord { sets: vec![everyone.clone()] };
-            if !everyone.is_empty() {
+            let everyone = nodes.filter(|process| !process.spot).map(Voter::of);
+            let record = VotersRecord { sets: vec![everyone.collect()], ..Default::default() };
+            if !record.sets[0].is_empty() {
                 cx.write(record.put());
             }
             record
@@ -182,10 +253,12 @@ impl History {
             standing: Standing::Unproven(BTreeMap::new()),
             quorum: Quorum::new(listed, root.latest_stamp()),
             turnout: Turnout::default(),
+            strangers: Strangers::default(),
+            setting,
             is_shared: false,
-            failure_timeout,
+            is_recovering: contents.contains_key(RECOVERING),
             took_over_at: cx.now(),
-            everyone: Voters::new(everyone),
+            stepped_at: cx.now(),
             visible: root.latest_stamp(),
             absence: None,
             latest_shown: None,
@@ -203,6 +276,7 @@ impl History {
     /// Has a node that has been let in catch up.
     pub fn admit(&mut self, attendee: Attendee, clock: Duration, root: &Root, cx: &mut Context) {
         self.turnout.admit(attendee, clock);
+        self.strangers.forget(&attendee.process.machine);
         if self.is_sound() {
             self.bring_up_to_date(|node| node == attendee.process.id, root, cx);
         }
@@ -243,14 +317,14 @@ impl History {
 
     /// Renews the nodes' leases, and has those that are behind try their disks again.
     pub fn renew(&self, root: &Root, cx: &mut Context) {
-        if self.is_sound() && self.is_shared {
+        if self.is_sound() {
             self.turnout.send_stamp(|node| !self.turnout.is_prompt(node), root, cx);
             self.turnout.send_leases(|_| true, cx);
         }
     }
 
     /// Draws the consequences from who is `up`. Nothing is proven until the nodes `are_back`, since a keeper among them may have a write
-    /// that is worth taking back. The embedded store's voters stay as they are unless it `has_room`.
+    /// that is worth taking back. Unless the store `has_room`, the voters change only if no write can be acknowledged otherwise.
     pub fn review<'a>(
         &mut self,
         up: impl Iterator<Item = Attendee<'a>>,
@@ -259,15 +333,22 @@ impl History {
         root: &mut Root,
         cx: &mut Context,
     ) {
-        self.turnout.review(up, cx.now(), PATIENCE, self.failure_timeout);
+        self.turnout.review(up, cx.now(), PATIENCE, self.setting.failure_timeout);
         if let Standing::Unproven(testimonies) = &self.standing
             && are_back
             && self.is_proven(testimonies)
         {
-            self.standing = Standing::Sound;
+            self.become_sound(cx);
             self.bring_up_to_date(|_| true, root, cx);
         }
-        if self.is_sound() && (self.is_shared || has_room) && self.change_voters(cx.now()) {
+        if self.strangers.machines() > 0 && self.own_machines() >= self.setting.copies {
+            self.strangers.forget_silent(cx.now());
+        }
+        if self.is_sound() && root.is_stamp_due() {
+            self.stamp(root, cx);
+        }
+        let may_change = has_room || !self.quorum.is_majority(|node| self.turnout.is_prompt(node));
+        if self.is_sound() && may_change && self.change_voters(cx.now()) {
             self.list_voters(root, cx);
         }
         let doubt = self.find_doubt();
@@ -291,20 +372,33 @@ impl History {
         }
         warn!(waited_for = self.doubt, "the operator has accepted that writes may have been lost");
         if self.is_unproven() {
-            // Clients may hold ids that the catalogue has forgotten.
-            root.skip_ids(cx);
+            root.accept_loss(cx);
         }
-        self.standing = Standing::Sound;
+        self.become_sound(cx);
         self.doubt = None;
-        self.quorum.replace(voters);
+        self.quorum.replace(self.set_of(voters));
         self.list_voters(root, cx);
         self.stamp(root, cx);
         Ok(())
     }
 
+    /// Whether writes wait only for these nodes.
+    pub fn waits_only_for(&self, nodes: &BTreeSet<&str>) -> bool {
+        self.is_sound()
+            && self.quorum.can_go_on_with(|node| self.turnout.is_able(node) || nodes.contains(node))
+    }
+
+    fn become_sound(&mut self, cx: &mut Context) {
+        self.standing = Standing::Sound;
+        if std::mem::take(&mut self.is_recovering) {
+            cx.write(Change::Delete(RECOVERING.into()));
+        }
+    }
+
     /// Ends or begins a step if one is due, and says whether it has.
     fn change_voters(&mut self, now: Duration) -> bool {
-        let wanted = self.turnout.wanted(&self.quorum, self.is_shared && self.visible.is_some());
+        let wanted =
+            self.turnout.wanted(&self.quorum, self.visible.is_some() && !self.quorum.sets().is_empty());
         // If a step left out a voter that is back, the cluster would depend on fewer machines until the next.
         let has_returned =
             wanted.iter().any(|it| self.turnout.has_caught_up(&it.node) && self.quorum.is_dropping(&it.node));
@@ -312,13 +406,16 @@ impl History {
             return true;
         }
         let last = self.quorum.sets().last();
-        if wanted.is_empty() || last.is_some_and(|last| last.iter().eq(&wanted)) {
+        let is_as_wanted =
+            |set: &Voters| set.iter().eq(&wanted) && set.is_indivisible == self.should_be_indivisible(set);
+        if wanted.is_empty() || last.is_some_and(is_as_wanted) {
             self.absence = None;
             return false;
         }
         let names = BTreeSet::from_iter(wanted.iter().map(|voter| voter.node.as_str()));
         let is_due = match last {
             None => true,
+            Some(last) if self.is_gathering(last, &names, now) => false,
             Some(_) if has_returned => true,
             Some(last) if self.quorum.is_stepping() => last.share_of(|node| names.contains(node)) != Greater,
             Some(last) => {
@@ -331,22 +428,34 @@ impl History {
                 let only_lacks_some =
                     last.iter().all(stays) && wanted.iter().all(|it| last.get(&it.node) == Some(it));
                 !only_lacks_some
-                    || now >= since + self.failure_timeout
+                    || now >= since + self.setting.failure_timeout
                     || (self.visible > visible && !self.may_miss_writes(last, now - since))
             }
         };
-        if !is_due || (self.is_shared && !self.quorum.can_go_on_with(|node| self.turnout.is_able(node))) {
+        if !is_due || !self.quorum.can_go_on_with(|node| self.turnout.is_able(node)) {
             return false;
         }
         self.absence = None;
-        if self.is_shared {
-            self.quorum.begin_step(wanted)
-        } else {
-            self.quorum.replace(wanted);
-            // Without these votes, each of a thousand changes would have the stamp sent to a thousand nodes again.
-            self.turnout.stamps().for_each(|(node, stamp)| self.quorum.hear(node, stamp, now));
-        }
+        self.stepped_at = now;
+        self.quorum.begin_step(self.set_of(wanted));
         true
+    }
+
+    /// Whether it is too soon for a step that would only add a few to the `last` voters.
+    fn is_gathering(&self, last: &Voters, wanted: &BTreeSet<&str>, now: Duration) -> bool {
+        now < self.stepped_at + GATHERING * wanted.len().saturating_sub(FEW_VOTERS) as u32
+            && wanted.len() < 2 * last.iter().count()
+            && last.iter().all(|voter| wanted.contains(voter.node.as_str()))
+    }
+
+    fn set_of(&self, voters: Vec<Voter>) -> Voters {
+        let mut set = Voters::new(voters);
+        set.is_indivisible = self.should_be_indivisible(&set);
+        set
+    }
+
+    fn should_be_indivisible(&self, set: &Voters) -> bool {
+        set.gain_by_being_indivisible(|machine| self.may_be_old(machine))
     }
 
     /// Whether the absent among these voters stay though they have missed a write, when some have been away for this long.
@@ -355,7 +464,7 @@ impl History {
         let awaits_restart = absence < TIME_TO_RESTART
             && voters.can_spare_a_machine_after_a_power_cut()
             && voters.share_of(is_prompt) == Greater;
-        self.is_shared && (awaits_restart || voters.has_slack(is_prompt))
+        awaits_restart || voters.has_slack(is_prompt)
     }
 
     fn list_voters(&mut self, root: &mut Root, cx: &mut Context) {
@@ -363,20 +472,14 @@ impl History {
         if !self.quorum.is_stepping() {
             info!(voters = self.quorum.names().len(), "the voters have changed");
         }
-        if self.is_shared {
-            self.quorum.note_listed(root.draw_stamp(cx));
-        }
-        if self.quorum.acknowledged() < root.latest_stamp() {
-            self.turnout.send_stamp(|_| true, root, cx);
-        }
+        self.quorum.note_listed(root.draw_stamp(cx));
+        self.turnout.send_stamp(|_| true, root, cx);
     }
 
     /// A lease says that the node has been sent every stamp, so it comes second.
     fn bring_up_to_date(&self, concerns: impl Fn(&str) -> bool, root: &Root, cx: &mut Context) {
         self.turnout.send_stamp(&concerns, root, cx);
-        if self.is_shared {
-            self.turnout.send_leases(&concerns, cx);
-        }
+        self.turnout.send_leases(&concerns, cx);
     }
 }
 

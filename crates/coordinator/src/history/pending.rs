@@ -38,7 +38,7 @@ impl Pending {
 
     /// Takes the changes of the write that has just been put together.
     pub fn note(&mut self, changes: &[Change], history: &History) {
-        if !history.is_shared() || history.visible() <= history.acknowledged() {
+        if history.visible() <= history.acknowledged() {
             return;
         }
         for Change::Put(name, _) | Change::Delete(name) in changes {

@@ -1,13 +1,13 @@
 //! What the nodes that call a leader show of its catalogue, and which are still awaited.
 
-use std::cmp::Ordering::{Greater, Less};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use phantom_api::{ErrorKind, Result};
 use phantom_protocol::{NodeHello, RunId, Term};
 
-use super::voters::{Testimony, Voters};
-use super::{History, Loss, Standing};
+use super::voters::Testimony;
+use super::{Evidence, History, Loss, Standing};
 use crate::tables::Root;
 
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
@@ -15,7 +15,66 @@ const LEASE_MARGIN: Duration = Duration::from_secs(1);
 /// How many of the nodes that are awaited a message names.
 const MOST_NAMED: usize = 8;
 
+impl Loss {
+    pub(super) fn reason(&self) -> String {
+        let node = &self.witness;
+        let Term(term) = self.furthest.term();
+        match self.evidence {
+            Evidence::Stamp => format!(
+                "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; if no node \
+                 can give that back, restore a backup (docs/backup.md), or give up all that it has forgotten with \
+                 --abandon-term {term}"
+            ),
+            Evidence::KeptWrite => format!("{node} has kept a write that the catalogue lacks"),
+            Evidence::Strangers => format!(
+                "the catalogue is blank, and the cluster of {node} is being asked for its own: start all its nodes, or if \
+                 none can give it back, restore a backup (docs/backup.md)"
+            ),
+        }
+    }
+}
+
 impl History {
+    /// Counts a node that has been turned away if it is of another cluster, and says whether that is news. A catalogue that has
+    /// confirmed nothing gives way to that cluster's, and from then on counts as one that has gone back to nothing.
+    pub fn note_stranger(&mut self, hello: &NodeHello, root: &mut Root, now: Duration) -> bool {
+        let Some(cluster) = hello.cluster.filter(|&cluster| cluster != root.cluster()) else { return false };
+        let is_news = self.strangers.note(cluster, hello, now);
+        if root.milestones().first_use.is_none()
+            && self.check_not_lost(root, true).is_err()
+            && let Some((_, stamp)) = self.strangers.leaderless().filter(|&(most, _)| most == cluster)
+        {
+            root.adopt(cluster);
+            self.note_loss(Evidence::Strangers, stamp, hello, root);
+        }
+        is_news
+    }
+
+    /// Fails while nodes of another cluster show that this catalogue has taken the place of theirs.
+    pub fn check_not_lost(&self, root: &Root, lists_nothing: bool) -> Result<()> {
+        let strangers = self.strangers.machines();
+        let is_outnumbered = strangers > 0 && self.own_machines() < strangers.max(self.setting.copies);
+        let is_younger = self.strangers.are_older_than(root.milestones().first_use);
+        let state = match lists_nothing {
+            true if is_outnumbered || is_younger => "is blank, and the nodes that call belong to another",
+            false if is_younger => {
+                "may have taken the place of a lost one, since nodes of an older cluster call"
+            }
+            _ => return Ok(()),
+        };
+        Err(ErrorKind::Unavailable.because(format!(
+            "the catalogue {state}: have them give theirs back or restore a backup (docs/backup.md), or empty those \
+             nodes' folders, or stop them if they are strays"
+        )))
+    }
+
+    /// How many machines vote, or are up and could.
+    pub(super) fn own_machines(&self) -> usize {
+        let eligible = self.turnout.eligible();
+        let voters = self.quorum.sets().iter().flat_map(|set| set.iter());
+        BTreeSet::from_iter(voters.chain(&eligible).map(|voter| &voter.machine)).len()
+    }
+
     /// Checks that the stamp which a calling node remembers is one that the catalogue drew, and counts its word if so.
     pub fn take_testimony(&mut self, hello: &NodeHello, root: &Root, now: Duration) {
         if let Standing::GoneBack(loss) = &mut self.standing {
@@ -28,12 +87,7 @@ impl History {
         self.latest_shown =
             hello.stamp.filter(|&stamp| root.stamps().has_drawn(stamp)).max(self.latest_shown);
         if let Some(stamp) = hello.stamp.filter(|_| hello.cluster.is_some() && !root.has_all_of(hello)) {
-            let Term(term) = stamp.term().max(Term::of(hello.epoch));
-            let reason = format!(
-                "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; \
-                 restore a backup (docs/backup.md), or give up all that it has forgotten with --abandon-term {term}"
-            );
-            return self.note_loss(reason, None, root);
+            return self.note_loss(Evidence::Stamp, stamp, hello, root);
         }
         let longest_age = self.lease() - LEASE_MARGIN + (now - self.took_over_at);
         let testimony = match hello.leased_at {
@@ -52,30 +106,23 @@ impl History {
     /// Takes the catalogue to have gone back if a node has kept a later write than its last, and says whether it has. Once the leader
     /// is sound it is too late, since what that write has saved may have been deleted.
     pub fn seek_kept_write(&mut self, hello: &NodeHello, root: &Root) -> bool {
-        let is_ahead = self.is_unproven()
-            && root.has_all_of(hello)
-            && hello.kept > root.latest_stamp()
-            && hello.kept.is_some_and(|kept| !root.stamps().knows(kept));
-        if is_ahead {
-            self.note_loss(
-                format!("{} has kept a write that the catalogue lacks", hello.process.id),
-                hello.kept,
-                root,
-            );
-        }
-        is_ahead
+        let is_later = |&kept: &RunId| Some(kept) > root.latest_stamp() && !root.stamps().knows(kept);
+        let kept = hello.kept.filter(is_later).filter(|_| self.is_unproven() && root.has_all_of(hello));
+        kept.inspect(|&kept| self.note_loss(Evidence::KeptWrite, kept, hello, root)).is_some()
     }
 
     pub(super) fn is_proven(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
         let sets = self.quorum.sets();
         if sets.is_empty() {
-            // A catalogue that has been lost altogether looks like this too, until a node of its cluster calls.
-            return !self.turnout.wanted(&self.quorum, false).is_empty();
+            // A catalogue that has been lost altogether looks like this too, and a node of its machine may have been lost with it.
+            return self.own_machines() >= self.setting.copies;
         }
-        let vouches = |node: &str| testimonies.get(node) > Some(&Testimony::Blank);
-        let has_half = |set: &Voters| !self.is_shared && set.share_of(vouches) != Less;
-        sets.iter().all(|set| set.rule_out_a_loss(testimonies) || has_half(set))
-            || (!self.is_shared && self.everyone.share_of(vouches) == Greater)
+        sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
+    }
+
+    /// Whether a machine that has restarted may have an old disk while the store has one too.
+    pub(super) fn may_be_old(&self, machine: &str) -> bool {
+        self.is_shared || self.is_recovering || machine == self.setting.place.machine
     }
 
     pub(super) fn find_doubt(&self) -> Option<String> {
@@ -89,10 +136,12 @@ impl History {
             )
         };
         match &self.standing {
-            Standing::GoneBack(loss) => Some(loss.reason.clone()),
-            Standing::Unproven(_) if self.quorum.sets().is_empty() => Some(
-                "no node has joined yet, to show that this catalogue has not taken the place of a lost one; start one".into(),
-            ),
+            Standing::GoneBack(loss) => Some(loss.reason()),
+            Standing::Unproven(_) if self.quorum.sets().is_empty() => Some(format!(
+                "too few machines are up: {} of the {} that show that this catalogue has not taken the place of a lost one",
+                self.own_machines(),
+                self.setting.copies
+            )),
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }
@@ -101,9 +150,9 @@ impl History {
                 self.describe_step(),
                 advice(&|node| !testimonies.contains_key(node))
             )),
-            Standing::Sound if !self.is_shared || self.quorum.can_go_on_with(|it| self.turnout.is_able(it)) => None,
+            Standing::Sound if self.quorum.can_go_on_with(|it| self.turnout.is_able(it)) => None,
             Standing::Sound => Some(format!(
-                "too few machines are up, with disks that work, to remember a write that etcd might forget: {}",
+                "too few machines are up, with disks that work, to remember a write that the catalogue's store might lose: {}",
                 advice(&|node| !self.turnout.is_able(node))
             )),
         }
@@ -116,15 +165,21 @@ impl History {
         if sizes.len() > 1 { format!(" during a change from {}", sizes.join(" to ")) } else { String::new() }
     }
 
-    fn note_loss(&mut self, reason: String, sought: Option<RunId>, root: &Root) {
-        if self.loss().is_none() {
-            self.doubt = Some(reason.clone());
-            self.standing = Standing::GoneBack(Loss {
-                reason,
-                last_committed: root.stamps().stamps.back().cloned(),
-                sought,
-                callers: BTreeSet::new(),
-            });
+    fn note_loss(&mut self, evidence: Evidence, stamp: RunId, hello: &NodeHello, root: &Root) {
+        let witness = hello.process.id.clone();
+        match &mut self.standing {
+            Standing::GoneBack(loss) if loss.evidence == evidence && stamp > loss.furthest => {
+                loss.furthest = stamp;
+                loss.witness = witness;
+            }
+            Standing::GoneBack(_) => {}
+            standing => {
+                let last_committed = root.stamps().stamps.back().cloned();
+                let callers = BTreeSet::new();
+                *standing =
+                    Standing::GoneBack(Loss { evidence, furthest: stamp, witness, last_committed, callers });
+            }
         }
+        self.doubt = self.find_doubt();
     }
 }

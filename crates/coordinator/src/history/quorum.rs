@@ -4,7 +4,8 @@
 //! So whichever state the store goes back to, the voters that are listed there have the first write that it lacks.
 //!
 //! Exactly half of an old set may also end a step, or the loss of one machine of two would stop all writes. It must first wait until
-//! the leases of the other half have run out, since until then that half may vouch for the catalogue to a new leader.
+//! the leases of the other half have run out, since until then that half may vouch for the catalogue to a new leader. An
+//! *indivisible* set, such as four machines, gives that up so that it can spare a machine after a power cut.
 
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeSet;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use phantom_protocol::RunId;
 
 use super::voters::Voters;
-use crate::tables::records::{Voter, VotersRecord};
+use crate::tables::records::VotersRecord;
 
 pub struct Quorum {
     /// The oldest first. There are several during a step, and none before the first node has joined.
@@ -29,12 +30,18 @@ pub struct Quorum {
 
 impl Quorum {
     pub fn new(record: VotersRecord, latest_stamp: Option<RunId>) -> Self {
-        let sets = record.sets.into_iter().filter(|set| !set.is_empty()).map(Voters::new).collect();
+        let mut sets = Vec::from_iter(record.sets.into_iter().filter(|set| !set.is_empty()).map(Voters::new));
+        for (place, set) in sets.iter_mut().enumerate() {
+            set.is_indivisible = record.indivisible.contains(&place);
+        }
         Self { sets, is_last_own: false, floor: latest_stamp, floor_spread_at: None, acknowledged: None }
     }
 
     pub fn record(&self) -> VotersRecord {
-        VotersRecord { sets: self.sets.iter().map(|set| set.iter().cloned().collect()).collect() }
+        VotersRecord {
+            sets: self.sets.iter().map(|set| set.iter().cloned().collect()).collect(),
+            indivisible: (0..self.sets.len()).filter(|&place| self.sets[place].is_indivisible).collect(),
+        }
     }
 
     pub fn sets(&self) -> &[Voters] {
@@ -43,6 +50,10 @@ impl Quorum {
 
     pub fn acknowledged(&self) -> Option<RunId> {
         self.acknowledged
+    }
+
+    pub fn is_list_acknowledged(&self) -> bool {
+        self.acknowledged >= self.floor
     }
 
     pub fn is_stepping(&self) -> bool {
@@ -68,7 +79,11 @@ impl Quorum {
     /// Whether these nodes can do so in the end, if need be after a step.
     pub fn can_go_on_with(&self, counts: impl Fn(&str) -> bool) -> bool {
         let replaceable = usize::from(self.is_stepping() && self.is_last_own);
-        self.sets.iter().rev().skip(replaceable).all(|set| set.share_of(&counts) != Less)
+        self.sets
+            .iter()
+            .rev()
+            .skip(replaceable)
+            .all(|set| set.share_of(&counts) >= if set.is_indivisible { Greater } else { Equal })
     }
 
     /// Takes a node's word that a stamp is on its disk.
@@ -90,7 +105,7 @@ impl Quorum {
         let Some(spread_at) = self.floor_spread_at.filter(|_| !old.is_empty()) else { return false };
         let consents = |set: &Voters| match set.share_with(self.floor) {
             Greater => true,
-            Equal => now >= spread_at + lease,
+            Equal => !set.is_indivisible && now >= spread_at + lease,
             Less => false,
         };
         let has_ended = new.share_with(self.floor) == Greater && old.iter().all(consents);
@@ -101,17 +116,17 @@ impl Quorum {
     }
 
     /// Begins a step, in place of any that this leader has begun and not ended.
-    pub fn begin_step(&mut self, voters: Vec<Voter>) {
+    pub fn begin_step(&mut self, voters: Voters) {
         if self.is_stepping() && self.is_last_own {
             self.sets.pop();
         }
-        self.sets.push(Voters::new(voters));
+        self.sets.push(voters);
         self.is_last_own = true;
     }
 
     /// Changes the voters without the consent of the present ones.
-    pub fn replace(&mut self, voters: Vec<Voter>) {
-        self.sets = vec![Voters::new(voters)];
+    pub fn replace(&mut self, voters: Voters) {
+        self.sets = vec![voters];
     }
 
     /// Takes the stamp of the write that lists the sets as they now are.

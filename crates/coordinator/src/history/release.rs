@@ -1,4 +1,4 @@
-//! The orders that wait for more than their commit, if the store may forget that.
+//! The orders that wait for more than their commit, since the store may forget that.
 //!
 //! A stamp goes out once the keepers have its write. A successor that met the stamp first could only stop. An order that destroys
 //! data goes out once the write is acknowledged, since a successor might otherwise list what it has taken.
@@ -12,6 +12,7 @@ use phantom_protocol::{Order, Report, RunId};
 use super::keepers::{Candidate, Keepers, PATIENCE, Part};
 use super::{History, is_news};
 use crate::ids::SessionId;
+use crate::tables::records::Voter;
 
 type Orders = Vec<(SessionId, Order)>;
 
@@ -70,11 +71,13 @@ impl Release {
 
     /// The stamps and leases whose writes so many `machines` keep. If keepers are silent, so may their replacements be, and those are
     /// waited for too. The first to have a write is waited for without limit: a node that is paused is evicted in the end, and one
-    /// whose disk hangs says that it has failed.
-    pub fn take_kept(&mut self, machines: usize, now: Duration) -> Orders {
+    /// whose disk hangs says that it has failed. So is the first that is apart from the store's `host`.
+    pub fn take_kept(&mut self, host: Option<&Voter>, machines: usize, now: Duration) -> Orders {
         let Self { keepers, unkept, .. } = self;
         let is_kept = |stamp, since| {
-            keepers.have(stamp, machines) || (now >= since + 2 * PATIENCE && keepers.have_a_copy(stamp))
+            let is_enough =
+                keepers.have(stamp, machines) || (now >= since + 2 * PATIENCE && keepers.have_a_copy(stamp));
+            is_enough && host.is_none_or(|host| keepers.have_apart_from(host, stamp))
         };
         let due =
             std::iter::from_fn(|| unkept.pop_front_if(|it| it.0.is_none_or(|stamp| is_kept(stamp, it.1))));

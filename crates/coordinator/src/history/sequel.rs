@@ -11,6 +11,8 @@ use crate::tables::records::{PastStamps, Record, RootRecord};
 pub struct Sequel {
     /// The last term in which it is known to have been led.
     pub term: Term,
+    /// Its latest stamp.
+    pub latest: RunId,
     pub descent: Descent,
 }
 
@@ -22,7 +24,7 @@ pub enum Descent {
     /// It has them on record, as those of a term long past or of writes that a restore has replaced.
     Recorded,
     /// It lacks the last ones of leaders that were lost. Another went on without those, in a later term or in the same one
-    /// lived again, and no node has shown one.
+    /// lived again, and no node has shown one. Or the catalogue is blank, and a node has shown a later state than this.
     Partial,
 }
 
@@ -37,16 +39,19 @@ impl History {
             |stamp: RunId| history.has_drawn(stamp) || past.iter().any(|past| past.0.contains(&stamp));
         let latest = Some(*history.stamps.back()?.end()).filter(|&latest| !root.stamps().knows(latest))?;
         let term = latest.term().max(followed);
+        if self.is_adopted() && latest < self.loss()?.furthest {
+            return Some(Sequel { term, latest, descent: Descent::Partial });
+        }
         let Some(own) = self.loss()?.last_committed.as_ref().filter(|own| !history.has_drawn(*own.end()))
         else {
-            return Some(Sequel { term, descent: Descent::Direct });
+            return Some(Sequel { term, latest, descent: Descent::Direct });
         };
         if follows(*own.end()) {
-            return Some(Sequel { term, descent: Descent::Recorded });
+            return Some(Sequel { term, latest, descent: Descent::Recorded });
         }
         let was_passed_over = own.end().term() <= term && own.end().term() < root.term();
         let is_unwitnessed = self.latest_shown.is_none_or(follows);
-        (was_passed_over && is_unwitnessed).then_some(Sequel { term, descent: Descent::Partial })
+        (was_passed_over && is_unwitnessed).then_some(Sequel { term, latest, descent: Descent::Partial })
     }
 }
 

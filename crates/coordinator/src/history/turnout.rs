@@ -93,10 +93,13 @@ impl Turnout {
         late: Duration,
         stuck: Duration,
     ) {
-        let up = BTreeMap::from_iter(up.map(|attendee| (attendee.session, attendee.is_draining)));
+        let up = BTreeMap::from_iter(up.map(|attendee| (attendee.session, attendee)));
         self.nodes.retain(|_, node| up.contains_key(&node.session));
         for node in self.nodes.values_mut() {
-            node.is_draining = up[&node.session];
+            let Attendee { process, is_draining, .. } = up[&node.session];
+            node.is_draining = is_draining;
+            node.is_spot = process.spot;
+            node.voter.rack.clone_from(&process.rack);
             node.behind_since = (node.stamp < self.furthest).then(|| node.behind_since.unwrap_or(now));
             node.pace = match node.behind_since.map(|since| now - since) {
                 Some(time) if time >= stuck.max(late) => Pace::Stuck,
@@ -124,11 +127,6 @@ impl Turnout {
         self.nodes.get(name).is_some_and(|node| node.stamp.is_some())
     }
 
-    /// The latest stamp that each node has written down since it joined.
-    pub fn stamps(&self) -> impl Iterator<Item = (&str, RunId)> {
-        self.nodes.iter().filter_map(|(name, node)| Some((name.as_str(), node.stamp?)))
-    }
-
     /// The nodes that may vote, in order of name.
     pub fn eligible(&self) -> Vec<Voter> {
         self.eligible_where(|_| true)
@@ -151,7 +149,7 @@ impl Turnout {
     pub fn send_stamp(&self, concerns: impl Fn(&str) -> bool, root: &Root, cx: &mut Context) {
         let Some(stamp) = root.latest_stamp() else { return };
         for (_, node) in self.nodes.iter().filter(|(name, _)| concerns(name)) {
-            cx.send_after_commit(node.session, Order::Stamp(stamp, root.latest_revocation()));
+            cx.send_after_commit(node.session, Order::Stamp(stamp, root.milestones()));
         }
     }
 

@@ -33,8 +33,12 @@ struct Ballot {
     stamp: Option<RunId>,
 }
 
-/// By the names of their nodes.
-pub struct Voters(BTreeMap<String, Ballot>);
+pub struct Voters {
+    /// By the names of their nodes.
+    ballots: BTreeMap<String, Ballot>,
+    /// Whether half of them may never go on without the others. Half can then vouch for a catalogue.
+    pub is_indivisible: bool,
+}
 
 impl Voters {
     pub fn new(voters: impl IntoIterator<Item = Voter>) -> Self {
@@ -59,16 +63,16 @@ impl Voters {
                 ballots.insert(voter.node.clone(), Ballot { voter, weight: scale * share, stamp: None });
             }
         }
-        Self(ballots)
+        Self { ballots, is_indivisible: false }
     }
 
     /// In order of name.
     pub fn iter(&self) -> impl Iterator<Item = &Voter> + Clone {
-        self.0.values().map(|ballot| &ballot.voter)
+        self.ballots.values().map(|ballot| &ballot.voter)
     }
 
     pub fn get(&self, node: &str) -> Option<&Voter> {
-        self.0.get(node).map(|ballot| &ballot.voter)
+        self.ballots.get(node).map(|ballot| &ballot.voter)
     }
 
     /// How the nodes that `count` compare with half of the votes.
@@ -81,7 +85,8 @@ impl Voters {
         let first_rack = self.iter().next().map(|voter| &voter.rack);
         let has_racks = self.iter().any(|voter| Some(&voter.rack) != first_rack);
         let mut domains = BTreeMap::<Result<&str, &str>, u64>::new();
-        for Ballot { voter, weight, .. } in self.0.values().filter(|ballot| counts(&ballot.voter.node)) {
+        for Ballot { voter, weight, .. } in self.ballots.values().filter(|ballot| counts(&ballot.voter.node))
+        {
             let domain = voter.rack.as_deref().filter(|_| has_racks).ok_or(voter.machine.as_str());
             *domains.entry(domain).or_default() += weight;
         }
@@ -91,14 +96,23 @@ impl Voters {
 
     /// Whether some machine could stay away when all have restarted, and the others still rule out a loss.
     pub fn can_spare_a_machine_after_a_power_cut(&self) -> bool {
+        self.share_after_a_power_cut(|_| true) == Ordering::Greater
+    }
+
+    /// Whether they should be indivisible: no one machine or rack has half, and that is just what is left to vouch after a power cut.
+    pub fn gain_by_being_indivisible(&self, may_be_old: impl Fn(&str) -> bool) -> bool {
+        self.has_slack(|_| true) && self.share_after_a_power_cut(may_be_old) == Ordering::Equal
+    }
+
+    /// What is left to vouch when all have restarted, without the lightest machine and the heaviest other that `may_be_old`.
+    fn share_after_a_power_cut(&self, may_be_old: impl Fn(&str) -> bool) -> Ordering {
         let mut machines = BTreeMap::<&str, u64>::new();
-        for ballot in self.0.values() {
+        for ballot in self.ballots.values() {
             *machines.entry(&ballot.voter.machine).or_default() += ballot.weight;
         }
-        let mut weights = Vec::from_iter(machines.into_values());
-        weights.sort_unstable();
-        let [_absent, others @ .., _suspect] = &weights[..] else { return false };
-        self.against_half(others.iter().sum()) == Ordering::Greater
+        let suspect = machines.keys().copied().filter(|it| may_be_old(it)).max_by_key(|it| machines[it]);
+        machines.retain(|&machine, _| Some(machine) != suspect);
+        self.against_half(machines.values().sum::<u64>() - machines.values().min().unwrap_or(&0))
     }
 
     /// How the nodes that have written down this stamp compare with half of the votes.
@@ -107,14 +121,14 @@ impl Voters {
     }
 
     pub fn hear(&mut self, node: &str, stamp: RunId) {
-        if let Some(ballot) = self.0.get_mut(node) {
+        if let Some(ballot) = self.ballots.get_mut(node) {
             ballot.stamp = ballot.stamp.max(Some(stamp));
         }
     }
 
     /// The latest stamp that a majority has written down.
     pub fn stamp_of_majority(&self) -> Option<RunId> {
-        let mut votes = Vec::from_iter(self.0.values().map(|ballot| (ballot.stamp, ballot.weight)));
+        let mut votes = Vec::from_iter(self.ballots.values().map(|ballot| (ballot.stamp, ballot.weight)));
         votes.sort_unstable_by_key(|&(stamp, _)| Reverse(stamp));
         let total = self.weight_of(|_| true);
         let mut weight = 0;
@@ -126,26 +140,34 @@ impl Voters {
     }
 
     /// Whether the voters that have not testified are too few to have acknowledged a write, or to have gone on without the
-    /// others, even together with one machine that has come back with an old disk.
-    pub fn rule_out_a_loss(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
+    /// others, even together with one machine that has come back with an old disk, of those that `may_be_old`.
+    pub fn rule_out_a_loss(
+        &self,
+        testimonies: &BTreeMap<String, Testimony>,
+        may_be_old: impl Fn(&str) -> bool,
+    ) -> bool {
         let testimony = |ballot: &Ballot| testimonies.get(&ballot.voter.node).copied();
         let mut restarted = BTreeMap::<&str, u64>::new();
-        for ballot in self.0.values().filter(|ballot| testimony(ballot) == Some(Testimony::Restarted)) {
+        for ballot in self.ballots.values().filter(|ballot| testimony(ballot) == Some(Testimony::Restarted)) {
             *restarted.entry(&ballot.voter.machine).or_default() += ballot.weight;
         }
+        restarted.retain(|machine, _| may_be_old(machine));
         let suspect = restarted.into_values().max().unwrap_or(0);
         let vouching = self.weight_of(|ballot| testimony(ballot) > Some(Testimony::Blank));
         let is_enough = match self.against_half(vouching - suspect) {
             Ordering::Greater => true,
-            Ordering::Equal => self.0.values().any(|ballot| testimony(ballot) == Some(Testimony::Leased)),
+            Ordering::Equal => {
+                self.is_indivisible
+                    || self.ballots.values().any(|ballot| testimony(ballot) == Some(Testimony::Leased))
+            }
             Ordering::Less => false,
         };
         // Once all have spoken, waiting can bring nothing.
-        is_enough || self.0.values().all(|ballot| testimony(ballot).is_some())
+        is_enough || self.ballots.values().all(|ballot| testimony(ballot).is_some())
     }
 
     fn weight_of(&self, counts: impl Fn(&Ballot) -> bool) -> u64 {
-        self.0.values().filter(|ballot| counts(ballot)).map(|ballot| ballot.weight).sum()
+        self.ballots.values().filter(|ballot| counts(ballot)).map(|ballot| ballot.weight).sum()
     }
 
     fn against_half(&self, weight: u64) -> Ordering {

@@ -1,4 +1,4 @@
-//! Has [keepers](crate::history) hold the catalogue's latest writes, and gets those back if a shared store forgets them.
+//! Has [keepers](crate::history) hold the catalogue's latest writes, and gets those back if the store forgets them.
 //!
 //! Once a node has shown that the catalogue has gone back, the state machine has no more effects. Each node that calls is
 //! then asked for its tail. The first that leads to a later state is committed, and the term ends. A node with a longer tail
@@ -35,35 +35,37 @@ pub(super) const LONG_RECALLS: usize = 3;
 #[derive(Default)]
 pub(super) struct Recalled {
     nodes: BTreeSet<String>,
-    /// Changes that give up a lost leader's last writes, and the term that they have spent. Every node must first have had
+    /// Changes that give up a lost leader's last writes, and where they lead. Every node must first have had
     /// time to show that a client may have been told of those.
-    last_resort: Option<(Vec<Change>, Term)>,
+    last_resort: Option<(Vec<Change>, Sequel)>,
 }
 
 impl Leadership {
     /// Sends the orders that waited for a commit, or has them wait on for the keepers and the voters.
     pub(super) fn release(&self, commit: Commit) {
         let mut state = self.state.lock();
-        if !self.leader.has_shared_store() {
-            return state.send(commit.orders);
-        }
         state.release.note_commit(commit, self.started.elapsed());
         self.supply_keepers(&mut state);
     }
 
     /// Replaces the keepers that are gone or silent, sends all what they lack, and releases what waited for them.
     pub(super) fn supply_keepers(&self, state: &mut State) {
-        if !self.leader.has_shared_store() || state.cluster.check_history().is_err() {
+        if state.cluster.check_history().is_err() {
             return;
         }
         let now = self.started.elapsed();
         let members = state.cluster.view().members;
         let roster = members.roster();
+        // A node that is draining hands its tail on, if enough machines stay to take it.
+        let staying = || Vec::from_iter(roster.up().filter(|&node| !roster.is_draining(node)));
+        let spares_draining = roster.up().any(|node| roster.is_draining(node))
+            && roster.count_machines(&staying()) >= members.copies();
+        let may_keep = |node| !(roster.process(node).spot || (spares_draining && roster.is_draining(node)));
         // A slow link would hold up the node's other orders, so such a node comes last.
         let nodes = roster.up().filter(|&node| !roster.is_slow(node)).chain(roster.up());
+        let nodes = nodes.filter(|&node| may_keep(node));
         let candidates = nodes.filter_map(|node| Some((roster.session_of(node)?, roster.process(node))));
-        let candidates = candidates.filter(|(_, process)| !process.spot);
-        let is_up = |session| roster.node_of(session).is_some();
+        let is_up = |session| roster.node_of(session).is_some_and(may_keep);
         for (session, part) in
             state.release.supply(self.leader.tail(), state.cluster.history(), is_up, candidates, now)
         {
@@ -71,7 +73,7 @@ impl Leadership {
                 outbox.send(Outgoing::Tail(part)).ok();
             }
         }
-        let orders = state.release.take_kept(members.copies(), now);
+        let orders = state.release.take_kept(state.cluster.history().host(), members.copies(), now);
         state.cluster.note_sent(&orders);
         state.send(orders);
         state.send_acknowledged();
@@ -86,31 +88,41 @@ impl Leadership {
 
     /// Gives the nodes time to end a term whose catalogue has gone back.
     pub(super) async fn await_recall(&self) {
-        if self.leader.has_shared_store() {
-            warn!("the store has forgotten writes, so the nodes are asked for them; see docs/etcd.md");
-            // A keeper may have been let in because it never got the stamp. It is asked when it calls again.
-            self.state.lock().outboxes.clear();
-            // Every wait below has an end, though a large catalogue takes long to fetch.
-            self.leader.show_progress(Duration::MAX);
-            sleep(RECALL_TIMEOUTS * self.failure_timeout).await;
-            // A recovery that has begun must not be cut short, and none may begin once the term is disowned.
-            let _turns = self.long_recalls.acquire_many(LONG_RECALLS as u32).await;
-            let recalled = self.recalled.lock().await.take();
-            if let Some((changes, spent_term)) = recalled.and_then(|recalled| recalled.last_resort)
-                && self.state.lock().cluster.history().sought().is_none()
-                && self.sequel(&changes, spent_term).is_some()
-                && self.leader.rescue().await.is_ok()
-            {
-                self.recover(changes, spent_term).await;
-            }
+        warn!("the store has forgotten writes, so the nodes are asked for them; see docs/backup.md");
+        // A keeper may have been let in because it never got the stamp. It is asked when it calls again.
+        self.state.lock().outboxes.clear();
+        // Every wait below has an end, though a large catalogue takes long to fetch.
+        self.leader.show_progress(Duration::MAX);
+        sleep(RECALL_TIMEOUTS * self.failure_timeout).await;
+        // A recovery that has begun must not be cut short, and none may begin once the term is disowned.
+        let _turns = self.long_recalls.acquire_many(LONG_RECALLS as u32).await;
+        let recalled = self.recalled.lock().await.take();
+        if let Some((changes, Sequel { term, .. })) = recalled.and_then(|recalled| recalled.last_resort)
+            && self.state.lock().cluster.history().sought().is_none()
+            && self.sequel(&changes, term).is_some()
+            && self.leader.rescue().await.is_ok()
+        {
+            self.recover(changes, term).await;
         }
+    }
+
+    /// Gives up what no node has given back and ends the term, if the operator has named this very loss. Says whether so.
+    pub(super) async fn abandon_if_told(&self) -> bool {
+        let abandonment = self.act(|cluster| cluster.history().abandonment(&cluster.view().tables.root));
+        let Some(change) = abandonment else { return false };
+        warn!("what the catalogue has forgotten is given up, as --abandon-term says");
+        let _ = self.leader.recover(vec![change], self.leader.term()).await;
+        true
     }
 
     /// Ends this term for a higher one if a node has followed a later leader, and says whether it has. The caller has
     /// confirmed that this one leads, so the store has forgotten that term, and the node would be turned away for ever.
     pub async fn overtake(&self, hello: &NodeHello) -> bool {
-        let is_overtaken = self.leader.has_shared_store()
-            && self.peek(|view| hello.epoch > view.members.epoch() && view.tables.root.has_all_of(hello));
+        let is_overtaken = self.peek(|view| {
+            let root = &view.tables.root;
+            let is_newcomer = hello.cluster != Some(root.cluster()) && hello.is_unbound();
+            hello.epoch > view.members.epoch() && (root.has_all_of(hello) || is_newcomer)
+        });
         if is_overtaken {
             warn!(
                 node = hello.process.id,
@@ -124,15 +136,13 @@ impl Leadership {
     /// Takes the catalogue to have gone back if this node has kept a later write, and says whether it has.
     pub fn seek_kept_write(&self, hello: &NodeHello) -> bool {
         let mut state = self.state.lock();
-        self.leader.has_shared_store()
-            && hello.kept > self.experience.lock().sought_in_vain
-            && state.cluster.seek_kept_write(hello)
+        hello.kept > self.experience.lock().sought_in_vain && state.cluster.seek_kept_write(hello)
     }
 
     /// If the catalogue has gone back, fetches as much of this node's tail as is needed, and commits what the catalogue lacks.
     pub async fn recall(&self, hello: &NodeHello, mut orders: Sender<Order>, mut reports: Receiver<Report>) {
         let node = &hello.process.id;
-        if !self.leader.has_shared_store() || self.check_history().is_ok() {
+        if self.check_history().is_ok() {
             return;
         }
         self.state.lock().cluster.take_testimony(hello);
@@ -187,17 +197,24 @@ impl Leadership {
         }
         let own = self.leader.tail().clone();
         let stretches = stretches.to_vec();
+        let mut has_found_one = false;
         for changes in self.workers.blocking(move || own.changes_towards(&stretches)).await {
             let Some(sequel) = self.sequel(&changes, Term::of(hello.epoch)) else { continue };
             // The operator may have put this catalogue back in order to undo a restore, so it is saved before one is made again.
             if sequel.descent == Descent::Partial {
-                recalled.last_resort = Some((changes, sequel.term));
+                recalled.last_resort.take_if(|(_, other)| other.latest <= sequel.latest);
+                recalled.last_resort.get_or_insert((changes, sequel));
+                has_found_one = true;
+                // A leader on an old catalogue may have written to this tail last.
+                if self.state.lock().cluster.history().is_adopted() {
+                    continue;
+                }
             } else if sequel.descent == Descent::Direct || self.leader.rescue().await.is_ok() {
                 self.recover(changes, sequel.term).await;
             }
             return true;
         }
-        false
+        has_found_one
     }
 
     fn sequel(&self, changes: &[Change], followed: Term) -> Option<Sequel> {
@@ -206,7 +223,8 @@ impl Leadership {
     }
 
     /// Commits what was forgotten, and returns once the term is over.
-    async fn recover(&self, changes: Vec<Change>, Term(spent_term): Term) {
+    async fn recover(&self, mut changes: Vec<Change>, Term(spent_term): Term) {
+        changes.extend(self.state.lock().cluster.history().mark_as_recovering());
         if self.leader.recover(changes, spent_term).await.is_ok() {
             warn!("the writes that the store had forgotten have been written again from a node's tail");
         }

@@ -21,9 +21,8 @@ mod ring;
 mod roster;
 mod silence;
 mod slow;
-mod strangers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_protocol::{ClusterId, NodeHello, Order};
@@ -78,9 +77,6 @@ pub struct Membership {
     may_be_cut_off: bool,
     /// The nodes that are down, and are calling a standby.
     stranded: BTreeSet<NodeId>,
-    /// Some of the machines from which a node of another cluster has been turned away, and none has joined since, with
-    /// when each last called.
-    strangers: BTreeMap<String, Duration>,
     /// Nothing starts before this.
     paused_until: Duration,
 }
@@ -214,7 +210,6 @@ impl Membership {
             doubt_about_catalogue: None,
             may_be_cut_off: false,
             stranded: BTreeSet::new(),
-            strangers: BTreeMap::new(),
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
         }
     }
@@ -230,7 +225,6 @@ impl Membership {
     /// Does what is due, and returns the nodes that have been silent for so long that they count as failed.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<NodeId> {
         self.is_assembled |= self.now >= self.paused_until;
-        self.forget_silent_strangers();
         let was_strained = self.detector.is_strained();
         let silent = self.detector.check(self.now);
         let is_strained = self.detector.is_strained();
@@ -254,7 +248,6 @@ impl Membership {
         );
         let node = self.roster.connect(session, hello, self.now, cx);
         self.detector.watch(node);
-        self.strangers.remove(&hello.process.machine);
         cx.send(session, Order::Welcome(id, self.epoch));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);

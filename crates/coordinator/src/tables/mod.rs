@@ -9,6 +9,7 @@ mod quotas;
 mod receipts;
 mod receipts_gone;
 pub mod records;
+mod restore;
 mod root;
 mod set_aside;
 mod snapshots;
@@ -32,7 +33,10 @@ use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
     SplitsRecord, VotersRecord,
 };
-pub use self::root::{Root, has_forgotten, is_of_another_cluster, prepare_restore};
+pub use self::restore::{
+    folders_of_nodes, has_forgotten, is_of_another_cluster, name_of_state, prepare_restore,
+};
+pub use self::root::Root;
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
@@ -65,7 +69,7 @@ pub struct OtherRows {
 
 impl Tables {
     /// Reads a catalogue for the leader of `term`. A blank one becomes that of the cluster `new_id`. The operator
-    /// has given up whatever the catalogue has forgotten of the terms up to `abandoned`.
+    /// has given up whatever the catalogue keeps until the term `abandoned`.
     pub fn read(
         contents: &Contents,
         term: Term,

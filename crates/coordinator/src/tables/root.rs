@@ -6,24 +6,27 @@
 //! The root names only the latest terms' stamps. Older ones, and those that a restore has replaced, get records of their own, by
 //! which a catalogue shows that it is a later state of one that has gone back however far.
 //!
-//! The nodes also keep the stamp of the last revocation of a token, so that no old catalogue brings one back.
+//! The nodes also keep some [`Milestones`], so that no old catalogue brings a token back or gives out an id again.
 //!
 //! A catalogue that was restored from a backup is known to be old. The coordinator leads on it, but keeps the
 //! snapshots and outputs that it does not list until the operator gives them up. A catalogue whose root cannot be read
 //! is of unknown age, so it gets a new root and is treated in the same way. The root's name still gives the cluster's id.
+//!
+//! A restore or an abandonment *closes* the terms before it, whose stamps are then not questioned. It is itself a write that draws
+//! a stamp, so the nodes can tell if it is forgotten. `--abandon-term` acts only on the catalogue that named that very term.
 
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use phantom_api::{BatchId, Grant, JobId};
-use phantom_catalogue::{Contents, mark_as_restored, restored_in_term, term_of_clock};
-use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
+use phantom_api::{BatchId, JobId};
+use phantom_catalogue::{
+    Change, Contents, mark_as_restored, restored_in_term, term_of_clock, unmark_as_restored,
+};
+use phantom_protocol::{ClusterId, Milestones, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
-use super::records::{
-    BatchRecord, History, JobRecord, NodeRecord, PastStamps, Record, RootRecord, TokenRecord, VotersRecord,
-};
+use super::records::{BatchRecord, History, JobRecord, PastStamps, Record, RootRecord};
 use crate::context::Context;
 
 /// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
@@ -33,8 +36,13 @@ const IDS_PER_TERM: u64 = 10_000;
 /// A node that slept through this many leaders is no longer checked against the history.
 const TERMS_REMEMBERED: usize = 32;
 
+/// The name under which a leader whose catalogue has gone back tells the next which term the operator has given up.
+const ABANDONED: &str = "abandoned";
+
 pub struct Root {
     term: Term,
+    /// What this coordinator was given as `--abandon-term`.
+    abandoned: Term,
     record: RootRecord,
     /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
     restored_in: Option<Term>,
@@ -51,9 +59,7 @@ impl Root {
     ) -> Result<Self, String> {
         let mut restored_in = restored_in_term(contents).map(Term);
         let mut record = match RootRecord::rows(contents).next() {
-            None => {
-                RootRecord { cluster: new_id, batches: 0, jobs: 0, history: History::default(), uptime: 0 }
-            }
+            None => RootRecord::blank(new_id),
             Some((_, Ok(record))) => record,
             Some((name, Err(error))) => {
                 let unreadable =
@@ -66,17 +72,37 @@ impl Root {
             }
         };
         cx.inherit_uptime(record.uptime);
-        if abandoned > record.history.closed {
-            record.history.closed = abandoned;
+        if let Some(given_up) = contents.get(ABANDONED).and_then(|text| serde_json::from_slice(text).ok()) {
+            record.close(given_up);
             // Clients may still hold the ids that are given up.
             record.skip_ids_to(id_of_clock(cx.timestamp()));
+            cx.write(Change::Delete(ABANDONED.into()));
         }
         if let Some(restored) = restored_in {
-            record.history.closed = record.history.closed.max(restored);
+            if restored > record.history.closed {
+                let latest = record.history.latest();
+                add_gap(&mut record.history.skipped, latest, restored);
+                record.close(restored);
+            }
             record.skip_ids_to(restored.0 * IDS_PER_TERM);
         }
+        if restored_in.take_if(|restored| *restored == abandoned).is_some() {
+            record.history.skipped.clear();
+            cx.write(unmark_as_restored());
+        }
         cx.write(record.put());
-        Ok(Self { term, record, restored_in: restored_in.filter(|&term| term > abandoned) })
+        Ok(Self { term, abandoned, record, restored_in })
+    }
+
+    /// The change that gives up the forgotten writes up to this stamp, if the operator has named its term.
+    pub fn abandonment_of(&self, stamp: RunId) -> Option<Change> {
+        let is_named = stamp.term() == self.abandoned;
+        is_named.then(|| Change::Put(ABANDONED.into(), self.abandoned.0.to_string().into()))
+    }
+
+    /// Takes this for the root of another cluster, which has lost all its writes. Nothing is written until those are back.
+    pub fn adopt(&mut self, cluster: ClusterId) {
+        self.record = RootRecord::blank(cluster);
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -87,9 +113,11 @@ impl Root {
         self.term
     }
 
-    /// Has ids go on from the clock, beyond any that the catalogue may have forgotten.
-    pub fn skip_ids(&mut self, cx: &mut Context) {
+    /// Allows for writes that only absent nodes know of: clients may hold their ids, and they may have revoked something.
+    pub fn accept_loss(&mut self, cx: &mut Context) {
         self.record.skip_ids_to(id_of_clock(cx.timestamp()));
+        let History { revocation, unheard_revocations, .. } = &mut self.record.history;
+        add_gap(unheard_revocations, *revocation, self.term);
         cx.write(self.record.put());
     }
 
@@ -125,31 +153,52 @@ impl Root {
 
     /// Notes that the write which is being put together revokes a token. A stamp must be drawn for it next.
     pub fn note_revocation(&mut self, cx: &mut Context) {
-        self.record.history.revocation = Some(cx.fresh_run());
+        self.record.history.revocation = self.record.history.revocation.max(Some(cx.fresh_run()));
     }
 
-    pub fn latest_revocation(&self) -> Option<RunId> {
-        self.record.history.revocation
+    /// Notes that the write which is being put together is for a client. A stamp must be drawn for it next.
+    pub fn note_use(&mut self, cx: &Context) {
+        self.record.first_use.get_or_insert(cx.timestamp().max(Milestones::LONG_AGO));
     }
 
-    /// Whether the catalogue may have lost writes without a coordinator stopping for it.
-    pub fn has_forgiven_a_loss(&self) -> bool {
-        self.record.history.closed > Term(0)
+    pub fn milestones(&self) -> Milestones {
+        let RootRecord { first_use, jobs, batches, ref history, .. } = self.record;
+        Milestones { first_use, revocation: history.revocation, last_id: jobs.max(batches) }
     }
 
-    /// Whether a joining node remembers a revocation that this catalogue has forgotten. It says so only once.
-    pub fn learn_of_revocation(&mut self, hello: &NodeHello, cx: &mut Context) -> bool {
-        let is_news =
-            hello.cluster == Some(self.record.cluster) && hello.revocation > self.record.history.revocation;
+    /// Whether a restore, an abandonment or a revocation has yet to be followed by a stamp.
+    pub fn is_stamp_due(&self) -> bool {
+        let latest = self.latest_stamp();
+        let forgiven = self.record.history.closed.max(self.abandoned);
+        latest < self.record.history.revocation
+            || (forgiven > Term(0) && latest.is_none_or(|stamp| stamp.term() <= forgiven))
+    }
+
+    /// Catches up with the milestones of a joining node. Says whether those have a revocation that this catalogue has forgotten, in
+    /// which case the same write must revoke everything.
+    pub fn learn_from(&mut self, hello: &NodeHello, cx: &mut Context) -> bool {
+        if hello.cluster != Some(self.record.cluster) {
+            return false;
+        }
+        let Milestones { revocation, last_id, first_use } = hello.milestones;
+        self.record.first_use = self.record.first_use.or(first_use);
+        if last_id > self.milestones().last_id {
+            self.record.skip_ids_to(last_id);
+            cx.write(self.record.put());
+        }
+        let history = &mut self.record.history;
+        let is_news = revocation.is_some_and(|revocation| history.lacks_revocation(revocation));
         if is_news {
-            self.record.history.revocation = hello.revocation;
+            history.unheard_revocations.clear();
+            history.revocation = history.revocation.max(revocation);
+            self.note_revocation(cx);
             cx.write(self.record.put());
         }
         is_news
     }
 
     pub fn latest_stamp(&self) -> Option<RunId> {
-        self.record.history.stamps.back().map(|drawn| *drawn.end())
+        self.record.history.latest()
     }
 
     pub fn stamps(&self) -> &History {
@@ -188,14 +237,29 @@ impl Root {
 }
 
 impl RootRecord {
+    fn blank(cluster: ClusterId) -> Self {
+        Self { cluster, batches: 0, jobs: 0, history: History::default(), uptime: 0, first_use: None }
+    }
+
+    /// Stops questioning the stamps up to this term.
+    fn close(&mut self, term: Term) {
+        let History { closed, revocation, unheard_revocations, .. } = &mut self.history;
+        *closed = term.max(*closed);
+        add_gap(unheard_revocations, *revocation, term);
+    }
+
     fn skip_ids_to(&mut self, id: u64) {
         self.jobs = self.jobs.max(id);
         self.batches = self.batches.max(id);
     }
 }
 
-fn table_of(name: &str) -> Option<&str> {
-    name.split_once('/').map(|(table, _)| table)
+/// Adds the stamps that come `after` one, up to the end of a term.
+fn add_gap(gaps: &mut Vec<Range<RunId>>, after: Option<RunId>, Term(term): Term) {
+    let start = RunId(after.map_or(0, |stamp| stamp.0 + 1));
+    let end = Term(term + 1).first_run();
+    let end = gaps.pop_if(|last| last.start == start).map_or(end, |last| last.end.max(end));
+    gaps.push(start..end);
 }
 
 /// A root in place of one that cannot be read, with counters beyond every id that was given out. Removed jobs leave no
@@ -208,6 +272,7 @@ fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
         jobs: keys::<JobRecord>(contents).fold(by_clock, u64::max),
         history: History::default(),
         uptime: 0,
+        first_use: Some(Milestones::LONG_AGO),
     })
 }
 
@@ -217,56 +282,6 @@ fn id_of_clock(timestamp: u64) -> u64 {
 }
 
 /// The numbers in the names of a table's records, whether or not those can be read.
-fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
+pub(super) fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
     contents.keys().filter_map(|name| name.strip_prefix(R::TABLE)?.strip_prefix('/')?.parse().ok())
-}
-
-/// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
-pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
-    let (Some(mut old), Some(new)) = (root_of(backup), root_of(stored)) else { return };
-    if old.cluster != new.cluster {
-        return;
-    }
-    let past = PastStamps::rows(stored).filter_map(|(_, past)| past.ok());
-    let replaced = new.history.stamps.iter().cloned().map(PastStamps).chain(past);
-    backup.extend(
-        replaced.map(|past| (past.name(), serde_json::to_vec(&past).expect("a record is JSON").into())),
-    );
-    // The backup's voters may have been replaced since.
-    backup.extend(VotersRecord::rows(stored).map(|(name, _)| (name.clone(), stored[name].clone())));
-    if new.history.revocation > old.history.revocation {
-        old.history.revocation = new.history.revocation;
-        keep_tokens(backup, stored);
-    }
-    // The clock may have been ahead at an earlier restore, and is then no bound on the ids that were given out.
-    old.jobs = old.jobs.max(new.jobs);
-    old.batches = old.batches.max(new.batches);
-    backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
-}
-
-/// Gives a `backup` the tokens and grants of a catalogue that has revoked one since.
-fn keep_tokens(backup: &mut Contents, stored: &Contents) {
-    let is_token = |name: &str| matches!(table_of(name), Some(TokenRecord::TABLE | Grant::TABLE));
-    backup.retain(|name, _| !is_token(name));
-    let tokens = stored.iter().filter(|(name, _)| is_token(name));
-    backup.extend(tokens.map(|(name, value)| (name.clone(), value.clone())));
-}
-
-/// Whether restoring `backup` would destroy another cluster's catalogue. One that no node has joined does not count,
-/// because a coordinator that starts on an empty disk makes such a one.
-pub fn is_of_another_cluster(backup: &Contents, stored: &Contents) -> bool {
-    let has_nodes = NodeRecord::rows(stored).next().is_some();
-    let cluster = |contents| keys::<RootRecord>(contents).next();
-    has_nodes && cluster(stored).is_some_and(|own| Some(own) != cluster(backup))
-}
-
-/// Whether an `earlier` backup has writes that a `later` one lacks, and that no restore or operator has given up.
-pub fn has_forgotten(later: &Contents, earlier: &Contents) -> bool {
-    let latest = root_of(earlier).and_then(|root| Some(*root.history.stamps.back()?.end()));
-    let is_known = |stamp| root_of(later).is_some_and(|root| root.history.knows(stamp));
-    is_of_another_cluster(later, earlier) || latest.is_some_and(|stamp| !is_known(stamp))
-}
-
-fn root_of(contents: &Contents) -> Option<RootRecord> {
-    RootRecord::rows(contents).next()?.1.ok()
 }

@@ -13,6 +13,8 @@ use tracing::error;
 use super::records::Record;
 use crate::context::Context;
 
+/// What the names of the copies begin with.
+const COPIES: &str = "set-aside/";
 /// How many records `status` lists.
 const LISTED: usize = 100;
 
@@ -34,8 +36,12 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// For the leader of `term`. The operator has given up whatever was set aside up to `abandoned`.
+    /// For the leader of `term`. The operator has given up whatever was set aside up to `abandoned`, if
+    /// anything was in that very term. Otherwise the term was named for something else.
     pub fn new(contents: &'a Contents, term: Term, abandoned: Term) -> Self {
+        let mut copies = contents.iter().filter(|(name, _)| name.starts_with(COPIES));
+        let is_meant = copies.any(|(_, copy)| copy.starts_with(&abandoned.0.to_be_bytes()));
+        let abandoned = if is_meant { abandoned } else { Term(0) };
         Self { contents, term, abandoned, set_aside: SetAside::default(), changes: Vec::new() }
     }
 
@@ -70,7 +76,7 @@ impl<'a> Reader<'a> {
 
     fn set_aside<R: Record>(&mut self, name: &str, reason: String) {
         // A copy is the term in which the record was first set aside, and then its bytes.
-        let copy_name = format!("set-aside/{name}");
+        let copy_name = format!("{COPIES}{name}");
         let bytes = &self.contents[name][..];
         let earlier = self.contents.get(&copy_name).and_then(|copy| copy.split_first_chunk());
         let since = match earlier.filter(|(_, copied)| *copied == bytes) {

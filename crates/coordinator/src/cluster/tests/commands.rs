@@ -172,6 +172,7 @@ fn neither_a_refusal_nor_an_export_forks_a_catalogue_whose_last_writes_may_be_on
     let mut rig = Rig::new(4, None);
     rig.change_leader();
     rig.cluster.note_store(true);
+    rig.leases.clear();
     rig.rejoin(0..2);
     rig.wait(100);
     assert!(rig.cluster.check(Access::Write).is_err());

@@ -17,6 +17,17 @@ impl Rig {
         (self.catalogue, self.term) = (catalogue, term);
     }
 
+    /// Leads on an old catalogue with `--abandon-term 1`. The first leader finds the loss, and the next has given it up.
+    pub(super) fn abandon_first_term(&mut self, old: Contents, config: Config) {
+        let config = Config { abandoned_term: 1, ..config };
+        self.lead_on(old, 2, config.clone());
+        self.rejoin(0..1);
+        let abandonment = self.cluster.history().abandonment(&self.cluster.tables.root);
+        let Some(Change::Put(name, value)) = abandonment else { panic!("nothing is given up") };
+        self.catalogue.insert(name, value);
+        self.lead_on(self.catalogue.clone(), 3, config);
+    }
+
     /// Starts nodes that remember which cluster they belong to.
     pub(super) fn rejoin(&mut self, nodes: Range<usize>) {
         let cluster = Some(self.cluster.tables.root.cluster());
@@ -58,7 +69,7 @@ fn an_old_catalogue_cannot_catch_up_by_writing() {
 #[test]
 fn what_an_old_catalogue_has_forgotten_goes_at_the_operators_word_which_later_leaders_keep() {
     let (mut rig, backup) = job_done_since_backup();
-    rig.lead_on(backup, 2, Config { abandoned_term: 1, ..config() });
+    rig.abandon_first_term(backup, config());
     rig.rejoin(0..3);
     rig.change_leader();
     rig.rejoin(0..4);
@@ -72,7 +83,7 @@ fn the_ids_of_an_abandoned_term_are_not_given_out_again() {
     let mut rig = Rig::new(4, None);
     let old = rig.catalogue.clone();
     rig.submit(vec![lone(0, "a")]);
-    rig.lead_on(old, 2, Config { abandoned_term: 1, started_at: 1_800_000_000_000, ..config() });
+    rig.abandon_first_term(old, Config { started_at: 1_800_000_000_000, ..config() });
     rig.rejoin(0..4);
     rig.submit(vec![lone(1, "a")]);
     let job = rig.cluster.job_statuses().remove(0);
@@ -92,7 +103,7 @@ fn a_node_that_slept_through_many_leaders_accuses_nobody() {
 }
 
 /// The contents as a restore in this term leaves them.
-fn restored(mut backup: Contents, term: u64) -> Contents {
+pub(super) fn restored(mut backup: Contents, term: u64) -> Contents {
     backup.insert("restored".into(), term.to_string().into());
     assert_eq!(phantom_catalogue::restored_in_term(&backup), Some(term));
     backup
@@ -291,6 +302,7 @@ fn no_token_is_called_wrong_while_the_nodes_may_show_that_etcd_has_forgotten_it(
     let (mut rig, _) = job_done_since_backup();
     rig.change_leader();
     rig.cluster.note_store(true);
+    rig.leases.clear();
     for machines in [0..0, 0..1, 1..3] {
         rig.rejoin(machines);
         assert!(rig.cluster.check(Access::Read).is_err());
@@ -308,6 +320,7 @@ fn no_token_is_called_wrong_while_the_machines_that_have_it_may_still_follow_the
     rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
     rig.change_leader();
     rig.cluster.note_store(true);
+    rig.leases.clear();
     (0..2).for_each(|node| rig.start(node));
     rig.wait(100);
     assert!(rig.cluster.check(Access::Read).is_err());

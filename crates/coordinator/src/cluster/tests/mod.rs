@@ -32,6 +32,7 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod losses;
+mod lost_catalogue;
 mod modelled;
 mod moves;
 mod narrowing;
@@ -150,6 +151,7 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    milestones: BTreeMap<usize, phantom_protocol::Milestones>,
     leases: BTreeMap<usize, Duration>,
     /// Changes what a node says of itself.
     describe: fn(usize, &mut Process),
@@ -218,6 +220,7 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            milestones: BTreeMap::new(),
             leases: BTreeMap::new(),
             describe: |_, _| {},
             tasks: Vec::new(),

@@ -260,6 +260,7 @@ fn a_job_does_not_wait_for_a_disk_that_has_hung_since_before_its_snapshot_was_lo
     rig.wait(10);
     rig.begin(&load_request("second", "h", 1000, None)).unwrap();
     (0..3).for_each(|node| rig.kill(node));
+    rig.act(|cluster| cluster.stop_awaiting(&["m0", "m1", "m2"].map(String::from))).unwrap();
     rig.act(|cluster| cluster.give_up_nodes(&["m0", "m1", "m2"].map(String::from))).unwrap();
     rig.submit_to("h", vec![lone(0, "a")], 0);
     for _ in 0..40 {

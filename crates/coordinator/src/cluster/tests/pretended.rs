@@ -39,7 +39,8 @@ impl Rig {
                 };
                 return Some(Report::Measured(order.resource, order.round, speed.map(Speed::exactly)));
             }
-            Order::Stamp(stamp, _) => {
+            Order::Stamp(stamp, milestones) => {
+                self.milestones.insert(node, milestones);
                 self.stamps[node] = self.stamps[node].max(Some(stamp));
                 return Some(Report::Witnessed(stamp));
             }
@@ -163,7 +164,7 @@ impl Rig {
             kept: None,
             clock: self.now,
             leased_at: self.leases.get(&node).copied(),
-            revocation: None,
+            milestones: self.stamps[node].and(self.milestones.get(&node).copied()).unwrap_or_default(),
             crash: None,
             is_disk_hung: false,
             stock,

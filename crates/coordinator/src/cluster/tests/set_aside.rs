@@ -37,7 +37,10 @@ fn whichever_record_is_unreadable_it_is_reported_and_no_result_is_lost() {
             _ = (rig.cluster.job_report(JobId(id)), rig.cluster.batch_report(api::BatchId(id)))
         });
 
-        rig.catalogue.insert(name.clone(), sound);
+        // The root has been written anew, and with the old one the catalogue would have gone back.
+        if !name.starts_with("cluster/") {
+            rig.catalogue.insert(name.clone(), sound);
+        }
         rig.restart();
         rig.finish();
         assert!(rig.cluster.status().set_aside.is_empty(), "{name}");

@@ -192,13 +192,15 @@ fn a_catalogue_that_lists_no_voters_has_all_its_nodes_for_them() {
 }
 
 #[test]
-fn with_the_embedded_store_one_machine_of_two_is_enough_even_after_a_power_cut() {
+fn with_the_embedded_store_one_machine_of_two_is_not_enough_after_a_power_cut() {
     let mut rig = Rig::new(2, None);
     rig.sessions.fill(SessionId(0));
     rig.change_leader();
+    rig.leases.clear();
+    rig.rejoin(0..1);
     rig.wait(100);
     assert!(rig.cluster.check(Access::Read).is_err());
-    rig.rejoin(0..1);
+    rig.rejoin(1..2);
     assert!(rig.cluster.check(Access::Write).is_ok());
 }
 

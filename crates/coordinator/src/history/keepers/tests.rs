@@ -148,3 +148,16 @@ fn a_write_waits_for_a_keeper_in_a_second_rack_which_gets_one_even_if_it_comes_l
         assert!(keepers.have(stamp, 2));
     }
 }
+
+#[test]
+fn a_keeper_beside_the_embedded_store_is_not_enough_however_slow_the_others_are() {
+    let mut keepers = Keepers::default();
+    let host = Voter::of(&on_machine("a"));
+    keepers.note_commit(RunId(1));
+    supply(&mut keepers, Duration::ZERO);
+    keepers.hear(SessionId(0), true, Duration::ZERO);
+    (1..9).for_each(|turn| drop(supply(&mut keepers, turn * PATIENCE)));
+    assert!(keepers.have_a_copy(RunId(1)) && !keepers.have_apart_from(&host, RunId(1)));
+    keepers.hear(SessionId(2), true, 9 * PATIENCE);
+    assert!(keepers.have_apart_from(&host, RunId(1)));
+}

@@ -2,17 +2,31 @@ mod model;
 
 use std::cmp::Ordering::{Equal, Greater, Less};
 
-use self::model::World;
+use self::model::{Store, World};
 use super::*;
 
 #[test]
 fn no_confirmed_write_is_forgotten_whatever_the_store_the_leaders_the_links_and_one_disk_do() {
+    check_model(Store::Shared);
+}
+
+#[test]
+fn no_confirmed_write_is_forgotten_when_the_embedded_store_goes_back_with_its_machine() {
+    check_model(Store::Embedded);
+}
+
+#[test]
+fn no_confirmed_write_is_forgotten_when_an_old_keeper_gives_the_embedded_store_back() {
+    check_model(Store::Recovering);
+}
+
+fn check_model(store: Store) {
     let seeds = std::env::var("SEEDS").map_or(6000, |seeds| seeds.parse().expect("SEEDS is a number"));
     let mut writes = 0;
     let mut despite_absences = 0;
     for seed in 0..seeds {
         let run = || {
-            let mut world = World::new(seed);
+            let mut world = World::new(seed, store);
             (0..80).for_each(|_| world.step());
             world
         };
@@ -67,7 +81,7 @@ fn a_new_leader_needs_a_majority_and_one_more_after_a_power_cut_or_half_with_a_l
         let nodes = Vec::from_iter((0..machines).map(|machine| format!("-{}0", char::from(b'a' + machine))));
         let set = voters(&nodes.join(" "));
         let heard = |count| nodes[..count].iter().map(|node: &String| (node.clone(), testimony)).collect();
-        (0..=nodes.len()).find(|&count| set.rule_out_a_loss(&heard(count))).unwrap()
+        (0..=nodes.len()).find(|&count| set.rule_out_a_loss(&heard(count), |_| true)).unwrap()
     };
     let sizes = [1, 2, 3, 4, 5, 8];
     assert_eq!(sizes.map(|size| fewest(size, Testimony::Leased)), [1, 1, 2, 2, 3, 4]);
@@ -83,8 +97,10 @@ fn listed(nodes: &str) -> Vec<Voter> {
 #[test]
 fn half_that_has_ended_a_step_acknowledges_nothing_until_that_is_committed() {
     let lease = Duration::from_secs(16);
-    let mut quorum =
-        Quorum::new(VotersRecord { sets: vec![listed("-a0 -b0"), listed("-a0")] }, Some(RunId(1)));
+    let mut quorum = Quorum::new(
+        VotersRecord { sets: vec![listed("-a0 -b0"), listed("-a0")], ..Default::default() },
+        Some(RunId(1)),
+    );
     quorum.hear("-a0", RunId(1), Duration::ZERO);
     assert!(!quorum.try_to_end_step(lease / 2, lease) && quorum.try_to_end_step(lease, lease));
     quorum.note_listed(RunId(3));
@@ -96,8 +112,11 @@ fn half_that_has_ended_a_step_acknowledges_nothing_until_that_is_committed() {
 
 #[test]
 fn a_leader_replaces_a_set_that_it_has_proposed_but_not_one_that_it_has_inherited() {
-    let mut quorum = Quorum::new(VotersRecord { sets: vec![listed("-a0 -b0"), listed("-b0 -c0")] }, None);
-    quorum.begin_step(listed("-b0 -d0"));
-    quorum.begin_step(listed("-b0"));
+    let mut quorum = Quorum::new(
+        VotersRecord { sets: vec![listed("-a0 -b0"), listed("-b0 -c0")], ..Default::default() },
+        None,
+    );
+    quorum.begin_step(voters("-b0 -d0"));
+    quorum.begin_step(voters("-b0"));
     assert_eq!(quorum.record().sets, ["-a0 -b0", "-b0 -c0", "-b0"].map(listed));
 }

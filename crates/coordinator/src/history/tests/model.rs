@@ -2,6 +2,7 @@
 //!
 //! The store returns to any state that it has had. Leaders are replaced and may linger, nodes restart, links are cut, and messages
 //! are late by any time. One machine at a time comes back with an old or empty disk, unless it has ever had half of the votes.
+//! With the embedded store that is the host, unless the catalogue is marked as recovering.
 //! Keepers are left out: a leader that finds that it has gone back does nothing more.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,15 +15,25 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::super::{Attendee, History};
+use super::super::{Attendee, History, Setting};
 use crate::context::{Context, Effects};
 use crate::ids::SessionId;
+use crate::tables::records::Voter;
 use crate::tables::{Root, Tables};
 
 const CLUSTER: ClusterId = ClusterId(1);
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 /// The record that lists the clients' writes, a byte each.
 const WRITES: &str = "writes";
+const HOST: &str = "0";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Store {
+    Shared,
+    Embedded,
+    /// An embedded store, each of whose states a keeper has given back.
+    Recovering,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Disk {
@@ -64,6 +75,7 @@ struct Leader {
 }
 
 pub struct World {
+    store: Store,
     random: SmallRng,
     now: Duration,
     nodes: Vec<Node>,
@@ -84,7 +96,7 @@ pub struct World {
 
 impl World {
     /// A cluster of two to eight machines that has formed.
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, store: Store) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let racks = *[0, 0, 2, 3].choose(&mut random).expect("there are some");
         let mut nodes = Vec::new();
@@ -104,6 +116,7 @@ impl World {
             }
         }
         let mut world = Self {
+            store,
             random,
             now: Duration::ZERO,
             nodes,
@@ -201,8 +214,13 @@ impl World {
         let mut cx = Context::new(self.now, 0, last_run);
         let (Tables { root, .. }, rows) =
             Tables::read(contents, Term(*term), Term(0), CLUSTER, &mut cx).unwrap();
-        let mut history = History::new(rows.voters, std::iter::empty(), &root, FAILURE_TIMEOUT, &mut cx);
-        history.note_store(true);
+        let place = Voter::of(&Process { machine: HOST.into(), ..Process::default() });
+        let setting = Setting { place, copies: 2, failure_timeout: FAILURE_TIMEOUT };
+        if self.store == Store::Recovering {
+            contents.insert(super::super::RECOVERING.into(), "true".into());
+        }
+        let mut history = History::new(rows.voters, std::iter::empty(), &root, contents, setting, &mut cx);
+        history.note_store(self.store == Store::Shared);
         let writes = contents.get(WRITES).map(|writes| writes.to_vec()).unwrap_or_default();
         let (uncommitted, requests) = Default::default();
         self.leaders.push(Leader { history, root, cx, writes, reaches, uncommitted, requests });
@@ -237,7 +255,8 @@ impl World {
         let machine = self.nodes[node].process.machine.clone();
         let is_another_behind =
             self.nodes.iter().any(|it| it.process.machine != machine && it.disk.stamp < it.furthest);
-        if is_another_behind || self.decisive.contains(&machine) {
+        let is_trusted = self.store == Store::Embedded && machine != HOST;
+        if is_trusted || is_another_behind || self.decisive.contains(&machine) {
             return;
         }
         for node in 0..self.nodes.len() {
@@ -323,7 +342,7 @@ impl World {
             kept: None,
             clock: self.now,
             leased_at: node.leased_at,
-            revocation: None,
+            milestones: Default::default(),
             crash: None,
             is_disk_hung: false,
             stock: Default::default(),
@@ -355,8 +374,10 @@ impl World {
         if !effects.changes.is_empty() {
             let (mut contents, term) = self.states.last().expect("there is one").clone();
             for change in effects.changes {
-                let Change::Put(name, value) = change else { panic!("nothing is deleted") };
-                contents.insert(name, value);
+                match change {
+                    Change::Put(name, value) => contents.insert(name, value),
+                    Change::Delete(name) => contents.remove(&name),
+                };
             }
             self.states.push((contents, term));
         }

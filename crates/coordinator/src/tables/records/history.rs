@@ -1,10 +1,10 @@
 //! The records of the cluster's identity, of the stamps that it has drawn, and of who votes on them.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use phantom_api::Process;
-use phantom_protocol::{ClusterId, RunId, Term};
+use phantom_protocol::{ClusterId, Milestones, RunId, Term};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -17,6 +17,13 @@ pub struct RootRecord {
     /// The cluster's [uptime](crate::context::Context::uptime) when this was last noted.
     #[serde(default)]
     pub uptime: u64,
+    /// See [`Milestones::first_use`].
+    #[serde(default = "long_ago")]
+    pub first_use: Option<u64>,
+}
+
+fn long_ago() -> Option<u64> {
+    Some(Milestones::LONG_AGO)
 }
 
 /// The stamps that this catalogue has drawn. See [`Root`](crate::tables::Root).
@@ -29,6 +36,12 @@ pub struct History {
     /// The stamp of the last write that revoked or replaced a token or a grant.
     #[serde(default)]
     pub revocation: Option<RunId>,
+    /// The stamps that restores have gone past, until the operator gives their writes up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped: Vec<Range<RunId>>,
+    /// Where there may be revocations that the tokens and grants do not reflect, because writes may have been lost there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard_revocations: Vec<Range<RunId>>,
 }
 
 impl History {
@@ -39,6 +52,22 @@ impl History {
     pub fn knows(&self, stamp: RunId) -> bool {
         stamp.term() <= self.closed || self.has_drawn(stamp)
     }
+
+    /// Whether this stamp's write may be missing, and has not been given up.
+    pub fn misses(&self, stamp: RunId) -> bool {
+        !self.knows(stamp) || self.skipped.iter().any(|gap| gap.contains(&stamp))
+    }
+
+    /// A later revocation of its own says nothing of one that was lost before it.
+    pub fn lacks_revocation(&self, revocation: RunId) -> bool {
+        let is_unheard = self.unheard_revocations.iter().any(|gap| gap.contains(&revocation));
+        let is_own = Some(revocation) == self.revocation || self.has_drawn(revocation);
+        Some(revocation) > self.revocation || (is_unheard && !is_own)
+    }
+
+    pub fn latest(&self) -> Option<RunId> {
+        self.stamps.back().map(|drawn| *drawn.end())
+    }
 }
 
 /// The first and the last stamp of a term that [`History`] has no room for, or whose writes a restore has replaced.
@@ -46,9 +75,12 @@ impl History {
 pub struct PastStamps(pub RangeInclusive<RunId>);
 
 /// The nodes that must have a write's stamp before it is acknowledged. While they change there are several sets, the oldest first.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct VotersRecord {
     pub sets: Vec<Vec<Voter>>,
+    /// The places of the sets of which half may never go on without the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indivisible: Vec<usize>,
 }
 
 /// A node, and where it was when it was given its vote.

@@ -1,0 +1,193 @@
+//! What the nodes' word does to a catalogue that is blank, old or restored.
+
+use std::collections::BTreeSet;
+
+use phantom_protocol::{ClusterId, Milestones};
+
+use super::history::restored;
+use super::*;
+
+const IN_2027: u64 = 1_800_000_000_000;
+
+impl Rig {
+    /// Every process restarts, the coordinator on this catalogue.
+    fn cut_power(&mut self, catalogue: Contents, term: u64, config: Config) {
+        self.sessions.fill(SessionId(0));
+        self.leases.clear();
+        self.lead_on(catalogue, term, config);
+    }
+
+    fn call_from_cluster_of(&mut self, node: usize, first_use: u64) {
+        let milestones = Milestones { first_use: Some(first_use), ..Milestones::default() };
+        let stamp = Some(RunId(9));
+        self.greet(node, NodeHello { cluster: Some(ClusterId(77)), stamp, milestones, ..self.hello(node) });
+    }
+
+    fn issue_token(&mut self, user: &str, hash: &str) {
+        self.act(|cluster| {
+            cluster.put_token(api::Token { user: user.into(), hash: hash.into() });
+            cluster.stamp();
+        });
+    }
+}
+
+/// A blank catalogue, which so many of five machines have joined with empty disks.
+fn begun_anew(machines: usize) -> Rig {
+    let mut rig = Rig::new(5, None);
+    rig.cut_power(Contents::new(), 1, Config { seed: 2, started_at: IN_2027, ..config() });
+    (0..machines).for_each(|node| rig.start_with_empty_disk(node));
+    rig.wait(10);
+    rig
+}
+
+#[test]
+fn a_node_that_was_lost_with_the_catalogue_does_not_make_a_new_cluster() {
+    let rig = begun_anew(1);
+    assert!(rig.cluster.check(Access::Read).is_err());
+}
+
+#[test]
+fn a_catalogue_that_has_confirmed_nothing_may_be_replaced_and_its_nodes_join_another() {
+    let old = Rig::new(5, None).catalogue;
+    let mut rig = begun_anew(2);
+    assert!(!crate::is_of_another_cluster(&old, &rig.catalogue));
+    let hello = rig.hello(0);
+    assert!(hello.stamp.is_some());
+    rig.cut_power(old, 2, config());
+    rig.greet(0, hello);
+    assert!(rig.cluster.check_history().is_ok() && rig.cluster.members.roster().up().count() == 1);
+}
+
+#[test]
+fn a_catalogue_that_has_confirmed_nothing_gives_way_once_another_clusters_nodes_keep_calling() {
+    let mut rig = begun_anew(3);
+    for seconds in [0, 2, 4, 6] {
+        (3..5).for_each(|node| rig.call_from_cluster_of(node, Milestones::LONG_AGO));
+        assert!(rig.cluster.check(Access::Read).is_err());
+        assert_eq!(rig.cluster.history().is_adopted(), seconds == 6);
+        rig.wait(2);
+    }
+}
+
+#[test]
+fn a_cluster_with_data_stops_for_two_machines_of_an_older_one_and_for_no_others() {
+    for (machines, first_use, stops) in
+        [(3..5, IN_2027 - 1, true), (3..4, IN_2027 - 1, false), (3..5, 2 * IN_2027, false)]
+    {
+        let mut rig = begun_anew(3);
+        rig.load("first");
+        for _ in 0..5 {
+            machines.clone().for_each(|node| rig.call_from_cluster_of(node, first_use));
+            rig.wait(2);
+        }
+        assert_eq!(
+            [rig.cluster.check(Access::Read).is_err(), rig.cluster.status().waiting.is_some()],
+            [stops; 2]
+        );
+        assert!(!rig.cluster.history().is_adopted());
+    }
+}
+
+#[test]
+fn no_saved_catalogue_has_the_name_of_one_with_other_writes() {
+    let mut rig = Rig::new(2, None);
+    let mut names = BTreeSet::from([crate::name_of_state(&rig.catalogue).unwrap()]);
+    rig.submit(vec![lone(0, "a")]);
+    assert!(names.insert(crate::name_of_state(&rig.catalogue).unwrap()));
+    let mut rig = begun_anew(2);
+    assert_eq!(crate::name_of_state(&rig.catalogue), None);
+    rig.load("g");
+    assert!(names.insert(crate::name_of_state(&rig.catalogue).unwrap()));
+}
+
+#[test]
+fn a_root_from_before_the_first_use_was_noted_counts_as_used() {
+    let mut rig = Rig::new(2, None);
+    let mut root = rig.root();
+    root.as_object_mut().unwrap().remove("first_use").unwrap();
+    rig.catalogue.insert(format!("cluster/{}", root["cluster"]), root.to_string().into()).unwrap();
+    assert!(crate::is_of_another_cluster(&begun_anew(2).catalogue, &rig.catalogue));
+}
+
+#[test]
+fn a_restore_that_the_store_forgets_is_noticed_although_the_flag_was_left() {
+    let mut rig = Rig::new(3, None);
+    let old = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    let disks = rig.disks.clone();
+    let with_flag = |seed| Config { abandoned_term: 50, seed, ..config() };
+    rig.cut_power(restored(rig.catalogue.clone(), 50), 51, with_flag(1));
+    rig.rejoin(0..3);
+    rig.cut_power(old, 51, with_flag(1 << 20));
+    rig.cluster.note_store(true);
+    rig.rejoin(0..3);
+    rig.wait(30);
+    assert!(rig.cluster.check_history().is_err() && rig.disks == disks);
+    assert!(rig.cluster.history().abandonment(&rig.cluster.tables.root).is_none());
+}
+
+#[test]
+fn a_restore_by_a_slow_clock_gives_out_no_id_again() {
+    let mut rig = Rig::new(3, None);
+    rig.act(|cluster| cluster.tables.root.draw_ids(1_000_000, &mut cluster.cx));
+    let backup = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    let forgotten = rig.cluster.job_statuses().remove(0);
+    rig.cut_power(restored(backup, 2), 3, config());
+    rig.rejoin(0..3);
+    rig.submit(vec![lone(1, "a")]);
+    let next = rig.cluster.job_statuses().remove(0);
+    assert!(next.id > forgotten.id && next.batch > forgotten.batch);
+}
+
+#[test]
+fn a_later_revocation_hides_none_that_a_restore_has_lost() {
+    let mut rig = Rig::new(2, None);
+    rig.issue_token("eve", "hers");
+    rig.issue_token("bob", "first");
+    let backup = rig.catalogue.clone();
+    rig.kill(1);
+    rig.issue_token("eve", "replacement");
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(1..2);
+    rig.wait(10);
+    rig.act(Cluster::accept_loss).unwrap();
+    rig.issue_token("bob", "second");
+    rig.rejoin(0..1);
+    assert_eq!(rig.cluster.tables.tokens.user_with("hers"), None);
+
+    rig.issue_token("bob", "third");
+    rig.change_leader();
+    rig.rejoin(0..2);
+    assert!(rig.cluster.tables.tokens.user_with("third").is_some());
+}
+
+#[test]
+fn a_power_cut_may_kill_one_machine_unless_the_rest_could_hide_a_forgotten_write() {
+    let goes_on = |machines: usize, host: &str, is_shared: bool| {
+        let mut rig = Rig::new(machines, None);
+        for survivors in [machines, machines - 1] {
+            let process = Process { machine: host.into(), ..config().process };
+            rig.cut_power(rig.catalogue.clone(), rig.term + 1, Config { process, ..config() });
+            rig.cluster.note_store(is_shared);
+            rig.rejoin(0..survivors);
+            rig.wait(30);
+        }
+        rig.cluster.check(Access::Write).is_ok()
+    };
+    assert_eq!([2, 3, 4, 5].map(|machines| goes_on(machines, "apart", true)), [false, false, true, true]);
+    assert_eq!([2, 3, 4, 5].map(|machines| goes_on(machines, "m0", false)), [false, false, true, true]);
+    assert_eq!([2, 3, 4, 5].map(|machines| goes_on(machines, "apart", false)), [false, true, true, true]);
+}
+
+#[test]
+fn giving_up_most_machines_lets_writes_go_on_without_them() {
+    let mut rig = Rig::new(5, None);
+    (1..5).for_each(|node| rig.kill(node));
+    rig.wait(30);
+    for (names, goes_on) in [(vec!["n1".to_owned()], false), (Vec::new(), true)] {
+        rig.act(|cluster| cluster.stop_awaiting(&names)).unwrap();
+        assert_eq!(rig.cluster.check(Access::Write).is_ok(), goes_on);
+    }
+}
