@@ -8,8 +8,22 @@ use phantom_storage::Disk;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::client::Client;
 use crate::history::{begin_to_submit, check_that_it_waits, names_of_jobs, submit, with_a_result};
-use crate::world::FAILURE_TIMEOUT;
+use crate::world::{FAILURE_TIMEOUT, Site};
+
+/// Two machines of four go on without the `lost` ones only if those are a rack, so they are labelled as one.
+fn label_two_of_four(client: &mut Client, lost: &[usize]) -> Result<()> {
+    if (lost.len(), client.world.shape.machines) != (2, 4) {
+        return Ok(());
+    }
+    client.world.sites = (0..4).map(|machine| Site::Rack(lost.contains(&machine).into())).collect();
+    for host in 0..4 {
+        client.world.kill(host);
+        client.world.start(host);
+    }
+    client.wait(FAILURE_TIMEOUT)
+}
 
 /// Has the store forget a batch that up to half of the machines were down for. After a power cut those boot long before the others.
 /// Returns the jobs that are there in the end.
@@ -21,6 +35,8 @@ pub fn minority_boots_first(seed: u64) -> Result<Vec<String>> {
     let mut early = Vec::from_iter(0..machines);
     early.shuffle(&mut world.random);
     early.truncate(world.random.random_range(1..=machines / 2));
+    label_two_of_four(&mut client, &early)?;
+    let world = &mut client.world;
     let mut pasts = vec![world.backend.lock().memory.copy()];
     early.iter().for_each(|&host| world.kill(host));
     for pause in [1, 10, 20] {
@@ -70,8 +86,9 @@ pub fn half_is_lost(seed: u64, with_leader: bool) -> Result<[Duration; 2]> {
     let pause = client.world.random.random_range(Duration::ZERO..FAILURE_TIMEOUT);
     client.wait(pause)?;
     names_of_jobs(&mut client)?;
-    let start = client.world.now();
     let first = half * usize::from(client.world.random.random::<bool>());
+    label_two_of_four(&mut client, &Vec::from_iter(first..first + half))?;
+    let start = client.world.now();
     (first..first + half)
         .chain(with_leader.then_some(client.preferred))
         .for_each(|host| client.world.cut_power(host));

@@ -55,7 +55,7 @@ pub enum Site {
 pub struct World {
     pub shape: Shape,
     /// By machine, if they have labels.
-    sites: Vec<Site>,
+    pub sites: Vec<Site>,
     /// Whether two racks are sure to be up, so that everything must be in two.
     pub must_span_racks: bool,
     pub network: Network,

@@ -242,7 +242,11 @@ impl Cluster {
     pub(super) fn repair(&mut self) {
         let in_use = self.splits_in_use();
         for node in self.replication.repair(&self.members, &in_use, &mut self.cx) {
-            self.members.retire(node, &mut self.cx);
+            if self.history.depends_on(&self.members.roster().process(node).id) {
+                self.replication.request_listing(node);
+            } else {
+                self.members.retire(node, &mut self.cx);
+            }
         }
     }
 

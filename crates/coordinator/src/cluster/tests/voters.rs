@@ -216,3 +216,26 @@ fn a_voter_that_is_back_before_a_step_has_ended_never_loses_its_vote() {
     rig.kill(1);
     assert!(rig.is_acknowledged() && rig.cluster.check(Access::Write).is_ok());
 }
+
+#[test]
+fn two_machines_of_four_read_on_and_write_once_a_third_is_back() {
+    let mut rig = shared(4, |_, _| {});
+    rig.wait(30);
+    (2..4).for_each(|node| rig.kill(node));
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_ok() && rig.is_acknowledged());
+    assert!(rig.cluster.check(Access::Write).unwrap_err().message.contains("n2, n3"));
+    rig.start(2);
+    rig.write();
+    assert!(rig.is_acknowledged());
+}
+
+#[test]
+fn four_voters_of_which_half_may_have_gone_on_are_all_awaited_after_a_power_cut() {
+    let mut rig = Rig::new(4, None);
+    assert!(!String::from_utf8_lossy(&rig.catalogue["voters/all"]).contains("indivisible"));
+    rig.leases.clear();
+    rig.fail_over(0..3);
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_err());
+}
