@@ -685,6 +685,7 @@ pub fn store_and_a_node_forget_many_leaders(seed: u64) -> Result<usize> {
 /// return. Both histories have acknowledged writes, so the coordinators must stop, which is an error.
 pub fn cluster_goes_on_without_a_restore(seed: u64) -> Result<Vec<String>> {
     let mut client = with_a_result(seed, 4, |_| {})?;
+    crate::voters::label_two_of_four(&mut client, &[0, 1])?;
     let backup = client.call(|service| async move { service.backup().await })??;
     submit(&mut client, "given-up")?;
     let world = &mut client.world;

@@ -13,7 +13,7 @@ use crate::history::{begin_to_submit, check_that_it_waits, names_of_jobs, submit
 use crate::world::{FAILURE_TIMEOUT, Site};
 
 /// Two machines of four go on without the `lost` ones only if those are a rack, so they are labelled as one.
-fn label_two_of_four(client: &mut Client, lost: &[usize]) -> Result<()> {
+pub(crate) fn label_two_of_four(client: &mut Client, lost: &[usize]) -> Result<()> {
     if (lost.len(), client.world.shape.machines) != (2, 4) {
         return Ok(());
     }

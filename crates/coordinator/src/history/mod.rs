@@ -58,9 +58,9 @@ const LEASE_BEYOND_TIMEOUT: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long voters that may only be restarting keep their votes, though the others are a majority with no slack.
 const TIME_TO_RESTART: Duration = Duration::from_secs(2);
-/// Each step sends stamps to every node. So among more than `FEW_VOTERS`, newcomers are gathered for this long for each further one.
+/// Each step sends stamps to every node. So among more than `FEW_NODES`, newcomers are gathered for this long for each further one.
 const GATHERING: Duration = Duration::from_millis(5);
-const FEW_VOTERS: usize = 32;
+const FEW_NODES: usize = 32;
 /// The name of the mark that a catalogue has from when writes are given back to it until it is sound.
 const RECOVERING: &str = "recovering";
 
@@ -443,7 +443,7 @@ impl History {
 
     /// Whether it is too soon for a step that would only add a few to the `last` voters.
     fn is_gathering(&self, last: &Voters, wanted: &BTreeSet<&str>, now: Duration) -> bool {
-        now < self.stepped_at + GATHERING * wanted.len().saturating_sub(FEW_VOTERS) as u32
+        now < self.stepped_at + GATHERING * self.turnout.count().saturating_sub(FEW_NODES) as u32
             && wanted.len() < 2 * last.iter().count()
             && last.iter().all(|voter| wanted.contains(voter.node.as_str()))
     }

@@ -109,6 +109,10 @@ impl Turnout {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn is_up(&self, name: &str) -> bool {
         self.nodes.contains_key(name)
     }
