@@ -49,7 +49,7 @@ A leader may replace a new set that it has proposed itself, since it knows that 
 **What this assumes.** Clocks run at about the same rate, which matters only when the voters split exactly in half. At most one machine has an old disk that has not yet caught up. That machine did not have half of the votes or more in the time that etcd
 has forgotten: one of two machines is then the only one with a write, and no rule can help. Beyond that the coordinators still stop when they meet a stamp that they lack, and delete nothing.
 
-The embedded store goes back only if someone puts an old copy in its place, and no node could give the writes back. So its leader waits for no vote, and a successor is content with half. Otherwise the default cluster of two machines could not be read after a power cut that killed one.
+The embedded store at first had laxer rules, which [lost writes](bugs/embedded-old-copy-forgets-writes.md). It now [has these](bugs/embedded-catalogue-single-copy.md). Four machines have [one more](bugs/voters-wait-for-dead-machine.md).
 
 ## How it is checked
 
@@ -105,5 +105,5 @@ disks of their own sync side by side, which was not measured. No pass waits for 
 
 - A write that was never acknowledged can still stop the coordinators, if etcd forgets it and both of its keepers are away until the cluster has gone on. It could be ignored, by the argument above. But with two old disks it may have been acknowledged after all, so the operator is asked.
 - If the last voter dies, machines that return cannot take its place without the operator.
-- A blank catalogue whose first caller is a new node is a new cluster for all that anyone can tell, until the old nodes outnumber it.
+- A blank catalogue whose first two machines are new is a new cluster for all that anyone can tell, until two old ones call.
 - The two `tail.rs` stay where they were. One is a file format of the node's disk and the other the catalogue's digests, and neither crate may know the other.

@@ -103,6 +103,7 @@ impl Cluster {
         let mut snapshots = self.tables.snapshots.iter();
         self.members.suspects_own_links(&self.coordinators)
             && (self.members.too_few_machines().is_some()
+                || self.history.doubt().is_some()
                 || snapshots.any(|snapshot| self.replication.lacks_shards(snapshot.id())))
     }
 

@@ -239,3 +239,17 @@ fn four_voters_of_which_half_may_have_gone_on_are_all_awaited_after_a_power_cut(
     rig.wait(100);
     assert!(rig.cluster.check(Access::Read).is_err());
 }
+
+#[test]
+fn the_lead_is_offered_for_voters_that_call_only_a_standby_although_no_shard_is_missing() {
+    let mut rig = shared(5, |_, _| {});
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    let process = Process { id: "standby".into(), ..Process::default() };
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    (0..3).for_each(|node| rig.kill(node));
+    for _ in 0..30 {
+        rig.act(|cluster| cluster.hear(SessionId(1000), Report::Callers(vec!["n0".into()])));
+        rig.wait(1);
+    }
+    assert!(rig.cluster.should_offer_lead());
+}
