@@ -26,6 +26,8 @@ mod large_values;
 mod leiden;
 mod lifted;
 mod like;
+mod local;
+mod lost_catalogue;
 mod memory;
 mod money;
 mod privacy;

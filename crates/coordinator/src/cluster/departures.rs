@@ -23,7 +23,7 @@ impl Cluster {
             }
             (None, Some(Departure::GivenUp)) => {
                 self.check_copies_are_rebuilt(name)?;
-                if self.has_duty_to_catalogue(name) {
+                if self.history.depends_on(name) {
                     return Err(ErrorKind::Unavailable.because(format!("{name} has yet to lose its vote")));
                 }
                 self.members.call_drained(name, &mut self.cx);
@@ -81,13 +81,8 @@ impl Cluster {
         }
     }
 
-    /// Whether a node has a copy or a checkpoint to give, or a vote.
+    /// Whether a node has a copy or a checkpoint to give, or a vote or a tail.
     fn has_duty(&self, node: NodeId) -> bool {
-        self.has_duty_to_catalogue(&self.members.roster().process(node).id)
-            || self.replication.depends_on(node)
-    }
-
-    fn has_duty_to_catalogue(&self, name: &str) -> bool {
-        self.history.voters().iter().any(|voter| voter == name)
+        self.history.depends_on(&self.members.roster().process(node).id) || self.replication.depends_on(node)
     }
 }

@@ -1,6 +1,7 @@
 //! The simulation's tests, in one binary so that they are linked once.
 
 mod copies;
+mod embedded;
 mod greetings;
 mod links;
 mod racks;
