@@ -260,9 +260,9 @@ fn nodes_that_are_late_with_a_stamp_do_not_each_have_it_sent_to_all_again() {
         let orders = rig.cluster.reconcile().after_commit;
         sent_again += orders.iter().filter(|(_, order)| matches!(order, Order::Stamp(..))).count();
     }
-    // One step would drop those that are late, and the next takes back as many as had stayed.
+    // One step would drop those that are late, and the next takes all back.
     assert_eq!(sent_again, 2 * 60);
-    rig.wait(3);
+    rig.act(Cluster::stamp);
     assert_eq!(rig.cluster.history().voters().len(), 60);
     assert!(rig.cluster.history().acknowledged() >= Some(stamp));
 }
