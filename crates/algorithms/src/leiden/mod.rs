@@ -30,6 +30,22 @@ fn least_gain(iterations: u64) -> f64 {
 const SEARCHED_ENDS: u64 = 1 << 17;
 const MOST_SEARCHES: u64 = 8;
 
+/// Weights can make luck matter as much in a graph of any size, if a few vertices have most of them. Such a graph is searched once
+/// for each time that their number goes into this, up to [`MOST_WEIGHTED_SEARCHES`].
+const SEARCHED_HEAVY_VERTICES: f64 = 512.0;
+const MOST_WEIGHTED_SEARCHES: u64 = 64;
+/// Beyond [`MOST_SEARCHES`], that goes on only as far as this many ends of edges allow.
+const SEARCHED_WEIGHTED_ENDS: u64 = 1 << 22;
+
+/// How often a graph with so many `ends` is searched. `squares` is as in the [`Score`] of its vertices, or 0 without weights.
+fn searches(ends: u64, squares: u64) -> u64 {
+    let by_size = (SEARCHED_ENDS / ends.max(1)).clamp(1, MOST_SEARCHES);
+    let affordable = (SEARCHED_WEIGHTED_ENDS / ends.max(1)).clamp(MOST_SEARCHES, MOST_WEIGHTED_SEARCHES);
+    // The squares of n equal shares add up to 1/n.
+    let by_weights = (SEARCHED_HEAVY_VERTICES * squares as f64 * SQUARE_UNIT) as u64;
+    by_size.max(by_weights.min(affordable))
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Leiden {
@@ -73,8 +89,8 @@ impl Algorithm for Leiden {
                 graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
             }
             let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
-            let iteration = Iteration { resolution, draw };
-            let [score, [Sum(volume), Sum(ends)]] =
+            let iteration = Iteration { resolution, draw, is_weighted: self.weight.is_some() };
+            let [score, [Sum(volume), Sum(ends)], [_, Sum(squares)]] =
                 graph.multilevel(&mut hierarchy, &iteration, &leader).await?;
             let modularity = iteration.objective(volume).modularity(score);
             if modularity > progress.highest {
@@ -89,7 +105,7 @@ impl Algorithm for Leiden {
             } else {
                 progress.latest = modularity;
             }
-            if progress.searches >= (SEARCHED_ENDS / ends.max(1)).clamp(1, MOST_SEARCHES) {
+            if progress.searches >= searches(ends, squares) {
                 break;
             }
             graph.next_round(&progress)?;
@@ -150,6 +166,7 @@ impl Objective {
 struct Iteration {
     resolution: f64,
     draw: Draw,
+    is_weighted: bool,
 }
 
 impl Iteration {
@@ -159,17 +176,21 @@ impl Iteration {
 }
 
 impl Multilevel for Iteration {
-    /// The communities' score, and then the graph's volume and the ends of its links.
-    type Outcome = [Score; 2];
+    /// The communities' score, the graph's volume and the ends of its links, and with weights the score of its vertices each alone.
+    type Outcome = [Score; 3];
 
     async fn run(
         &self,
         coarsening: &mut Coarsening<'_>,
         first: &Level,
         mut communities: Vec<Name>,
-    ) -> Result<[Score; 2]> {
+    ) -> Result<[Score; 3]> {
         let size = [first.all_volume(), first.all_links()].map(Sum);
         let objective = self.objective(first.all_volume());
+        let alone = match self.is_weighted {
+            true => objective.score(coarsening, first, |_| true).await?,
+            false => Score::NOTHING,
+        };
         let mut score = Score::NOTHING;
         let mut draw = self.draw;
         let mut latest = None;
@@ -185,7 +206,7 @@ impl Multilevel for Iteration {
             };
             let Some(parts) = parts else {
                 coarsening.finish(level).await?;
-                return Ok([score.merge(objective.score(coarsening, level, |_| true).await?), size]);
+                return Ok([score.merge(objective.score(coarsening, level, |_| true).await?), size, alone]);
             };
             // A block without links is a whole community, and is left out of the next level.
             score = score.merge(objective.score(coarsening, level, |index| level.degree(index) == 0).await?);
