@@ -1,6 +1,7 @@
 //! The steps that may be delegated. All but [`Finish`] may be repeated, also while an earlier try is still under way.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use phantom_publish::owners;
@@ -64,26 +65,29 @@ impl Task for Locate {
     }
 }
 
-/// Counts the names of a path that are not there, and one more unless the last that is there holds something.
+/// Counts the names of a path that are not there, and one more unless the last that is there holds something. It also gives
+/// that one's inode, which machines that share it see alike.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CountMissing(pub(crate) String);
 
 impl Task for CountMissing {
     const NAME: &str = "count_missing";
-    type Output = usize;
+    type Output = (usize, Option<u64>);
 
     fn paths(&self) -> Vec<String> {
         vec![self.0.clone()]
     }
 
-    fn run(self) -> Result<usize, Error> {
+    fn run(self) -> Result<Self::Output, Error> {
         let store = phantom_store::of(&self.0);
         let mut folders = Path::new(&self.0).ancestors().enumerate();
         let (missing, last) =
             folders.find_map(|(missing, it)| Some((missing, store.resolve(it.to_str()?).ok()?))).unzip();
         // Only a folder on a disk stands in for one that is not mounted.
         let is_empty = |folder: PathBuf| fs::read_dir(folder).is_ok_and(|mut names| names.next().is_none());
-        Ok(missing.unwrap_or(0) + usize::from(store.moves() == Moves::ByRename && last.is_some_and(is_empty)))
+        let last = last.filter(|_| store.moves() == Moves::ByRename);
+        let inode = last.as_ref().and_then(|folder| Some(fs::metadata(folder).ok()?.ino()));
+        Ok((missing.unwrap_or(0) + usize::from(last.is_some_and(is_empty)), inode))
     }
 }
 

@@ -170,15 +170,15 @@ impl Delegates {
     }
 
     /// Leaves an export's destination to a node if the leader lacks its mount. Writing there would not fail, but go to the leader's
-    /// own disk. The sign of that is that nodes find more of the `path`.
+    /// own disk. The sign of that is that nodes find more of the `path`, or agree that it ends in another folder.
     pub async fn check_mount<F>(&self, path: &str, here: impl Fn(CountMissing) -> F)
     where
-        F: Future<Output = Result<usize, Error>>,
+        F: Future<Output = Result<<CountMissing as Task>::Output, Error>>,
     {
         // An export's first steps must not outlast the delegation.
         self.delegated.lock().retain(|_, (_, since)| since.elapsed() < DELEGATION / 2);
         let task = CountMissing(path.to_owned());
-        let Ok((1.., Agent::Leader)) = self.run(&task, &here).await else { return };
+        let Ok(((1.., _) | (_, Some(_)), Agent::Leader)) = self.run(&task, &here).await else { return };
         let count = |node: Agent| async {
             let missing =
                 timeout(COMPARISON, self.try_at(&node, &task, &[], &here)).await.ok()?.ok()?.ok()?;
@@ -187,9 +187,11 @@ impl Delegates {
         let counts = join_all(Vec::from_iter(self.candidates().into_iter().skip(1).map(count))).await;
         let mut counts = Vec::from_iter(counts.into_iter().flatten());
         counts.sort();
+        let Some((theirs, node)) = counts.get(counts.len() / 2) else { return };
+        let is_shared = 2 * counts.iter().filter(|(found, _)| found == theirs).count() > counts.len();
         // Most of them must agree. The leader looks again, since another export may have made the folder meanwhile.
-        if let Some((missing, node)) = counts.get(counts.len() / 2)
-            && matches!(self.run(&task, &here).await, Ok((own, Agent::Leader)) if own > *missing)
+        if let Ok((own, Agent::Leader)) = self.run(&task, &here).await
+            && (own.0 > theirs.0 || (own.0 == theirs.0 && own.1 != theirs.1 && is_shared))
         {
             self.delegate(&task.paths(), node);
         }
