@@ -15,10 +15,16 @@ const bySnapshot = (batches) => [...Map.groupBy(batches, (batch) => `${batch.loa
 /** The latest of those with the most jobs. */
 export const largest = (batches) => batches.toSorted((a, b) => a.jobs - b.jobs).at(-1);
 
-/** A night is a batch with more than half as many jobs as the largest on its snapshot. */
+/**
+ * A night is a batch with more than half as many jobs as the largest on its snapshot, and as the largest within half a day of it.
+ * So a small experiment on a snapshot of its own is none.
+ */
 export function nightsOf(batches) {
   const among = (own, { jobs } = largest(own)) => own.filter((batch) => 2 * batch.jobs > jobs);
-  return bySnapshot(batches).flatMap((own) => among(own)).sort((a, b) => a.id - b.id);
+  const large = bySnapshot(batches).map((own) => among(own));
+  const rivals = large.map(largest);
+  const isDwarfed = (batch) => rivals.some((rival) => rival.jobs >= 2 * batch.jobs && Math.abs(rival.submitted_at - batch.submitted_at) <= DAY / 2);
+  return large.flat().filter((batch) => !isDwarfed(batch)).sort((a, b) => a.id - b.id);
 }
 
 /** The snapshot that a batch ran on, if it is among `graphs`. */

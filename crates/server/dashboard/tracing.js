@@ -1,11 +1,13 @@
 // Finds the steps of a path or a ring through a vertex.
 
+import { ringsThrough } from "./rings.js";
+
 /** How many vertices are tried as the start of a member's ring. Each takes a search. */
-const MOST_STARTS = 16;
+const MOST_STARTS = 64;
 
 /**
- * With `members`, a vertex may lie on a ring that starts elsewhere. So its payers in the result are tried next, and then theirs.
- * `tell` is given what is being waited for. The same `key` follows the same searches.
+ * With `members` or `paths`, a vertex has its row because of a ring that may start elsewhere. That ring has the row's length, and is
+ * one of the shortest of a source. `tell` is given what is being waited for. The same `key` follows the same searches.
  */
 export async function stepsThrough(api, job, vertex, key, tell) {
   const from = async (to, number) => {
@@ -15,16 +17,22 @@ export async function stepsThrough(api, job, vertex, key, tell) {
       tell(answer.waiting && `The search is queued: ${answer.waiting}`);
     }
   };
-  if (!job.spec.members) return from(vertex, 0);
-  const starts = await inResult(api, job, [vertex]);
-  for (let i = 0; i < Math.min(starts.length, MOST_STARTS); i++) {
-    const ring = await from(starts[i], i).catch((error) => (error.kind === "not_found" ? null : Promise.reject(error)));
-    if (ring?.steps.some((step) => step.to === starts[0])) return ring;
-    const [src, dst] = (await api.post(`graphs/${encodeURIComponent(job.graph)}/edges`, { at: [starts[i]], edge_where: job.spec.edge_where })).columns;
-    const payers = src.values.filter((payer, row) => dst.values[row] === starts[i] && !starts.includes(payer));
-    starts.push(...(await inResult(api, job, payers.sort())));
-  }
-  throw { kind: "not_found", message: `No ring through ${vertex} starts at any of the ${MOST_STARTS} nearest members before it.` };
-}
+  if (job.algorithm !== "cycles" || !(job.spec.members || job.spec.paths)) return from(vertex, 0);
+  const { columns } = await api.post(`jobs/${job.id}/rows`, { ids: [vertex] });
+  const [id, length] = ["id", "length"].map((wanted) => columns.find(({ name }) => name === wanted).values[0]);
+  if (id === undefined) throw { kind: "not_found", message: `${vertex} has no row in this result.` };
 
-const inResult = async (api, job, ids) => (await api.post(`jobs/${job.id}/rows`, { ids })).columns[0].values;
+  const shortest = new Map();
+  const isStart = async (start) => {
+    if (!shortest.has(start)) {
+      shortest.set(start, await from(start, shortest.size).catch((error) => (error.kind === "not_found" ? null : Promise.reject(error))));
+    }
+    return shortest.get(start)?.steps.length === length;
+  };
+  if (job.spec.members && (await isStart(id))) return shortest.get(id);
+  for (const steps of await ringsThrough(api, job, id, length)) {
+    if (await isStart(steps[0].from)) return { steps };
+    if (shortest.size === MOST_STARTS) break;
+  }
+  throw { kind: "refused", message: `${vertex} is on a ring of ${length} steps, but the source of that ring was not found nearby.` };
+}

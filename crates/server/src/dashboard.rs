@@ -41,6 +41,7 @@ const FILES: [(&str, &[(&str, &str)]); 4] = [
             "parts/timeline.js",
             "parts/trace.js",
             "session.js",
+            "rings.js",
             "tracing.js",
             "view.js"
         ],

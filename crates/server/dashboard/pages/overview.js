@@ -15,7 +15,7 @@ export function overviewPage(session) {
   const batches = showsEarlier ? known.batches : latest;
   const ofLatest = session.jobsOf("latest", latest);
   const jobs = ofLatest.value ?? [];
-  const main = latest.filter(isOpen).sort((a, b) => a.running - b.running).at(-1) ?? largest(latest);
+  const main = latest.filter(isOpen).sort((a, b) => a.running - b.running).at(-1) ?? largest(latest.filter((batch) => batch.done > 0)) ?? largest(latest);
   const earlier = sum(known.batches, (batch) => batch.jobs) - sum(latest, (batch) => batch.jobs);
   const label = `${showsEarlier ? "Hide" : "Show"} ${plural(earlier, "earlier job")}`;
   const toggle = earlier > 0 && button(label, () => session.choose({ showsEarlier: !showsEarlier }), { id: "earlier", class: "link" });

@@ -8,7 +8,7 @@ const [HALF_WIDTH, HALF_HEIGHT, ROW] = [52, 14, 112];
 const LONGEST_ID = 11;
 const LONGEST_LABEL = 20;
 
-export function picture(steps, chosen, isRing, isCut) {
+export function picture(steps, chosen, isRing, isCut, direction) {
   const ids = [steps[0].from, ...steps.map((step) => step.to)].slice(0, isRing ? -1 : undefined);
   const isNarrow = matchMedia("(max-width: 700px)").matches;
   const width = isNarrow ? 350 : 760;
@@ -24,7 +24,7 @@ export function picture(steps, chosen, isRing, isCut) {
     svg("path", { d: "M0 0 10 5 0 10z" }));
   return svg("svg.picture", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": `A ${isRing ? "ring" : "path"} through ${ids.join(", ")}` },
     head,
-    steps.map((step, i) => arrow(step, places[i], places[(i + 1) % ids.length], bend)),
+    steps.map((step, i) => arrow(step, places[i], places[(i + 1) % ids.length], bend, direction)),
     ids.map(vertex));
 }
 
@@ -64,11 +64,12 @@ function border(place, towards) {
 }
 
 /** Its heads point where the money went, which may be against the search. */
-function arrow(step, from, to, bend) {
+function arrow(step, from, to, bend, direction) {
   const lift = Math.sign(from.x - to.x) * bend;
   const middle = { x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 };
   const control = { x: middle.x, y: middle.y + lift };
-  const head = (payer) => (step.columns[0]?.values.includes(payer) ? "url(#head)" : null);
+  const payers = step.columns[0]?.values ?? { out: [step.from], in: [step.to], both: [] }[direction ?? "out"];
+  const head = (payer) => (payers.includes(payer) ? "url(#head)" : null);
   // Beside a level line there is room above and below it.
   const spacing = Math.abs(from.y - to.y) < 1 ? 24 : 15;
   const label = (text, i) => svg(i ? "text.quiet" : "text", { x: middle.x, y: middle.y + lift / 2 + (i ? spacing / 2 : -spacing / 2) }, shortened(text, LONGEST_LABEL));

@@ -12,7 +12,11 @@ export function result(session, job) {
   const { api, known, visit } = session;
   const { top = 10, wanted = "", added = [], isAsked = job.rows <= MOST_ROWS_UNASKED } = visit;
   const warning = job.converged === false && h("p.warning", {}, "It did not reach its tolerance within its iterations.");
-  if (job.rows === 0) return card("result", "Result", null, empty("It has no rows", "The job is done, and no vertex answers its question."));
+  if (job.rows === 0) {
+    return card("result", "Result", downloads(session, job),
+      visit.downloadError && failure(visit.downloadError),
+      empty("It has no rows", "The job is done, and no vertex answers its question."));
+  }
 
   const request = { ...(wanted ? { ids: [wanted] } : { top }), with: added };
   const isShown = isAsked || wanted;
@@ -42,6 +46,8 @@ export function result(session, job) {
           h("input", { name: "vertex", type: "search", value: wanted, placeholder: "Look up an id", "aria-label": "Look up an id", autocomplete: "off" })),
         columnPicker(session, graph?.columns ?? [], added)),
       content(),
+      rows?.columns.some(({ kind, values }) => kind === "text" && values.some((text) => ESCAPED.test(text))) &&
+        note("In the CSV, a text that begins with = + - @ or an apostrophe gets one apostrophe more, so that no spreadsheet runs it."),
       note("From a shell: ", h("code", {}, `phantom result ${job.id} --out DIR`))),
   ];
 }
@@ -79,9 +85,11 @@ function downloads({ api, visit, draw }, job, rows) {
     button(visit.isDownloading ? "Downloading…" : "Download Parquet", download, { class: "primary", disabled: visit.isDownloading ? "" : null }));
 }
 
-/** A spreadsheet would run a text that begins like a formula, so that gets an apostrophe first. */
+/** A spreadsheet would run a text that begins like a formula, so that gets an apostrophe first. So does one that could pass for the outcome. */
+const ESCAPED = /^[=+\-@\t\r']/;
+
 function csv(columns) {
-  const quoted = (text) => `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
+  const quoted = (text) => `"${text.replace(ESCAPED, "'$&").replaceAll('"', '""')}"`;
   const field = (value, kind) => (value === null ? "" : kind === "text" ? quoted(value) : exact(value, kind));
   const lines = columns[0].values.map((_, row) => columns.map(({ values, kind }) => field(values[row], kind)));
   return new Blob(["\ufeff", ...[columns.map(({ name }) => quoted(name)), ...lines].map((line) => `${line.join(",")}\r\n`)], { type: "text/csv" });

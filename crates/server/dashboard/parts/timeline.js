@@ -28,7 +28,7 @@ export function timeline(session, batch, scale = 0) {
   const seconds = Math.max(report.seconds, 1e-3);
   const tail = tailOf(busy);
   const facts = [
-    `${count(report.done)} of ${plural(report.jobs, "job")} in ${time(seconds)}`,
+    `${count(Math.max(report.done - batch.unreadable, 0))} of ${plural(report.jobs, "job")} in ${time(seconds)}`,
     report.busy !== null && `${count(100 * report.busy)}% busy`,
     tail > 0 && `a tail of ${time(tail * seconds)}`,
   ];

@@ -23,7 +23,7 @@ export function trace(session, job, to) {
   const { steps, is_cut, no_rows } = value;
   if (steps.length === 0) return frame(null, note("It is a source, so its path has no steps."));
   return frame(h("span.quiet", {}, `${is_cut ? "its last " : ""}${plural(steps.length, "step")}`),
-    picture(steps, to, isRing, is_cut),
+    picture(steps, to, isRing, is_cut, job.spec.direction),
     no_rows ? note(`Its payments cannot be shown: ${no_rows}`) : payments(steps));
 }
 
