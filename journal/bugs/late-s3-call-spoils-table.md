@@ -9,9 +9,13 @@ rows for 1,000 vertices.
 
 **Cause.** Each turn gave the parts new names, and ending a turn does not stop a copy that has read its source.
 
-**Fix.** A turn records its names in an empty file before it copies, and whoever goes on with that export uses the same. Anyone
+**Fix.** Whatever becomes visible, the marker included, is a multipart upload whose id is recorded in the turn. Whoever ends the
+turn aborts it. For servers that lack such uploads there is a second guard.
+A turn records its names in an empty file before it copies, and whoever goes on with that export uses the same. Anyone
 who means to remove those parts removes that file first, so a late removal cannot meet a name that was taken over.
 
 **Test.** `crates/publish/src/tests/rule.rs`, `a_part_that_an_overtaken_turn_may_yet_copy_is_one_of_its_successors`.
 
-**Cost.** Three more requests for each table.
+`python/tests/test_s3_late.py`, `test_a_write_that_the_server_ends_late_changes_nothing`, has another table take over.
+
+**Cost.** Five more requests for each file, and three for each table.

@@ -51,3 +51,45 @@ def test_a_removal_that_ignores_its_condition_is_waited_for(s3, graph, monkeypat
     assert has_ended.wait(120)
     listing = s3.list_objects_v2(Bucket="graphs", Prefix="heedless/cc/")["Contents"]
     assert [it["Key"] for it in listing] == ["heedless/cc/_SUCCESS", "heedless/cc/result.parquet"]
+
+
+@pytest.mark.parametrize("late", ["result.parquet", "_SUCCESS"])
+def test_a_write_that_the_server_ends_late_changes_nothing(s3, graph, monkeypatch, late):
+    prefix = f"late{len(late)}"
+    is_held, may_end, has_ended = threading.Event(), threading.Event(), threading.Event()
+    serve = S3Response._key_response
+
+    def serve_late(response, *arguments):
+        source = response.headers.get("x-amz-copy-source")
+        is_part = "partNumber" in response.querystring
+        makes_it = response.method == "POST" and "uploadId" in response.querystring
+        is_copy = source and not is_part
+        if response.parse_key_name() != f"{prefix}/{late}" or not (makes_it or is_copy) or is_held.is_set():
+            return serve(response, *arguments)
+        # A copy has read its source by now.
+        body = is_copy and response.backend.get_object("graphs", source.split("/", 1)[1]).value
+        is_held.set()
+        may_end.wait(120)
+        try:
+            if is_copy:
+                response.backend.put_object("graphs", f"{prefix}/{late}", body)
+            return serve(response, *arguments)
+        finally:
+            has_ended.set()
+
+    def contents():
+        listing = s3.list_objects_v2(Bucket="graphs", Prefix=f"{prefix}/")
+        return {it["Key"]: it["ETag"] for it in listing.get("Contents", [])}
+
+    monkeypatch.setattr(S3Response, "_key_response", serve_late)
+    save_until(graph.cc(), f"s3://graphs/{prefix}", is_held)
+    if late == "_SUCCESS":
+        with pytest.raises(phantom.JobFailed):
+            graph.bfs(-404).save(f"s3://graphs/{prefix}")
+    else:
+        graph.pagerank().save(f"s3://graphs/{prefix}")
+    before = contents()
+    assert len(before) == (0 if late == "_SUCCESS" else 2)
+    may_end.set()
+    assert has_ended.wait(120)
+    assert contents() == before

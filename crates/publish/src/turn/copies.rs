@@ -1,21 +1,22 @@
-//! A turn in S3. Files appear by being copied out of the turn, which fails once it has gone.
+//! A turn in S3. Files appear by being copied out of the turn, as [`uploads`] that its end aborts.
 //!
 //! S3 cannot make a removal depend on another object. So each part of an export has a name that no later table has. Two names
 //! must recur, the marker's and a download's. Such a file is first replaced with a tombstone, which is copied out of the turn
 //! like anything else and holds the turn's name. It is then removed on condition that it is still that tombstone. For servers
 //! that ignore the condition, requests are also sent only within a [`LEASE`], and a successor waits for a tombstone to go.
 //!
-//! A copy that has read its source ends even if its turn has. So whoever goes on with the same export gives the parts the same
+//! On a server that has only plain copies, one that has read its source ends even if its turn has.
+//! So whoever goes on with the same export gives the parts the same
 //! names, and the late copy writes the same rows again. An empty file, the *naming*, says which names those are. It is removed
 //! before any of those parts is, so no removal can be on its way to a name that is taken over.
 
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use phantom_store::s3::Object;
+use phantom_store::s3::{Object, Upload};
 use phantom_store::{Entry, Kind, Mode, Moves, NewFile, Outage, Place};
 
-use super::{Fence, ID_DIGITS, LEASE, MARKER, Ready, Source, TURN_PREFIX, Turn, is_turn};
+use super::{Fence, ID_DIGITS, LEASE, MARKER, Ready, Source, TURN_PREFIX, Turn, is_turn, uploads};
 use crate::SUCCESS_FILE;
 use crate::contents::{Contents, is_download, is_hash};
 
@@ -118,8 +119,8 @@ impl Fence for Copies {
     fn remove(&self, turn: &Turn, name: &str) -> io::Result<()> {
         if name == SUCCESS_FILE || is_download(name) {
             renew(turn)?;
-            turn.about_to("bury", name);
-            object(&turn.own, TOMBSTONE)?.copy_small(object(&turn.place, name)?)?;
+            let fill = |upload: &Upload| upload.put(turn.name().into());
+            uploads::write(turn, "bury", name, fill, |to| object(&turn.own, TOMBSTONE)?.copy_small(to))?;
             if let Some(tag) = object(&turn.place, name)?.tag()? {
                 // The turn is still held, so the tag is not that of a later file.
                 turn.check()?;
@@ -156,10 +157,15 @@ fn version_and_turn(naming: &str) -> Option<(&str, &str)> {
 
 fn try_to_reveal(turn: &Turn, file: &Ready, name: &str) -> io::Result<()> {
     renew(turn)?;
-    turn.about_to("reveal", name);
     match file {
-        Ready::InTurn(own) if own == MARKER => object(&turn.own, own)?.copy_small(object(&turn.place, name)?),
-        Ready::InTurn(own) => object(&turn.own, own)?.copy(object(&turn.place, name)?),
+        Ready::InTurn(own) if own == MARKER => {
+            let fill = |upload: &Upload| upload.put(Default::default());
+            uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy_small(to))
+        }
+        Ready::InTurn(own) => {
+            let fill = |upload: &Upload| upload.copy(object(&turn.own, own)?);
+            uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy(to))
+        }
         Ready::Uploading(upload) => upload.lock().take().expect("it is revealed once").commit(),
     }
 }

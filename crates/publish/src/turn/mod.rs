@@ -12,6 +12,7 @@
 
 mod copies;
 mod renames;
+mod uploads;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
@@ -393,7 +394,9 @@ fn end(place: &Place, name: &str) -> io::Result<()> {
         turn.remove(MARKER)?;
         let mut files = turn.entries()?;
         files.retain(|entry| is_of_a_turn(&entry.name));
-        turn.for_each(&files, |entry| turn.remove(&entry.name))?;
+        turn.for_each(&files, |entry| {
+            uploads::abort(place, &turn, entry).and_then(|()| turn.remove(&entry.name))
+        })?;
         attempt += 1;
         match if_there(place.store().remove_folder(&place.reach(name))) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && attempt < ATTEMPTS => {

@@ -7,18 +7,27 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, ClientOptions, HeaderMap, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{
+    ClientConfigKey, ClientOptions, HeaderMap, MultipartId, ObjectMeta, ObjectStore, ObjectStoreExt,
+};
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use super::errors::explain_setup;
+use super::errors::{explain, explain_setup};
 use super::settings;
+use super::upload::PartCopier;
 use crate::Outage;
 use crate::error::refusal;
 
 /// S3 answers a copy only when it is whole. This is time for the largest at 6 MB/s. A dead connection is found sooner, by TCP.
 const LONGEST_COPY: Duration = Duration::from_secs(900);
+
+/// What is escaped in the key of a copy's source.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 /// A bucket, with the calls that [`ObjectStore`] lacks.
 #[async_trait]
@@ -35,6 +44,14 @@ pub trait Bucket: Send + Sync {
 
     /// Removes an object, and fails if it no longer has this `tag`. A server that knows no such condition removes it anyway.
     async fn delete_tagged(&self, key: &Path, tag: &str) -> io::Result<object_store::Result<()>>;
+
+    fn uploads(&self) -> Arc<dyn MultipartStore>;
+
+    /// Makes `source` the only part of an upload.
+    async fn copy_part(&self, source: &Path, key: &Path, upload: &MultipartId) -> io::Result<PartId>;
+
+    /// Completes an upload with its only `part`, or without one aborts it.
+    async fn end_upload(&self, key: &Path, upload: &MultipartId, part: Option<PartId>) -> io::Result<()>;
 }
 
 pub fn connect(name: &str) -> io::Result<Arc<dyn Bucket>> {
@@ -60,13 +77,38 @@ pub fn connect(name: &str) -> io::Result<Arc<dyn Bucket>> {
 struct Remote {
     name: String,
     client: Arc<AmazonS3>,
-    copier: Mutex<Option<Arc<AmazonS3>>>,
+    copier: Mutex<Option<(Arc<AmazonS3>, PartCopier)>>,
+}
+
+/// Connects as the library does, and keeps the connection, so that other clients can share it.
+#[derive(Clone, Debug, Default)]
+struct Sharing(Arc<Mutex<Option<HttpClient>>>);
+
+impl HttpConnector for Sharing {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(self.0.lock().insert(ReqwestConnector::default().connect(options)?).clone())
+    }
 }
 
 impl Remote {
     /// The settings of another client, which shares the credentials.
     fn sibling(&self, options: ClientOptions) -> io::Result<AmazonS3Builder> {
         Ok(settings::builder(&self.name, options)?.with_credentials(self.client.credentials().clone()))
+    }
+
+    /// A client that waits for as long as a copy may take, and its connection.
+    fn copier(&self) -> io::Result<(Arc<AmazonS3>, PartCopier)> {
+        let mut copier = self.copier.lock();
+        if let Some(copier) = &*copier {
+            return Ok(copier.clone());
+        }
+        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        let sharing = Sharing::default();
+        let builder = self.sibling(ClientOptions::new())?.with_http_connector(sharing.clone());
+        let builder = builder.with_config(timeout, format!("{}s", LONGEST_COPY.as_secs()));
+        let client = builder.build().map_err(explain_setup)?;
+        let connection = sharing.0.lock().take().expect("a client connects when it is built");
+        Ok(copier.insert((client.into(), PartCopier(connection))).clone())
     }
 }
 
@@ -77,14 +119,7 @@ impl Bucket for Remote {
     }
 
     fn for_long_copies(&self) -> io::Result<Arc<dyn ObjectStore>> {
-        let mut copier = self.copier.lock();
-        if let Some(copier) = &*copier {
-            return Ok(copier.clone());
-        }
-        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
-        let builder = self.sibling(ClientOptions::new())?;
-        let builder = builder.with_config(timeout, format!("{}s", LONGEST_COPY.as_secs()));
-        Ok(copier.insert(builder.build().map_err(explain_setup)?.into()).clone())
+        Ok(self.copier()?.0)
     }
 
     async fn first_paths(&self, start: &str, count: usize) -> object_store::Result<Vec<Path>> {
@@ -118,5 +153,26 @@ impl Bucket for Remote {
         headers.insert("if-match", tag.parse().map_err(refusal)?);
         let builder = self.sibling(ClientOptions::new().with_default_headers(headers))?;
         Ok(builder.build().map_err(explain_setup)?.delete(key).await)
+    }
+
+    fn uploads(&self) -> Arc<dyn MultipartStore> {
+        self.client.clone()
+    }
+
+    async fn copy_part(&self, source: &Path, key: &Path, upload: &MultipartId) -> io::Result<PartId> {
+        let source = format!("{}/{}", self.name, utf8_percent_encode(source.as_ref(), ESCAPED));
+        let mut headers = HeaderMap::new();
+        headers.insert("x-amz-copy-source", source.parse().map_err(refusal)?);
+        let builder = self.sibling(ClientOptions::new().with_default_headers(headers))?;
+        let client = builder.with_http_connector(self.copier()?.1).build().map_err(explain_setup)?;
+        client.put_part(key, upload, 0, Default::default()).await.map_err(explain)
+    }
+
+    async fn end_upload(&self, key: &Path, upload: &MultipartId, part: Option<PartId>) -> io::Result<()> {
+        let outcome = match part {
+            Some(part) => self.copier()?.0.complete_multipart(key, upload, vec![part]).await.map(drop),
+            None => self.client.abort_multipart(key, upload).await,
+        };
+        outcome.map_err(explain)
     }
 }

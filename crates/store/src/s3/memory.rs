@@ -5,8 +5,9 @@ use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use object_store::memory::InMemory;
+use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{MultipartId, ObjectMeta, ObjectStore, ObjectStoreExt};
 
 use super::bucket::Bucket;
 
@@ -46,5 +47,21 @@ impl Bucket for Memory {
             return Err(io::Error::other("it has another tag"));
         }
         Ok(self.0.delete(key).await)
+    }
+
+    fn uploads(&self) -> Arc<dyn MultipartStore> {
+        self.0.clone()
+    }
+
+    async fn copy_part(&self, source: &Path, key: &Path, upload: &MultipartId) -> io::Result<PartId> {
+        let bytes = self.0.get(source).await?.bytes().await?;
+        Ok(self.0.put_part(key, upload, 0, bytes.into()).await?)
+    }
+
+    async fn end_upload(&self, key: &Path, upload: &MultipartId, part: Option<PartId>) -> io::Result<()> {
+        match part {
+            Some(part) => Ok(self.0.complete_multipart(key, upload, vec![part]).await.map(drop)?),
+            None => Ok(self.0.abort_multipart(key, upload).await?),
+        }
     }
 }

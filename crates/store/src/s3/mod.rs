@@ -1,7 +1,7 @@
 //! S3 and its likes, behind blocking calls.
 //!
 //! `bucket` connects, with the `settings` of this process, which never travel in a plan. An [`Object`] has the calls on one key,
-//! `errors` says what a failure means, and `runtime` waits for requests.
+//! an [`Upload`] is a write that can be stopped, `errors` says what a failure means, and `runtime` waits for requests.
 
 mod bucket;
 mod errors;
@@ -13,6 +13,7 @@ mod runtime;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod upload;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -27,6 +28,7 @@ use self::errors::explain;
 pub use self::object::{Object, Writer};
 use self::object::{Pinned, version};
 use self::runtime::wait;
+pub use self::upload::{Part, Upload};
 use crate::file::File;
 use crate::{Entry, Error, Kind, Mode, Moves, NewFile, Outage, Ranges, Reach, Store, Walk};
 

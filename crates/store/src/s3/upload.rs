@@ -1,0 +1,103 @@
+//! An upload of one part, which any process that knows its id can abort.
+//!
+//! It is the only write that S3 lets another process stop. An abort and the upload's completion exclude each other, whereas a
+//! plain copy that has read its source ends whatever happens meanwhile.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::ClientOptions;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::multipart::PartId;
+use reqwest::StatusCode;
+use reqwest::header::ETAG;
+use serde::Deserialize;
+
+use super::errors::explain;
+use super::object::Object;
+use super::runtime::wait;
+
+/// Nothing of it can be seen until it is completed.
+#[derive(Clone)]
+pub struct Upload {
+    /// What it will make.
+    pub object: Object,
+    /// As the server gave it.
+    pub id: String,
+}
+
+/// What an upload has been given.
+pub struct Part(PartId);
+
+impl Upload {
+    /// Begins one that will make this `object`.
+    pub fn begin(object: Object) -> io::Result<Self> {
+        let Object { bucket, key } = object.clone();
+        let id = wait(async move { bucket.uploads().create_multipart(&key).await }).map_err(explain)?;
+        Ok(Self { object, id })
+    }
+
+    /// Gives it a few bytes.
+    pub fn put(&self, bytes: Bytes) -> io::Result<Part> {
+        let Self { object: Object { bucket, key }, id } = self.clone();
+        wait(async move { bucket.uploads().put_part(&key, &id, 0, bytes.into()).await })
+            .map(Part)
+            .map_err(explain)
+    }
+
+    /// Gives it the bytes of an object of up to 5 GB in its bucket, which may take minutes.
+    pub fn copy(&self, source: Object) -> io::Result<Part> {
+        let Self { object: Object { bucket, key }, id } = self.clone();
+        wait(async move { bucket.copy_part(&source.key, &key, &id).await }).map(Part)
+    }
+
+    /// Makes the object, unless the upload has been aborted.
+    pub fn complete(self, Part(part): Part) -> io::Result<()> {
+        let Self { object: Object { bucket, key }, id } = self;
+        wait(async move { bucket.end_upload(&key, &id, Some(part)).await })
+    }
+
+    /// Sees to it that the object is never made. It may fail if it has been made or aborted already.
+    pub fn abort(self) -> io::Result<()> {
+        let Self { object: Object { bucket, key }, id } = self;
+        wait(async move { bucket.end_upload(&key, &id, None).await })
+    }
+}
+
+/// A connection for copying parts. The library has no such call, and looks for a part's tag in a header, where S3 gives that of
+/// a copied one in the body.
+#[derive(Clone, Debug)]
+pub(super) struct PartCopier(pub HttpClient);
+
+#[derive(Deserialize)]
+struct CopyAnswer {
+    #[serde(rename = "ETag")]
+    tag: Option<String>,
+    /// A copy can fail after its status has been sent.
+    #[serde(rename = "Code")]
+    error: Option<String>,
+}
+
+impl HttpConnector for PartCopier {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for PartCopier {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (mut head, body) = self.0.execute(request).await?.into_parts();
+        let body = body.bytes().await?;
+        match quick_xml::de::from_reader(&body[..]) {
+            _ if !head.status.is_success() => {}
+            Ok(CopyAnswer { tag: Some(tag), .. }) if let Ok(tag) = tag.parse() => {
+                _ = head.headers.insert(ETAG, tag)
+            }
+            Ok(CopyAnswer { error: Some(_), .. }) => head.status = StatusCode::INTERNAL_SERVER_ERROR,
+            _ => head.status = StatusCode::NOT_IMPLEMENTED,
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
