@@ -10,8 +10,8 @@ from playwright.sync_api import Page, expect
 import phantom
 
 Browse = Callable[..., Page]
-# The source s has three rings of three steps, of which the one through x is not in time order. The source t has
-# one of three through m, and u one of two.
+# The source s has three rings of three steps, of which the one through x is not in time order. The source
+# t has one of three through m, and u one of two.
 PAYMENTS = "sa1 ab2 bs3 sc1 cd2 ds3 sx5 xd6 tm1 mn2 nt3 um1 mu2".split()
 
 
