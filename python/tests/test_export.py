@@ -68,3 +68,16 @@ def test_long_ids_are_written_in_groups_that_are_small_beside_the_memory_limit(t
     rows = [file.row_group(group).num_rows for file in files for group in range(file.num_row_groups)]
     assert len(rows) > len(files)
     assert (max(rows) - 1) * id_bytes < limit / 64
+
+
+@pytest.mark.parametrize("string_ids", [False, True])
+def test_results_on_two_loads_of_one_input_are_joined_by_vertex(cluster, name, tmp_path, string_ids):
+    files = phantom.generate(tmp_path / "data", edges=100_000)
+    first = cluster.load(name, files.edges, string_ids=string_ids)
+    parts = first.scc().wait()
+    first.remove()
+    cores = cluster.load(name, files.edges, string_ids=string_ids).kcore()
+    cluster._command("export", parts.id, cores.id, join=True, to=tmp_path / "joined")
+    joined = pq.read_table(tmp_path / "joined").sort_by("id")
+    assert joined["scc_component"].equals(parts.to_arrow().sort_by("id")["component"])
+    assert joined["kcore_core"].equals(cores.to_arrow().sort_by("id")["core"])

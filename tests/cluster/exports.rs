@@ -289,5 +289,7 @@ fn a_batch_that_was_finished_on_a_reloaded_snapshot_is_exported() -> Result<()> 
     for name in ["early", "late", "reader"] {
         ensure!(fixture.path("out").join(name).join("_SUCCESS").exists(), "{name} has no table");
     }
+    fixture.command("export --batch 1 --join").path("--to", fixture.path("joined")).succeed()?;
+    ensure!(fixture.path("joined/_SUCCESS").exists());
     Ok(())
 }

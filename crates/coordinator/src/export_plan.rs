@@ -35,6 +35,8 @@ pub struct Subject {
     pub provenance: Provenance,
     /// Absent if none of the jobs has a result.
     pub snapshot: Option<Arc<Snapshot>>,
+    /// As in [`ExportPlan`].
+    pub earlier_loads: Vec<Arc<Snapshot>>,
     /// The positions of the properties that were asked for.
     pub properties: Vec<usize>,
     pub jobs: Vec<EndedJob>,
@@ -102,7 +104,13 @@ pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry)
         check_folders(&subject.jobs).and_then(|()| subject.jobs.iter().map(own_table).collect())
     };
     let tables = tables.map_err(invalid)?;
-    Ok(ExportPlan { snapshot, properties: subject.properties, is_joined: request.join, tables })
+    Ok(ExportPlan {
+        snapshot,
+        earlier_loads: subject.earlier_loads,
+        properties: subject.properties,
+        is_joined: request.join,
+        tables,
+    })
 }
 
 fn result(
@@ -224,6 +232,7 @@ mod tests {
             graph: "g".into(),
             provenance: Provenance::default(),
             snapshot: Some(snapshot.into()),
+            earlier_loads: Vec::new(),
             properties: Vec::new(),
             jobs: (0..results).map(job).collect(),
         };

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::future::try_join_all;
 use phantom_format::columns::{Bitmap, Column, Field, Kind, decimal};
 use phantom_format::graph::ResultColumn;
-use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
+use phantom_protocol::{Event, Export, ExportFile, ExportPlan, ExportTable, Fault};
 use phantom_publish::output::LABEL_KEY;
 use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
@@ -73,7 +73,7 @@ async fn stage(
     let kept = latest_ids.take().filter(|&(of_shard, _)| of_shard == file.shard);
     let ids = match kept {
         Some((_, ids)) => ids,
-        None => shard.ids().await?,
+        None => checked_ids(&shard, &order.plan).await?,
     };
     *latest_ids = Some((file.shard, ids.clone()));
     let outlet = run.node.destinations.stage(&table.folder, file.shard, run.id.0).await;
@@ -90,6 +90,19 @@ async fn stage(
     rows.write_all(&mut writer).await?;
     writer.finish().map_err(|error| rows.cannot_write(error))?;
     rows.outlet.commit().await.map_err(|error| cannot_write(&rows.shard, table, error))
+}
+
+/// A shard's ids. Rows are joined by position, so it fails unless every snapshot of the plan has the same.
+async fn checked_ids(shard: &ShardColumns<'_>, plan: &ExportPlan) -> Result<Arc<Column>, Fault> {
+    let ids = shard.ids().await?;
+    for snapshot in &plan.earlier_loads {
+        let earlier = ShardColumns { snapshot, ..*shard };
+        if earlier.ids().await? != ids || earlier.keys().await? != shard.keys().await? {
+            let reason = "the jobs ran on two loads that placed the vertices differently; submit them again as one batch";
+            return Err(Fault::Input(reason.into()));
+        }
+    }
+    Ok(ids)
 }
 
 fn cannot_write(shard: &ShardColumns, table: &ExportTable, error: io::Error) -> Fault {

@@ -28,6 +28,8 @@ pub struct Export {
 pub struct ExportPlan {
     /// The snapshot.
     pub snapshot: Arc<Snapshot>,
+    /// Earlier loads of the same input, on which some of a joined table's results are. They must number each shard's vertices alike.
+    pub earlier_loads: Vec<Arc<Snapshot>>,
     /// The positions of the properties that end every table. A decimal's may be followed by that of its digits.
     pub properties: Vec<usize>,
     /// Whether a table has a row for every vertex. Otherwise it has those of its one result.

@@ -208,11 +208,14 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             may_name_source: may_name_source(view, job),
         });
     }
-    if snapshots.len() > 1 {
+    // Jobs that have no result may have outlived their snapshot.
+    let record = snapshots.pop_last().map(|id| &view.tables.snapshots[id]);
+    let earlier_loads = Vec::from_iter(snapshots.iter().map(|&id| &view.tables.snapshots[id]));
+    // A batch that was rerun after its snapshot had been loaded again has results on both.
+    let is_alike = |earlier: &&SnapshotRecord| record.is_some_and(|latest| are_loaded_alike(earlier, latest));
+    if !earlier_loads.iter().all(|earlier| request.join && is_alike(earlier)) {
         return invalid(ON_SEVERAL_SNAPSHOTS);
     }
-    // Jobs that have no result may have outlived their snapshot.
-    let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);
     let user = request.user.as_deref();
     if let Some(record) = record.filter(|_| request.join) {
         // It has a row for every vertex, and so tells more than the results do.
@@ -228,6 +231,7 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
         },
         properties: properties.unwrap_or_default(),
         snapshot: record.map(|record| record.shape.clone()),
+        earlier_loads: earlier_loads.iter().map(|record| record.shape.clone()).collect(),
         jobs,
     })
 }
@@ -258,6 +262,12 @@ pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
 
 pub(super) fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
     job.output().into_iter().flat_map(|(output, _)| [output, job.snapshot.ids()])
+}
+
+/// Whether two snapshots are of one input, and have shards of the same sizes.
+fn are_loaded_alike(one: &SnapshotRecord, other: &SnapshotRecord) -> bool {
+    let sizes = |record: &SnapshotRecord| Vec::from_iter(record.shape.shards.iter().map(|shard| shard.0));
+    one.input.is_some() && one.input == other.input && sizes(one) == sizes(other)
 }
 
 /// How to tell a client that something has no whole copy. It tries again after `Unavailable`.

@@ -87,7 +87,8 @@ impl Export {
         let snapshot = self.plan.snapshot.id;
         let outputs = self.plan.tables.iter().flat_map(|table| &table.results).map(|result| result.output);
         let body = (!self.plan.properties.is_empty()).then_some(snapshot.body());
-        [snapshot.ids()].into_iter().chain(body).chain(outputs).collect()
+        let earlier_ids = self.plan.earlier_loads.iter().map(|earlier| earlier.id.ids());
+        [snapshot.ids()].into_iter().chain(earlier_ids).chain(body).chain(outputs).collect()
     }
 
     /// Whether a table of either would lie at or inside one of the other.
