@@ -19,6 +19,7 @@
 mod client;
 mod copies;
 mod cramped;
+mod embedded;
 mod faults;
 mod garbage;
 mod greetings;
@@ -47,6 +48,7 @@ mod world;
 
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
+pub use embedded::embedded_store_storm;
 pub use greetings::nodes_return_before_the_store;
 pub use history::{
     accepts_a_batch_that_no_node_has, bases_are_cut_short, cluster_goes_on_without_a_restore,

@@ -56,7 +56,7 @@ pub enum Site {
 pub struct World {
     pub shape: Shape,
     /// By machine, if they have labels.
-    sites: Vec<Site>,
+    pub sites: Vec<Site>,
     /// Whether two racks are sure to be up, so that everything must be in two.
     pub must_span_racks: bool,
     /// Whether only nodes that are given work fail, so that no job can end before its leader has missed them.
@@ -147,9 +147,13 @@ impl World {
         self.shape.nodes..self.processes.len()
     }
 
-    /// Each coordinator has a machine to itself.
+    /// Each coordinator has a machine to itself, unless the store is embedded.
     pub fn machine_of(&self, host: HostId) -> usize {
-        if host < self.shape.nodes { host % self.shape.machines } else { host }
+        if host < self.shape.nodes {
+            host % self.shape.machines
+        } else {
+            self.backend.lock().machine.unwrap_or(host)
+        }
     }
 
     /// The hosts on the same machine, this one included.

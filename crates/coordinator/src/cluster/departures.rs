@@ -23,7 +23,7 @@ impl Cluster {
             }
             (None, Some(Departure::GivenUp)) => {
                 self.check_copies_are_rebuilt(name)?;
-                if self.has_duty_to_catalogue(name) {
+                if self.history.depends_on(name) {
                     return Err(ErrorKind::Unavailable.because(format!("{name} has yet to lose its vote")));
                 }
                 self.members.call_drained(name, &mut self.cx);
@@ -97,16 +97,12 @@ impl Cluster {
         self.members.retire(node, departure, &mut self.cx);
     }
 
-    /// Whether a node has a copy or a checkpoint to give, or a vote.
+    /// Whether a node has a copy or a checkpoint to give, or a vote or a tail.
     fn has_duty(&self, node: NodeId) -> bool {
         let roster = self.members.roster();
         let name = &roster.process(node).id;
         // One that is cut off cannot have the others read their copies back, and so never drops its own.
         let has_copies = !roster.is_cut_off(node) && self.replication.depends_on(node);
-        has_copies || self.has_duty_to_catalogue(name) || self.may_hold_unlisted_data(name)
-    }
-
-    fn has_duty_to_catalogue(&self, name: &str) -> bool {
-        self.history.voters().iter().any(|voter| voter == name)
+        has_copies || self.history.depends_on(name) || self.may_hold_unlisted_data(name)
     }
 }

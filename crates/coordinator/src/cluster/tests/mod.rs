@@ -34,6 +34,7 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod losses;
+mod lost_catalogue;
 mod modelled;
 mod moves;
 mod narrowing;
@@ -154,6 +155,7 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    milestones: BTreeMap<usize, phantom_protocol::Milestones>,
     leases: BTreeMap<usize, Duration>,
     /// Changes what a node says of itself.
     describe: fn(usize, &mut Process),
@@ -226,6 +228,7 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            milestones: BTreeMap::new(),
             leases: BTreeMap::new(),
             describe: |_, _| {},
             tasks: Vec::new(),

@@ -192,13 +192,15 @@ fn a_catalogue_that_lists_no_voters_has_all_its_nodes_for_them() {
 }
 
 #[test]
-fn with_the_embedded_store_one_machine_of_two_is_enough_even_after_a_power_cut() {
+fn with_the_embedded_store_one_machine_of_two_is_not_enough_after_a_power_cut() {
     let mut rig = Rig::new(2, None);
     rig.sessions.fill(SessionId(0));
     rig.change_leader();
+    rig.leases.clear();
+    rig.rejoin(0..1);
     rig.wait(100);
     assert!(rig.cluster.check(Access::Read).is_err());
-    rig.rejoin(0..1);
+    rig.rejoin(1..2);
     assert!(rig.cluster.check(Access::Write).is_ok());
 }
 
@@ -213,4 +215,41 @@ fn a_voter_that_is_back_before_a_step_has_ended_never_loses_its_vote() {
     rig.tell(0, Report::Witnessed(rig.cluster.tables.root.latest_stamp().unwrap()));
     rig.kill(1);
     assert!(rig.is_acknowledged() && rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
+fn two_machines_of_four_read_on_and_write_once_a_third_is_back() {
+    let mut rig = shared(4, |_, _| {});
+    rig.wait(30);
+    (2..4).for_each(|node| rig.kill(node));
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_ok() && rig.is_acknowledged());
+    assert!(rig.cluster.check(Access::Write).unwrap_err().message.contains("n2, n3"));
+    rig.start(2);
+    rig.write();
+    assert!(rig.is_acknowledged());
+}
+
+#[test]
+fn four_voters_of_which_half_may_have_gone_on_are_all_awaited_after_a_power_cut() {
+    let mut rig = Rig::new(4, None);
+    assert!(!String::from_utf8_lossy(&rig.catalogue["voters/all"]).contains("indivisible"));
+    rig.leases.clear();
+    rig.fail_over(0..3);
+    rig.wait(100);
+    assert!(rig.cluster.check(Access::Read).is_err());
+}
+
+#[test]
+fn the_lead_is_offered_for_voters_that_call_only_a_standby_although_no_shard_is_missing() {
+    let mut rig = shared(5, |_, _| {});
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    let process = Process { id: "standby".into(), ..Process::default() };
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    (0..3).for_each(|node| rig.kill(node));
+    for _ in 0..30 {
+        rig.act(|cluster| cluster.hear(SessionId(1000), Report::Callers(vec!["n0".into()])));
+        rig.wait(1);
+    }
+    assert!(rig.cluster.should_offer_lead());
 }
