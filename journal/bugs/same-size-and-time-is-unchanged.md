@@ -9,10 +9,10 @@ faulty rows.
 
 **Cause.** A snapshot's fingerprint has only paths, sizes and times.
 
-**Fix.** Snapshots and batches keep a proof beside it: that of each file, and a hash of all bytes if the input is small or a file
-has no proof. A repeat, a rerun and the jobs of a lost snapshot need one of the two to match.
+**Fix.** Snapshots and batches keep a proof beside it: that of each file, and a hash of their bytes if the input is small or the
+nodes hash their copies anyway. A repeat, a rerun and the jobs of a lost snapshot need one of the two to match.
 
-**Test.** `crates/coordinator/src/cluster/tests/proofs.rs`.
+**Test.** `crates/coordinator/src/cluster/tests/proofs.rs`, and `crates/ingest/tests/load/copies.rs`.
 
-**Cost.** A plan reads all of an input of up to 32 MiB, or on a mount such as s3fs. Any other input is refused as a repeat once it
-has been copied, or if the leader now has its own copy.
+**Cost.** A plan reads all of an input of up to 32 MiB, and so does that of a repeat whose leader has another copy. A larger input
+that was not hashed is refused as a repeat once it has been copied or unpacked again.

@@ -72,6 +72,24 @@ fn a_machines_own_copies_are_read_only_if_they_are_the_same_throughout() -> Resu
 }
 
 #[test]
+fn a_load_from_copies_is_repeated_by_a_leader_with_another_copy_only_if_that_is_the_same() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    // A plan would hash a smaller input unasked.
+    let unpack = |middle| write_both(&fixture, "edges/large", 300_000, [middle; 2]);
+    let load = |words: &str| fixture.command(&format!("load {words}")).path("--edges", fixture.path("input/edges"));
+    unpack("3,4")?;
+    give_own_copies(&fixture)?;
+    load("monday").succeed()?;
+    write_both(&fixture, "edges/new", 140_000, ["5,6"; 2])?;
+    let graph: Json = load("tuesday --like monday").json()?;
+    ensure!(graph["reused"]["input_bytes"].as_u64() > Some(0), "{graph}");
+    unpack("3,4")?;
+    load("tuesday").succeed()?;
+    unpack("7,8")?;
+    load("tuesday").fail(&["may have been replaced"]).map(drop)
+}
+
+#[test]
 fn a_long_quoted_field_whose_lines_look_like_rows_may_lie_across_two_splits() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     // Rows have 1 KiB, so the field lies across the first cut, at 8 MiB, and between the samples. Were its lines rows, they

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::Source;
-use phantom_tables::Proof;
+use phantom_tables::{Contents, Proof};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -102,8 +102,13 @@ struct Success {
 }
 
 impl Origin {
-    pub fn new(asked: &Asked) -> Self {
-        Self { flags: Some(asked.flags.clone()), proof: asked.proof, successes: Vec::new() }
+    /// That of a load of this `source`, whose nodes may have found its `contents`.
+    pub fn new(asked: &Asked, source: &phantom_ingest::Source, contents: Option<Contents>) -> Self {
+        let proof = match source {
+            phantom_ingest::Source::Files(plan) if contents.is_some() => Some(plan.proof(contents)),
+            _ => asked.proof,
+        };
+        Self { flags: Some(asked.flags.clone()), proof, successes: Vec::new() }
     }
 
     /// Notes that this user's load has succeeded just now.

@@ -15,6 +15,7 @@ use phantom_api::{
 use phantom_delegate::Task;
 use phantom_delegate::tasks::Survey;
 use phantom_protocol::PickRows;
+use phantom_tables::Proof;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
@@ -80,25 +81,43 @@ impl Coordinator {
         key: &str,
         user: Option<&str>,
         input: Source,
+        earlier: Option<Proof>,
     ) -> Result<Result<source::Planned, String>, String> {
         let mounts = match (self.plans.place_of(key), &input) {
             (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
             (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let survey = self.clone().survey(input, mounts.clone());
+        let survey = self.clone().survey(input, mounts.clone(), earlier);
         // It goes on between the requests that wait for it.
         let work = async move { JoinSet::from_iter([survey]).join_all().await.remove(0) };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
     }
 
-    /// Plans an `input`. If it is files, whoever can reach their `mounts` surveys them.
-    async fn survey(self, input: Source, mounts: String) -> Result<source::Planned, String> {
+    /// Plans an `input`. If it is files, whoever can reach their `mounts` surveys them. They are hashed too, if only
+    /// that could show them to be those of which the snapshot of that name has an `earlier` proof.
+    async fn survey(
+        self,
+        input: Source,
+        mounts: String,
+        earlier: Option<Proof>,
+    ) -> Result<source::Planned, String> {
         let mut surveyed = None;
         if let Source::Files(files) = &input {
             let here =
                 |task: Survey| async { self.survey_turns.turn_at(&mounts).await.call(|| task.run()).await };
-            surveyed = Some(self.delegates.run(&Survey(source::input(files.clone())?), here).await);
+            let mut task = Survey(source::input(files.clone())?);
+            let mut outcome = self.delegates.run(&task, here).await;
+            if outcome
+                .as_ref()
+                .ok()
+                .zip(earlier)
+                .is_some_and(|((plan, _), earlier)| earlier.needs_contents_of(plan))
+            {
+                task.0.wants_contents = true;
+                outcome = self.delegates.run(&task, here).await;
+            }
+            surveyed = Some(outcome);
         }
         let survey = |_: &_| surveyed.expect("files have been surveyed").map(|(plan, _)| plan);
         self.workers.blocking(move || source::plan_by(input, survey)).await
@@ -111,10 +130,13 @@ impl Coordinator {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
             let LoadRequest { source, mirroring, user, .. } = request.load.clone();
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let planned = match self.plan(request.fingerprint.as_str(), user.as_deref(), source).await {
-                Ok(planned) => planned.map_err(invalid)?,
-                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
-            };
+            let earlier =
+                leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
+            let planned =
+                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier).await {
+                    Ok(planned) => planned.map_err(invalid)?,
+                    Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
+                };
             let take =
                 |cluster: &mut Cluster| cluster.take_load(&request, planned, mirroring.unwrap_or_default());
             if let Some(graph) = leadership.ask(take).await? {

@@ -59,7 +59,7 @@ impl Planned {
         };
         let identities = source.vertex_identities().into();
         let origins = source.origins().into();
-        let proof = if let Source::Files(plan) = &source { Some(plan.proof()) } else { None };
+        let proof = if let Source::Files(plan) = &source { Some(plan.proof(None)) } else { None };
         let asked = Asked { proof, ..asked };
         Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities, origins }
     }
@@ -167,6 +167,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_empty,
         allow_unmatched,
         roots,
+        wants_contents: false,
     })
 }
 

@@ -3,22 +3,26 @@
 //! Usually every node can prove that it has the very files that were planned, and this takes one look at each. A file of
 //! which some node cannot prove that is *in doubt*. It is hashed whole by every node that reads any of it, and by one
 //! *witness*, which is the same node for all files. So the snapshot is of the witness's copies, or the load fails.
+//!
+//! Another machine could not prove those to be its own either. So then all files that may be copies are hashed, for their [`Contents`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use phantom_bsp::{Error, Gathered, Outbox, Result};
-use phantom_tables::{self as tables, Digest, Original};
+use phantom_bsp::{Error, Gathered, Outbox, Result, Sums};
+use phantom_tables::{self as tables, Contents, Digest, Original};
 
 use crate::loader::{Loader, Rounds};
+use crate::origins::Tally;
 use crate::reader::classify;
 
 /// How many files one node puts in doubt at a time. All nodes hear of them.
 const FILES_AT_ONCE: usize = 128;
 
-/// Fails if two nodes' copies of a file differ.
-pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
-    let Some(own) = loader.source.originals(&loader.splits) else { return Ok(()) };
+/// Fails if two nodes' copies of a file differ. If any was in doubt, it returns the contents of the vertex table, and then
+/// those of each origin.
+pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Contents>> {
+    let Some(own) = loader.source.originals(&loader.splits) else { return Ok(Vec::new()) };
     let unproven = Mutex::new(BTreeSet::new());
     let listed = Vec::from_iter(own.iter().map(|file| (file, ())));
     let look = |file: &Original, ()| {
@@ -35,7 +39,7 @@ pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
         let some = unproven.iter().take(FILES_AT_ONCE).cloned().collect();
         let Gathered(doubted) = rounds.reduce(Gathered(some)).await?;
         let doubted = BTreeSet::<Original>::from_iter(doubted);
-        let Some(first) = doubted.first() else { return Ok(()) };
+        let Some(first) = doubted.first() else { break };
         let witness = match chosen_witness {
             Some(witness) => witness,
             None => *chosen_witness.insert(choose_witness(loader, rounds, first).await?),
@@ -56,6 +60,41 @@ pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
         }
         unproven.retain(|file| !doubted.contains(file));
     }
+    if chosen_witness.is_none() {
+        return Ok(Vec::new());
+    }
+    digests(loader, rounds, &Vec::from_iter(own.iter().filter(|file| file.may_be_a_copy()).enumerate()))
+        .await?;
+    add_up_contents(loader, rounds).await
+}
+
+/// Each file is counted by the nodes that have its first split, which have hashed it. One node counts it twice, or two count it once.
+async fn add_up_contents(loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Contents>> {
+    let first_splits = &loader.origins.first_splits;
+    let mut twice = vec![Contents::default(); 1 + first_splits.len()];
+    for &split in &loader.splits {
+        let Some(file) = loader.source.original_begun_by(split).filter(Original::may_be_a_copy) else {
+            continue;
+        };
+        let own = Contents::of(&file, loader.notes.digest_of(&file).unwrap_or_default());
+        let sum = &mut twice[first_splits.partition_point(|&first| first <= split)];
+        *sum = *sum + if loader.shared_splits.binary_search(&split).is_ok() { own } else { own + own };
+    }
+    let Sums(words) = rounds.reduce(Sums(twice.iter().flat_map(|contents| contents.0).collect())).await?;
+    Ok(words.as_chunks().0.iter().map(|twice: &[u64; 4]| Contents(twice.map(|word| word / 2))).collect())
+}
+
+/// Gives the `tallies` of the origins that were read what [`compare`] has `found`, and returns the contents of the whole input if all are known.
+pub fn note_contents(loader: &Loader, found: &[Contents], tallies: &mut [Tally]) -> Option<Contents> {
+    let (&of_vertices, of_origins) = found.split_first()?;
+    let carried = loader.origins.carry.iter().flat_map(|carry| &carry.origins).flatten();
+    let carried = BTreeSet::from_iter(carried.map(|&(origin, _)| origin));
+    for (origin, (tally, &contents)) in (0..).zip(tallies.iter_mut().zip(of_origins)) {
+        if !carried.contains(&origin) {
+            tally.contents = Some(contents);
+        }
+    }
+    tallies.iter().try_fold(of_vertices, |sum, tally| Some(sum + tally.contents?))
 }
 
 /// The first rank that has the planned `file` itself, or failing that a copy of it.

@@ -79,7 +79,7 @@ async fn store_topology(
     if edges.rows() > 0 {
         loader.input.note_rows();
     }
-    copies::compare(loader, rounds).await?;
+    let contents = copies::compare(loader, rounds).await?;
     // The table fills the links while the cores read the edges. Nobody may want it any more, if the load is being stopped.
     let (table, numbered) = VertexTable::new(loader);
     let _ = properties.send(table);
@@ -175,7 +175,8 @@ async fn store_topology(
         [[inside, all], rounds.sum(origins.rows_inside()).await?].map(|[part, all]| part as f64 / all as f64);
     let inside = shares_inside.into_iter().fold(1.0, f64::min);
     origins.finish(&edges.findings).await?;
-    let tallies = edges.findings.add_up(loader, rounds).await?;
+    let mut tallies = edges.findings.add_up(loader, rounds).await?;
+    let contents = copies::note_contents(loader, &contents, &mut tallies);
     edges.forget_carried();
     let summary = summarise(loader, rounds, &numbering, counts, tallies, &packed).await?;
     debug!("the blocks are packed");
@@ -185,7 +186,7 @@ async fn store_topology(
     });
     // Only a lack of room keeps vertices from migrating.
     let not_kept = not_kept.or(kept_from.filter(|_| !by_community).map(|_| NotKept::NoRoom));
-    Ok(Summary { by_community, placement, not_kept, ..summary })
+    Ok(Summary { by_community, placement, not_kept, contents, ..summary })
 }
 
 /// Searches for a placement, unless an earlier attempt has found one, and keeps it for the next attempt.
@@ -270,6 +271,7 @@ async fn summarise(
         placement: None,
         not_kept: None,
         tallies,
+        contents: None,
         shards: shards.into_iter().map(|(_, summary)| summary).collect(),
     })
 }

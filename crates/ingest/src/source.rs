@@ -222,6 +222,12 @@ impl Source {
         Some(splits.iter().filter_map(|&split| nth(plan, self.index_in_plan(split))?.original()).collect())
     }
 
+    /// The file on a disk that one of this node's splits is the first of, if there is one.
+    pub(crate) fn original_begun_by(&self, split: usize) -> Option<Original> {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };
+        nth(plan, self.index_in_plan(split)).filter(|split| split.is_first())?.original()
+    }
+
     /// The path of the file that one of this node's splits is in, unless the graph is generated.
     pub(crate) fn path(&self, split: usize) -> Option<&str> {
         let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };

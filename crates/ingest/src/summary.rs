@@ -25,6 +25,8 @@ pub struct Summary {
     pub not_kept: Option<NotKept>,
     /// One for each origin.
     pub tallies: Vec<Tally>,
+    /// Those of the input, if its files were hashed.
+    pub contents: Option<phantom_tables::Contents>,
     /// One for each shard, in order.
     pub shards: Vec<ShardSummary>,
 }

@@ -60,7 +60,7 @@ pub struct Stamp {
     taken_at: (i64, i64),
     is_local: bool,
     /// Whether its inode and its time of change are a server's, and so mean the same on every machine.
-    is_shared: bool,
+    pub is_shared: bool,
     /// A checksum of its first and last bytes, if it is local and they have been read.
     ends: Option<u32>,
     /// Where its footer or its first line starts and ends, which the plan was made from, and their digest.

@@ -60,7 +60,7 @@ pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
 pub use phantom_lake::{path_of, split_version};
 pub use phantom_store::{Digest, Error};
-pub use proof::Proof;
+pub use proof::{Contents, Proof};
 pub use spec::{Join, SpecTable};
 pub use split::Split;
 pub use text_options::TextOptions;
@@ -101,6 +101,8 @@ pub struct Input {
     pub allow_unmatched: bool,
     /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
     pub roots: Option<Vec<String>>,
+    /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
+    pub wants_contents: bool,
 }
 
 /// How to read a text file that has no header.
@@ -173,8 +175,8 @@ pub struct Plan<S = Split> {
     pub join: Join,
     /// By path, the version that is read of each table that has a log.
     pub versions: BTreeMap<String, i64>,
-    /// A hash of all its files' bytes, if the [`Proof`] is to have one.
-    pub contents: Option<Identity>,
+    /// Those of its files, if it is small or they were asked for.
+    pub contents: Option<Contents>,
 }
 
 /// A column of ids.

@@ -26,10 +26,17 @@ impl Split {
 }
 
 impl Original {
-    /// Whether this process reads the planned file itself. It fails if what it has is plainly another.
+    /// Whether this process reads the planned file itself, and any change to that would show. It fails if what it has is plainly another.
     pub fn is_here(&self, notes: &Notes) -> Result<bool, Error> {
         let here = notes.pin(&self.0)?.stamp;
-        Ok(here.zip(self.0.stamp).is_some_and(|(here, planned)| here.is_of_same_file(&planned)))
+        Ok(here
+            .zip(self.0.stamp)
+            .is_some_and(|(here, planned)| here.is_of_same_file(&planned) && here.shows_changes()))
+    }
+
+    /// Whether other machines may have their own copies of it, as they do not on a file system such as NFS.
+    pub fn may_be_a_copy(&self) -> bool {
+        self.0.stamp.is_some_and(|stamp| !stamp.is_shared)
     }
 
     /// Where it is.

@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{Checks, IdKind, Identity, Join, Plan, Split};
+use crate::{Checks, Contents, IdKind, Join, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -28,7 +28,7 @@ struct PackedPlan {
     warnings: Vec<String>,
     versions: BTreeMap<String, i64>,
     join: Join,
-    contents: Option<Identity>,
+    contents: Option<Contents>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

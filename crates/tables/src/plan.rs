@@ -68,7 +68,7 @@ impl Input {
             let table = self.reading_of(&findings, &ids, properties, shape);
             all_splits.append(&mut splits(findings.surveys, table));
         }
-        plan.contents = plan.hash_contents()?;
+        plan.contents = plan.hash_contents(self.wants_contents)?;
         plan.find_checked_origins();
         Ok(plan)
     }

@@ -177,8 +177,9 @@ impl Cluster {
         }
         let jobs = self.early_jobs(&load);
         // Another leader may have planned the load that they were submitted to. None has an answer from that.
+        let proof = self.tables.snapshots[snapshot].origin.proof;
         for batch in BTreeSet::from_iter(jobs.iter().map(|&id| self.tables.jobs[id].batch)) {
-            self.tables.jobs.set_input(batch, load.input.clone(), load.asked.proof, &mut self.cx);
+            self.tables.jobs.set_input(batch, load.input.clone(), proof, &mut self.cx);
         }
         self.move_batches_of(&jobs, snapshot, false);
         self.prepare_for_batch(snapshot, jobs.len());

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Frame, Reduce, Result, SpillBuffer};
-use phantom_tables::Extents;
+use phantom_tables::{Contents, Extents};
 use serde::{Deserialize, Serialize};
 
 pub use self::record::OriginRecord;
@@ -54,6 +54,9 @@ pub struct Tally {
     pub self_loops: u64,
     /// Those of all its rows.
     pub extents: Extents,
+    /// Those of its files, if they were hashed.
+    #[serde(default)]
+    pub contents: Option<Contents>,
 }
 
 /// By origin.

@@ -4,6 +4,7 @@ mod carrying;
 mod checks;
 mod columns;
 mod common;
+mod copies;
 mod like;
 mod placement;
 mod resuming;

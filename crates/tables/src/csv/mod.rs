@@ -68,7 +68,7 @@ pub struct Dialect {
     /// Whether the user has said that it has a header.
     is_header_given: bool,
     /// The offset just past the header, or of the first row if there is none.
-    first_row: u64,
+    pub(super) first_row: u64,
     /// In a split, that of a column which is not read is empty.
     pub(super) names: Arc<Vec<String>>,
     /// Whether a row was sampled. If not, what seem its comments may be all of its rows.

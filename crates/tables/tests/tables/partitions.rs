@@ -149,3 +149,9 @@ fn a_header_counts_though_its_file_is_ruled_out() {
     assert_eq!(rows(&shared).unwrap(), ["5 6"]);
     assert_refused(&Input { edges: vec![files.path("e/day=2")], ..shared }, "to share");
 }
+
+#[test]
+fn a_partition_is_not_hidden_by_an_underscore() {
+    let files = Files::new(&[("e/a.csv", b"1,0"), ("e/_batch=7/a.csv", b"2,0"), ("e/_old/a.csv", b"3,0")]);
+    assert_eq!(rows(&files.input()).unwrap(), ["2 0", "1 0"]);
+}

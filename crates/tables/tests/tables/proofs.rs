@@ -26,10 +26,10 @@ fn a_change_in_the_middle_is_seen_though_size_and_time_are_the_same() {
         [
             later.origins()[0].identity == first.origins()[0].identity,
             later.vertex_identities() == first.vertex_identities(),
-            later.proof().matches(&first.proof()),
+            later.proof(None).matches(&first.proof(None)),
         ]
     };
     assert_eq!(is_reused(&files.input().plan().unwrap()), [true; 3]);
     assert_eq!(is_reused(&unpack(&files, 4)), [false; 3]);
-    assert!(unpack(&files, 3).proof().matches(&first.proof()));
+    assert!(unpack(&files, 3).proof(None).matches(&first.proof(None)));
 }
