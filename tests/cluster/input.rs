@@ -76,7 +76,8 @@ fn a_load_from_copies_is_repeated_by_a_leader_with_another_copy_only_if_that_is_
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     // A plan would hash a smaller input unasked.
     let unpack = |middle| write_both(&fixture, "edges/large", 300_000, [middle; 2]);
-    let load = |words: &str| fixture.command(&format!("load {words}")).path("--edges", fixture.path("input/edges"));
+    let load =
+        |words: &str| fixture.command(&format!("load {words}")).path("--edges", fixture.path("input/edges"));
     unpack("3,4")?;
     give_own_copies(&fixture)?;
     load("monday").succeed()?;
