@@ -176,7 +176,7 @@ async fn store_topology(
     let inside = shares_inside.into_iter().fold(1.0, f64::min);
     origins.finish(&edges.findings).await?;
     let mut tallies = edges.findings.add_up(loader, rounds).await?;
-    let contents = copies::note_contents(loader, &contents, &mut tallies);
+    let contents = copies::note_contents(loader, &contents, &mut tallies).map(Box::new);
     edges.forget_carried();
     let summary = summarise(loader, rounds, &numbering, counts, tallies, &packed).await?;
     debug!("the blocks are packed");

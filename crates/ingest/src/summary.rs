@@ -26,7 +26,7 @@ pub struct Summary {
     /// One for each origin.
     pub tallies: Vec<Tally>,
     /// Those of the input, if its files were hashed.
-    pub contents: Option<phantom_tables::Contents>,
+    pub contents: Option<Box<phantom_tables::Contents>>,
     /// One for each shard, in order.
     pub shards: Vec<ShardSummary>,
 }

@@ -293,7 +293,7 @@ impl Load {
             key: self.key.0.to_string(),
             request: Some(self.request.clone()),
             input: Some(self.input.clone()),
-            origin: Origin::new(&self.asked, &self.source, summary.contents),
+            origin: Origin::new(&self.asked, &self.source, summary.contents.as_deref().copied()),
             graph,
             former_names: Vec::new(),
             removed: false,

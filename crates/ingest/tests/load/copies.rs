@@ -21,5 +21,5 @@ async fn nodes_that_hash_their_copies_find_the_contents_that_a_plan_does() {
     let elsewhere = serde_json::to_string(&plan).unwrap().replace("\"boot\"", "\"unknown\"");
     let loaded = SMALL.load(&Source::Files(serde_json::from_str(&elsewhere).unwrap())).await.unwrap();
     assert!(plan.contents.is_some());
-    assert_eq!(loaded.summary.contents, plan.contents);
+    assert_eq!(loaded.summary.contents, plan.contents.map(Box::new));
 }
