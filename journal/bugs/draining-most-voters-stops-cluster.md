@@ -6,7 +6,7 @@
 
 **Cause.** A node was retired as soon as it held no copy.
 
-**Fix.** `Cluster::retire_nodes` is the one place where nodes leave, whether up or down, and it waits until they have neither a copy nor a vote.
+**Fix.** `Cluster::retire_nodes` is the one place where nodes leave, whether up or down, and it waits until they have no copy, vote or tail.
 
 **Test.** `no_node_leaves_while_it_votes_however_many_are_drained_at_once` in `crates/coordinator/src/cluster/tests/departures.rs`. The simulation checks that no voter has been drained.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It counts as it last said. A new leader still takes a node that it has not heard for an average one.
 
-**Test.** `the_room_for_copies_is_that_of_ordinary_machines_which_can_share_it_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
+**Test.** `the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** A dead machine's room counts until it is drained or given up.

@@ -6,8 +6,8 @@
 
 **Cause.** The room was the sum over all nodes.
 
-**Fix.** Spot and draining nodes do not count, and no rack or machine counts for more than the others can hold the second copy of.
+**Fix.** Spot and draining nodes do not count. Room that only one rack or machine has still does. Leaving that out was tried, and failed the jobs of a user whose data fitted well.
 
-**Test.** `the_room_for_copies_is_that_of_ordinary_machines_which_can_share_it_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
+**Test.** `the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** The default quota is lower on such clusters.

@@ -113,8 +113,8 @@ fn the_last_machine_of_a_rack_sits_out_only_for_several_cuts_and_keeps_its_copie
 }
 
 #[test]
-fn the_room_for_copies_is_that_of_ordinary_machines_which_can_share_it_even_while_one_is_down() {
-    for (rooms, total) in [([10, 10, 20, 900], 40), ([10, 10, 500, 900], 40), ([10, 20, 25, 0], 55)] {
+fn the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down() {
+    for (rooms, total) in [([10, 10, 10, 900], 30), ([10, 20, 300, 0], 330)] {
         let mut rig = Rig::new(4, None);
         rig.spots = 3..4;
         rig.label(&[0; 4]);
