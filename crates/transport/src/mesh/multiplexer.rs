@@ -163,7 +163,8 @@ impl Multiplexer {
             (ChannelState::Open(channel), _) => {
                 let channel = channel.clone();
                 drop(channels);
-                if channel.is_held_up() && kind != Kind::Alive {
+                // Answers to probes come at every check, also from members that have left, and would hide a lost frame.
+                if channel.is_held_up() && !matches!(kind, Kind::Alive | Kind::Left) {
                     link.note_inbound_progress(&self.pool);
                 }
                 return channel.handle_frame(frame);
