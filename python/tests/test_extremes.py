@@ -74,6 +74,8 @@ def test_the_least_and_the_greatest_of_integers_are_those_integers(graph):
 def test_the_greatest_decimal_is_not_rounded_unless_floats_are_asked_for(graph):
     with pytest.raises(phantom.JobFailed, match="more digits"):
         graph.summary("ring", {"most": "max(balance)"}).wait()
+    with pytest.raises(phantom.JobFailed, match="more digits"):
+        graph.aggregate({"most": "max(other.balance - self.ring)"}).wait()
     graph.summary("ring", {"most": "max(balance * 1e0)"}).wait()
 
 
@@ -122,3 +124,9 @@ def test_nanoseconds_are_refused_however_they_come(cluster, name):
     ]:
         with pytest.raises(phantom.InvalidInput, match="second"):
             cluster.load(name, edges, edge_columns="ts")
+
+
+def test_a_distance_beyond_any_float_fails_its_job(cluster, name):
+    chain = cluster.load(name, {"src": [1, 2], "dst": [2, 3], "w": [1e308, 1e308]}, edge_columns="w")
+    with pytest.raises(phantom.JobFailed, match="more than a float holds"):
+        chain.sssp(1, weight="w").wait()

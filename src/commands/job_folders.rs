@@ -12,6 +12,7 @@ use phantom_format::jobs::check_name;
 use phantom_publish::output::{self, Origin, Publisher};
 
 use super::download::{Replace, in_folder};
+use super::held_signals::HeldSignals;
 use crate::console::Console;
 
 pub const FOLDERS_AT_ONCE: usize = 8;
@@ -59,6 +60,7 @@ impl JobFolders<'_> {
         publishers: impl Iterator<Item = (&'n str, Publisher)>,
         console: &Console,
     ) -> Vec<&'n str> {
+        let _held = HeldSignals::begin();
         let set_aside = async |(name, publisher)| match in_folder(&self.parent.join(name), move |folder| {
             output::set_aside(folder, publisher)
         })

@@ -15,6 +15,7 @@ pub mod estimate;
 pub mod export;
 pub mod generate;
 pub mod grants;
+mod held_signals;
 mod job_folders;
 pub mod jobs;
 pub mod listings;

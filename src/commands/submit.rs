@@ -100,10 +100,10 @@ impl Args {
         };
         let waits = self.wait || self.out.is_some();
         if waits {
-            console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             if let Some(folders) = folders {
                 folders.empty(&batch.jobs, console).await;
             }
+            console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             batch = follow(client, batch, folders, console).await?;
             warn_of_unconverged_jobs(&batch, console);
         }

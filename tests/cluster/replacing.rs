@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use phantom_harness::Command;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::fixture::{Fixture, files_under};
@@ -91,5 +93,27 @@ fn an_earlier_batch_leaves_a_later_table_even_with_the_flag() -> Result<()> {
         into(&fixture, command, "").fail(&["a later batch"])?;
         ensure!(contents(&fixture)? == before);
     }
+    Ok(())
+}
+
+#[test]
+fn a_command_that_is_stopped_while_it_sets_tables_aside_leaves_none_under_its_name() -> Result<()> {
+    let fixture = start()?;
+    let night = |iterations: u64| {
+        let job =
+            |number| json!({"name": format!("j{number}"), "algorithm": "pagerank", "iterations": iterations});
+        anyhow::Ok(
+            fixture.submit("g", &Vec::from_iter((0..100).map(job)))?.path("--out", fixture.path("out")),
+        )
+    };
+    night(1)?.succeed()?;
+    let mut stopped = night(1 << 40)?.spawn()?;
+    while !fixture.path("out/.earlier-j0").exists() {
+        ensure!(stopped.try_wait()?.is_none(), "the command has ended");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    kill_process(Pid::from_child(&stopped), Signal::TERM)?;
+    ensure!(!stopped.wait()?.success());
+    ensure!((0..100).all(|number| !fixture.path(&format!("out/j{number}/_SUCCESS")).exists()));
     Ok(())
 }

@@ -3,7 +3,7 @@
 //! It is ρ-stepping (Dong, Gu, Sun and Zhang, SPAA 2021). A vertex whose distance has fallen waits to tell its neighbours. In each
 //! round only the nearest of those do, since the distances of the others are likely to fall again.
 
-use phantom_engine::{Direction, Edge, Graph, Merge, Min, Output, Result, Vertex};
+use phantom_engine::{Direction, Edge, Error, Graph, Merge, Min, Or, Output, Result, Vertex};
 use phantom_format::jobs::{Number, Numbers, Wanted};
 use serde::Deserialize;
 
@@ -70,6 +70,12 @@ impl Algorithm for ShortestPaths {
             let add = |Min(bits), edge: Edge| Min((f64::from_bits(bits) + edge.weight()).to_bits());
             if !graph.relax(Direction::Out, &mailbox, &distance, add).await? {
                 let reached = graph.filter(&vertices, |v| distance.get(v) != Distance::NOTHING);
+                let is_infinite = |v| Or(u8::from(f64::from_bits(distance.get(v).0).is_infinite()));
+                if graph.reduce(&reached, is_infinite).await?.0 != 0 {
+                    return Err(Error::Failed(
+                        "the weights along a path add up to more than a float holds".into(),
+                    ));
+                }
                 return Ok(
                     graph.output_numbers(&reached, &[Numbers::Floats], |v, _| Number(distance.get(v).0))
                 );

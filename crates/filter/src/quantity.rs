@@ -338,6 +338,8 @@ impl Recorder {
                         .for_each(|(&index, it)| words[index as usize] = it.0);
                     continue;
                 }
+                let is_exact = self.purpose == Purpose::Extreme && self.of_type == Type::Decimal;
+                let kept_digits = computed.digits.as_ref().filter(|_| is_exact);
                 for (row, &index) in indices.iter().enumerate() {
                     let record = &mut words[index as usize * width..][..width];
                     let value = computed.column.get(row);
@@ -345,7 +347,10 @@ impl Recorder {
                         record.copy_from_slice(&packed::<2>(value));
                         continue;
                     }
-                    let has_overflowed = computed.overflowed.as_ref().is_some_and(|rows| rows.value(row));
+                    let has_overflowed = computed.overflowed.as_ref().is_some_and(|rows| rows.value(row))
+                        || kept_digits.is_some_and(|digits| {
+                            decimal::lost_digits(&computed.column, digits, row).is_some()
+                        });
                     let flags =
                         NULL * u64::from(value == Value::Null) + OVERFLOWED * u64::from(has_overflowed);
                     record[0] |= flags << (2 * position);

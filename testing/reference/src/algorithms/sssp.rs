@@ -29,6 +29,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { sources, weight }: Parameter
     while let Some(Reverse((bits, v))) = queue.pop() {
         if distance[v].is_none() {
             let here = f64::from_bits(bits);
+            anyhow::ensure!(here.is_finite(), "a distance is more than a float holds");
             distance[v] = Some((here, RELATIVE_ERROR * here.max(1.0)));
             queue.extend(leaving[v].iter().map(|&(w, weight)| Reverse((f64::to_bits(here + weight), w))));
         }
