@@ -1,5 +1,6 @@
 //! Starts a local cluster's processes, and waits until they serve.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
@@ -25,11 +26,16 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the same ports are tried again when a coordinator could not listen on one.
 const MOST_LOST_RACES: u32 = 3;
 
+/// The ids of the processes that have been started, and have exited with 0.
+type Exited = RefCell<BTreeSet<String>>;
+
 impl Cluster {
     /// Creates the cluster if it is new, starts whichever of its processes are not running, and returns when
     /// all are ready. On failure it stops those that it started.
     pub async fn start(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
         let mut cluster = Self::prepare(dir, shape, console)?;
+        cluster.refuse_shared_catalogue().await?;
+        cluster.note_home();
         let mut lost_races = 0;
         while let Err(error) = cluster.launch(console).await {
             // Another program may take a port between its being chosen and the coordinator's listening on it, and may
@@ -46,13 +52,25 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// If the catalogue cannot be read, it is left to the coordinators to say why.
+    async fn refuse_shared_catalogue(&self) -> Result<()> {
+        if self.plan.etcd.is_empty() || !self.is_stopped() {
+            return Ok(());
+        }
+        self.open_catalogue()?
+            .peek()
+            .await
+            .map_or(Ok(()), |contents| self.refuse_catalogue_of_original(&contents))
+    }
+
     /// Starts the missing processes and waits for all. If that fails, it kills those that it started.
     async fn launch(&self, console: &Console) -> Result<()> {
         let mut started = BTreeMap::new();
+        let exited = Exited::default();
         let outcome = tokio::select! {
             biased;
-            exited = self.start_missing(&mut started) => exited,
-            ready = self.wait_until_ready(console) => ready,
+            exited = self.start_missing(&mut started, &exited) => exited,
+            ready = self.wait_until_ready(&exited, console) => ready,
         };
         if outcome.is_err() {
             for child in started.values_mut() {
@@ -66,8 +84,7 @@ impl Cluster {
     fn prepare(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
         let asked = shape.nodes;
         let old = Plan::read(dir)?;
-        let had_one_machine = old.as_ref().is_some_and(Plan::has_one_machine);
-        let old_sizes = old.as_ref().map(|old| (old.threads, old.memory));
+        let old_settings = old.as_ref().map(|old| (old.settings_of_nodes(), old.settings_of_coordinators()));
         let old_racks = Vec::from_iter(
             old.iter().flat_map(|old| old.nodes.iter().map(|machine| old.racks.get(machine).copied())),
         );
@@ -93,13 +110,15 @@ impl Cluster {
         if !cluster.credentials().join(credentials::SECRET).exists() {
             credentials::create(&cluster.credentials(), &[])?;
         }
-        if has_new_labels || (had_one_machine && !cluster.plan.has_one_machine()) {
-            // A running node would keep its old rack, and a running coordinator would go on keeping one copy.
-            cluster.stop()?;
+        // A running process would keep its old settings. It is stopped before the new ones are saved, or a second try would miss it.
+        if let Some((of_nodes, of_coordinators)) = old_settings {
+            if has_new_labels || of_nodes != cluster.plan.settings_of_nodes() {
+                cluster.stop()?;
+            } else if of_coordinators != cluster.plan.settings_of_coordinators() {
+                cluster.stop_first(cluster.plan.coordinators.len())?;
+            }
         }
-        if !cluster.is_stopped() && old_sizes != Some((cluster.plan.threads, cluster.plan.memory)) {
-            console.note("warning: running nodes keep their old --threads and --memory until `phantom down`");
-        }
+        cluster.leave_ports_of_original();
         cluster.choose_and_save_ports()?;
         Ok(cluster)
     }
@@ -130,7 +149,6 @@ impl Cluster {
     }
 
     fn coordinator_flags(&self, number: usize) -> Vec<String> {
-        let plan = &self.plan;
         let ports = self.plan.coordinators[number];
         let mut flags = vec![
             "coordinator".to_owned(),
@@ -138,11 +156,7 @@ impl Cluster {
             format!("--port={}", ports.nodes),
             format!("--http-port={}", ports.clients),
         ];
-        if !plan.etcd.is_empty() {
-            flags.extend([format!("--etcd={}", plan.etcd.join(",")), format!("--etcd-prefix={}", plan.name)]);
-        }
-        flags.extend(plan.has_one_machine().then(|| "--single-copy".to_owned()));
-        flags.extend(plan.policy.flags());
+        flags.extend(self.plan.settings_of_coordinators());
         flags
     }
 
@@ -163,7 +177,7 @@ impl Cluster {
         flags
     }
 
-    async fn wait_until_ready(&self, console: &Console) -> Result<()> {
+    async fn wait_until_ready(&self, exited: &Exited, console: &Console) -> Result<()> {
         let client = self.connect()?;
         let total = self.plan.ids().count();
         let bar = console.progress("Starting", total as u64);
@@ -172,7 +186,7 @@ impl Cluster {
         loop {
             // On a busy host the coordinator can take longer to listen than a client waits.
             let status = timeout(START_TIMEOUT / 4, client.status()).await.ok().and_then(Result::ok);
-            let waiting = self.not_serving(&status.unwrap_or_default());
+            let waiting = self.not_serving(&status.unwrap_or_default(), exited);
             let Some(first) = waiting.first() else { return Ok(()) };
             if waiting.len() < fewest_waiting {
                 fewest_waiting = waiting.len();
@@ -192,7 +206,7 @@ impl Cluster {
     /// The ids of the processes that are not serving yet.
     ///
     /// The catalogue remembers processes from before a restart, so an entry counts only if its pid is running.
-    fn not_serving(&self, status: &Status) -> Vec<String> {
+    fn not_serving(&self, status: &Status, exited: &Exited) -> Vec<String> {
         let nodes = status.nodes.iter().map(|node| (&node.process, node.state));
         let coordinators =
             status.coordinators.iter().map(|coordinator| (&coordinator.process, coordinator.state));
@@ -205,17 +219,20 @@ impl Cluster {
             let holder = pid_file::holder(&self.pid_file(id)).filter(|&pid| !pid_file::is_being_killed(pid));
             holder.is_some_and(|holder| serving.get(id) == Some(&(holder.as_raw_pid() as u32)))
         };
-        self.plan.ids().filter(|id| !is_serving(id)).collect()
+        // A drained node exits at once, unless its folder has been emptied.
+        let is_drained = |id: &String| status.drained.contains(id) && exited.borrow().contains(id);
+        self.plan.ids().filter(|id| !is_serving(id) && !is_drained(id)).collect()
     }
 
-    /// Starts each process that is not running, and returns only if one of those ends. It keeps looking, because
+    /// Starts each process that is not running, and returns only if one of those fails. It keeps looking, because
     /// a process that was killed a moment ago holds its pid file until its last thread has gone.
-    async fn start_missing(&self, children: &mut BTreeMap<String, Child>) -> Result<()> {
+    async fn start_missing(&self, children: &mut BTreeMap<String, Child>, exited: &Exited) -> Result<()> {
         loop {
             for (index, id) in self.plan.ids().enumerate() {
                 if let Some(child) = children.get_mut(&id) {
                     if let Some(status) = child.try_wait()? {
-                        bail!("{id} ended at once ({status}): {}", self.end_of_log(&id));
+                        ensure!(status.success(), "{id} ended at once ({status}): {}", self.end_of_log(&id));
+                        exited.borrow_mut().insert(id);
                     }
                 } else if pid_file::holder(&self.pid_file(&id)).is_none() {
                     let child = self.spawn(index, &id).with_context(|| format!("cannot start {id}"))?;

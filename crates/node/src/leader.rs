@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::context::Context;
-use crate::{keeping, upkeep, witness};
+use crate::{keeping, upkeep};
 
 /// The name under which the disk remembers its cluster.
 pub const CLUSTER: &str = "cluster";
@@ -37,6 +37,8 @@ pub struct Connection {
 enum Answer {
     Welcome(Connection),
     Refusal,
+    /// The node has been drained, and must not join again.
+    Retirement,
     /// Its store has forgotten writes, and it asks for the node's tail.
     Recall(Sender<Report>, Receiver<Order>),
 }
@@ -48,18 +50,22 @@ pub async fn await_successor(node: &Arc<Context>, leader: &Address) -> Option<Co
     let timeout = node.config.failure_timeout;
     // No standby takes over sooner.
     sleep(timeout / 2).await;
-    Silence(timeout * STRETCH).bear(find(node, Some(leader))).await
+    Silence(timeout * STRETCH).bear(find(node, Some(leader))).await.flatten()
 }
 
-/// Returns once a coordinator, other than `except`, has accepted the node.
+/// Returns once a coordinator, other than `except`, has accepted the node. Returns nothing if the node has been drained.
 ///
 /// Each is tried on its own schedule, so that one that is silent does not delay the others.
-pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Connection {
+pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Option<Connection> {
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
             match Silence(node.network.silence_timeout()).bear(greet(node, coordinator)).await {
-                Some(Ok(Answer::Welcome(connection))) => return connection,
+                Some(Ok(Answer::Welcome(connection))) => return Some(connection),
+                Some(Ok(Answer::Retirement)) => {
+                    warn!("this node has been drained; to have it join again, empty its folder");
+                    return None;
+                }
                 Some(Ok(Answer::Refusal)) => sleep(AFTER_REFUSAL).await,
                 // A tail may take longer than any search for a leader lasts, and one that is cut short is of no use.
                 Some(Ok(Answer::Recall(reports, orders))) => {
@@ -94,11 +100,17 @@ pub async fn await_numbers(node: &Context) {
     }
 }
 
-/// Writes down whose disk this is, so that no other cluster can adopt it.
-pub async fn record_cluster(node: &Context, cluster: ClusterId) {
-    if let Err(error) = node.store.raise(CLUSTER, cluster.0).await {
+/// Writes down whose disk this is, so that no other cluster can adopt it. Says whether the node may follow that cluster, which it may
+/// not while its disk names another.
+pub async fn record_cluster(node: &Context, cluster: ClusterId) -> bool {
+    if let Err(error) = node.witness.join(&node.store, cluster).await {
         warn!(%error, "cannot write down the cluster's id");
     }
+    let names_another = node.store.number(CLUSTER).is_some_and(|own| own != cluster.0);
+    if names_another {
+        sleep(AFTER_REFUSAL).await;
+    }
+    !names_another
 }
 
 /// Opens a session and says hello.
@@ -117,7 +129,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
         clock: node.witness.clock(),
         leased_at: *node.witness.leased_at.lock(),
         kept: node.store.number(keeping::KEPT).map(RunId),
-        revocation: node.store.number(witness::REVOCATION).map(RunId),
+        milestones: node.witness.milestones(&node.store),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
         is_disk_hung,
@@ -141,6 +153,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
             warn!(%coordinator, reason, "turned away");
             Ok(Answer::Refusal)
         }
+        Order::Retire => Ok(Answer::Retirement),
         Order::Recall => Ok(Answer::Recall(reports, orders)),
         _ => Err(std::io::ErrorKind::InvalidData.into()),
     }

@@ -2,6 +2,7 @@
 //!
 //! Each step delivers the packets that are due, and then lets every process run for the same short time.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +14,8 @@ use phantom_catalogue::Catalogue;
 use phantom_coordinator::Coordinator;
 use phantom_node::Node;
 use phantom_runtime::Workers;
-use phantom_storage::MemoryDisk;
 use phantom_storage::disk::Fault;
+use phantom_storage::{BlobId, MemoryDisk};
 use phantom_transport::{Listener, Routing, Secret};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -23,7 +24,7 @@ use tokio::task::JoinHandle;
 use tracing::{info, info_span};
 
 use crate::Tally;
-use crate::host::Host;
+use crate::host::{Host, forget_panic};
 use crate::network::{Endpoint, HostId, Network, NetworkModel};
 use crate::operator::Operator;
 use crate::store::{Backend, Link};
@@ -55,9 +56,11 @@ pub enum Site {
 pub struct World {
     pub shape: Shape,
     /// By machine, if they have labels.
-    sites: Vec<Site>,
+    pub sites: Vec<Site>,
     /// Whether two racks are sure to be up, so that everything must be in two.
     pub must_span_racks: bool,
+    /// Whether only nodes that are given work fail, so that no job can end before its leader has missed them.
+    pub notices_every_loss: bool,
     pub network: Network,
     pub backend: Arc<Mutex<Backend>>,
     /// By node.
@@ -70,6 +73,8 @@ pub struct World {
     pub processes: Vec<Option<Running>>,
     /// By host. How often a process has been started.
     pub starts: Vec<usize>,
+    /// The names that nodes give up when they next start, because they have been drained under those.
+    pub spent_names: BTreeSet<String>,
     pub random: SmallRng,
     pub tally: Tally,
     /// How far ahead of the world's time the clock is of a coordinator that starts now.
@@ -106,10 +111,12 @@ impl World {
         sites: Vec<Site>,
         mut random: SmallRng,
     ) -> Self {
+        forget_panic();
         let mut world = Self {
             shape,
             sites,
             must_span_racks: false,
+            notices_every_loss: false,
             network: Network::new(shape.network_model, SmallRng::from_rng(&mut random)),
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
@@ -117,6 +124,7 @@ impl World {
             disk_gates: (0..shape.nodes).map(|_| Arc::new(Semaphore::new(1))).collect(),
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             starts: vec![0; shape.nodes + shape.coordinators],
+            spent_names: BTreeSet::new(),
             random,
             tally: Tally::default(),
             clock_error: Duration::ZERO,
@@ -139,9 +147,13 @@ impl World {
         self.shape.nodes..self.processes.len()
     }
 
-    /// Each coordinator has a machine to itself.
+    /// Each coordinator has a machine to itself, unless the store is embedded.
     pub fn machine_of(&self, host: HostId) -> usize {
-        if host < self.shape.nodes { host % self.shape.machines } else { host }
+        if host < self.shape.nodes {
+            host % self.shape.machines
+        } else {
+            self.backend.lock().machine.unwrap_or(host)
+        }
     }
 
     /// The hosts on the same machine, this one included.
@@ -159,6 +171,13 @@ impl World {
             None => self.hosts_beside(host),
             site => self.hosts().filter(|&other| self.site_of(other) == site).collect(),
         }
+    }
+
+    /// Whether a node would offer a blob that is on its disk. A spare copy that it has dropped may linger in a file with others.
+    pub fn offers(&self, node: HostId, blob: BlobId) -> bool {
+        let Some(process) = &self.processes[node] else { return true };
+        let _entered = process.host.runtime.enter();
+        matches!(&process.role, Role::Node(node) if node.lists(blob))
     }
 
     /// Advances the world to the next packet, or by a bounded time. Fails if a process panicked or gave up, or if a
@@ -287,12 +306,13 @@ impl World {
     }
 
     fn describe(&self, host: HostId) -> Process {
-        let id = host.to_string();
+        let url = host.to_string();
+        let id = if self.spent_names.contains(&url) { format!("{url}-again") } else { url.clone() };
         let machine = self.machine_of(host).to_string();
         let (rack, spot) = match self.site_of(host) {
             Some(Site::Rack(rack)) => (Some(rack.to_string()), false),
             site => (None, site.is_some()),
         };
-        Process { url: id.clone(), id, machine, rack, spot, ..Process::default() }
+        Process { url, id, machine, rack, spot, ..Process::default() }
     }
 }

@@ -16,8 +16,10 @@ mod crashes;
 mod crowd;
 mod cut_off;
 mod dealing;
+mod departures;
 mod dividing;
 mod doubt;
+mod durability;
 mod early_jobs;
 mod errands;
 mod estimates;
@@ -32,6 +34,7 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod losses;
+mod lost_catalogue;
 mod modelled;
 mod moves;
 mod narrowing;
@@ -50,6 +53,7 @@ mod runs;
 mod set_aside;
 mod setbacks;
 mod silence;
+mod sitting_out;
 mod slow;
 mod sources;
 mod splits;
@@ -151,6 +155,7 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    milestones: BTreeMap<usize, phantom_protocol::Milestones>,
     leases: BTreeMap<usize, Duration>,
     /// Changes what a node says of itself.
     describe: fn(usize, &mut Process),
@@ -195,6 +200,8 @@ struct Rig {
     rotten_packs: BTreeMap<usize, Vec<u64>>,
     /// The nodes that say that they have more than they can read.
     withholding: Range<usize>,
+    /// The nodes that say that a restart would cost them copies.
+    endangered: Range<usize>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -219,6 +226,7 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            milestones: BTreeMap::new(),
             leases: BTreeMap::new(),
             describe: |_, _| {},
             tasks: Vec::new(),
@@ -241,6 +249,7 @@ impl Rig {
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),
             withholding: 0..0,
+            endangered: 0..0,
             versions: BTreeMap::new(),
             passes,
         };
