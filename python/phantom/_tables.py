@@ -42,6 +42,10 @@ def to_arrow(data: Any) -> pa.Table:
     """An Arrow table, a pandas or Polars frame, a dict of columns, or any source of an Arrow stream."""
     try:
         if _is_a(data, "pandas", "DataFrame"):
+            data = data.copy(deep=False)
+            for position, (_, values) in enumerate(list(data.items())):
+                if (exact := _exact_column(values)) is not values:
+                    data.isetitem(position, pa.array(exact, from_pandas=True).to_pandas().array)
             # An index with a name, such as `id`, is a column; one without is only pandas' row numbers.
             table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
         elif isinstance(data, Mapping):
@@ -82,7 +86,7 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
 
     def column(name: str) -> pa.Array:
         arrow_type, read = readers[kinds[name]]
-        # A decimal that no float spells is printed as its digits.
+        # A decimal of over 15 significant digits is printed as its digits.
         if read is float and any(isinstance(row[name], str) and row[name][-1].isdigit() for row in rows):
             return pa.array([None if row[name] is None else Decimal(str(row[name])) for row in rows])
         return pa.array([None if row[name] is None else read(row[name]) for row in rows], arrow_type)

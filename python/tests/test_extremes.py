@@ -21,7 +21,7 @@ def decimals(kind, *texts):
 
 COLUMNS = {
     "n": pa.array([2**63 - 1, None, -(2**63), 2**60 + 1]),
-    "balance": decimals(pa.decimal128(18, 2), "900719925474099.31", "-900719925474099.27", None, "12.30"),
+    "balance": decimals(pa.decimal128(18, 2), "900719925474099.31", "-243797898468734.13", None, "12.30"),
     "tokens": decimals(pa.decimal128(38, 18), "1.000000000000000001", "1e-18", "9" * 20, None),
     "vast": decimals(pa.decimal256(60, 5), "9" * 55 + ".00001", "0", None, "-1e54"),
     "ratio": pa.array([5e-324, float("inf"), None, 0.1 + 0.2]),
@@ -119,6 +119,7 @@ def test_nanoseconds_are_refused_however_they_come(cluster, name):
     frame = pd.DataFrame({"src": [1, 2], "dst": [2, 3], "ts": pd.to_datetime([0, 500])})
     for edges in [
         frame,
+        frame.astype({"ts": object}),
         frame.to_dict("list"),
         nx.from_pandas_edgelist(frame, "src", "dst", "ts", nx.DiGraph),
     ]:

@@ -15,8 +15,17 @@ use phantom_publish::output::{self, Origin, Publisher};
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Replace {
     /// Delete the tables that earlier downloads or exports have left where the new ones go
-    #[arg(long, env = "PHANTOM_REPLACE", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long, env = "PHANTOM_REPLACE", value_parser = yes_or_no)]
     pub replace: bool,
+}
+
+/// A value that may be a slip deletes nothing.
+fn yes_or_no(text: &str) -> Result<bool, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "1" | "true" | "yes" => Ok(true),
+        "" | "0" | "false" | "no" => Ok(false),
+        _ => Err("give 1 or 0"),
+    }
 }
 
 impl Replace {

@@ -11,6 +11,7 @@ use phantom_api::{JobStatus, RowsRequest};
 use phantom_format::jobs::check_name;
 use phantom_publish::output::{self, Origin, Publisher};
 
+use super::batch_file::has_no_result;
 use super::download::{Replace, in_folder};
 use super::held_signals::HeldSignals;
 use crate::console::Console;
@@ -27,26 +28,23 @@ pub struct JobFolders<'a> {
 impl JobFolders<'_> {
     /// Fails if a new job of one of these `names` could not be downloaded. It removes nothing.
     pub async fn prepare(self, names: impl Iterator<Item = &str>) -> Result<()> {
-        self.check(names.map(|name| (name, self.next_publisher())), output::check).await
-    }
-
-    /// Fails if saving the `rows` of these `jobs` would take `--replace`. Any other obstacle fails only its own job.
-    pub async fn prepare_for(self, jobs: &[JobStatus], rows: &RowsRequest) -> Result<()> {
-        let jobs = jobs.iter().filter(|job| check_name(&job.name).is_ok());
-        let publishers = jobs.map(|job| (job.name.as_str(), self.replace.publisher(job, rows)));
-        self.check(publishers, output::check_is_asked_for).await
-    }
-
-    async fn check(
-        self,
-        publishers: impl Iterator<Item = (&str, Publisher)>,
-        check: fn(&str, Publisher) -> Result<(), phantom_store::Error>,
-    ) -> Result<()> {
         in_folder(self.parent, output::create_parent).await?;
-        let check = async |(name, publisher)| {
-            in_folder(&self.parent.join(name), move |folder| check(folder, publisher)).await
+        let publisher = self.next_publisher();
+        let check =
+            async |name| in_folder(&self.parent.join(name), move |it| output::check(it, publisher)).await;
+        all(names.map(check)).await.into_iter().collect()
+    }
+
+    /// Fails if the `rows` of none of these `jobs` may be saved. Any other obstacle fails only its own job.
+    pub async fn prepare_for(self, jobs: &[JobStatus], rows: &RowsRequest) -> Result<()> {
+        in_folder(self.parent, output::create_parent).await?;
+        let check = async |job: &JobStatus| {
+            let publisher = self.replace.publisher(job, rows);
+            let may_have_a_result = !has_no_result(job);
+            let check = move |folder: &str| output::check_for_batch(folder, publisher, may_have_a_result);
+            in_folder(&self.parent.join(&job.name), check).await
         };
-        all(publishers.map(check)).await.into_iter().collect()
+        all(jobs.iter().filter(|job| check_name(&job.name).is_ok()).map(check)).await.into_iter().collect()
     }
 
     /// Sets aside the earlier table under each job's name.

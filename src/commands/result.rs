@@ -171,9 +171,9 @@ pub fn print(rows: &Table, format_time: fn(i64) -> String, console: &Console) {
             // Most readers of JSON would round a longer number.
             let digits = String::from_utf8_lossy(digits);
             digits
-                .parse()
+                .parse::<f64>()
                 .ok()
-                .filter(|&float| decimal::spelling(float) == digits)
+                .filter(|_| !decimal::is_long(&digits))
                 .map_or(json!(digits), |it| json!(it))
         }
         (Value::Int(micros), Kind::Timestamp) => json!(format_time(micros)),

@@ -85,7 +85,7 @@ impl Args {
             // No new batch could be saved there, but the tables may be those of this command's first try.
             match client.submit(&Submission { repeat_only: true, ..submission.clone() }).await {
                 Err(error) if error.kind == ErrorKind::NotFound => return Err(refusal),
-                first => folders.prepare_for(&first?.jobs, &RowsRequest::default()).await?,
+                first => _ = first?,
             }
         }
         let mut batch = match (client.submit(&submission).await, self.await_load) {
@@ -101,6 +101,9 @@ impl Args {
         let waits = self.wait || self.out.is_some();
         if waits {
             if let Some(folders) = folders {
+                if may_be_repeat {
+                    folders.prepare_for(&batch.jobs, &RowsRequest::default()).await?;
+                }
                 folders.empty(&batch.jobs, console).await;
             }
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));

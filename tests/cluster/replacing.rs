@@ -117,3 +117,19 @@ fn a_command_that_is_stopped_while_it_sets_tables_aside_leaves_none_under_its_na
     ensure!((0..100).all(|number| !fixture.path(&format!("out/j{number}/_SUCCESS")).exists()));
     Ok(())
 }
+
+#[test]
+fn an_earlier_batch_does_not_fill_the_folder_of_a_later_job_that_has_failed() -> Result<()> {
+    let fixture = start()?;
+    night(&fixture, 1)?.words("--key first").succeed()?;
+    into(&fixture, night(&fixture, 77)?.arg("--out"), "").fail(&["no result"])?;
+    for command in [
+        night(&fixture, 1)?.words("--key first --out"),
+        night(&fixture, 1)?.words("--key first --replace --out"),
+        fixture.command("result --batch 1 --out"),
+    ] {
+        into(&fixture, command, "").fail(&["a later batch"])?;
+        ensure!(!fixture.path("out/near").exists());
+    }
+    Ok(())
+}

@@ -70,7 +70,7 @@ impl Algorithm for ShortestPaths {
             let add = |Min(bits), edge: Edge| Min((f64::from_bits(bits) + edge.weight()).to_bits());
             if !graph.relax(Direction::Out, &mailbox, &distance, add).await? {
                 let reached = graph.filter(&vertices, |v| distance.get(v) != Distance::NOTHING);
-                let is_infinite = |v| Or(u8::from(f64::from_bits(distance.get(v).0).is_infinite()));
+                let is_infinite = |v: Vertex| Or(u8::from(f64::from_bits(distance.get(v).0).is_infinite()));
                 if graph.reduce(&reached, is_infinite).await?.0 != 0 {
                     return Err(Error::Failed(
                         "the weights along a path add up to more than a float holds".into(),

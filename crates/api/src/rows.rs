@@ -38,7 +38,7 @@ pub struct RowsColumn {
     /// Its type.
     pub kind: String,
     /// Dates are days and timestamps are microseconds since 1970, bytes are hexadecimal, and the floats that JSON lacks
-    /// are `"NaN"`, `"inf"` and `"-inf"`. A decimal that no float spells is a string of its digits.
+    /// are `"NaN"`, `"inf"` and `"-inf"`. A decimal of over 15 significant digits is a string of its digits.
     pub values: Vec<Value>,
     /// The precision and the scale, if these floats are decimals that may have over 15 digits.
     #[serde(default, skip_serializing_if = "Option::is_none")]

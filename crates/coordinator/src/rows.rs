@@ -129,7 +129,7 @@ pub fn describe_columns(fields: &[Field], encoded: &[Bytes]) -> Result<Vec<RowsC
         };
         let Some(digits) = digits.map(decode).transpose()? else { return Ok(described) };
         for (row, value) in described.values.iter_mut().enumerate() {
-            if let Some(digits) = decimal::lost_digits(&column, &digits, row) {
+            if let Some(digits) = decimal::lost_digits(&digits, row) {
                 *value = digits.into();
             }
         }

@@ -348,9 +348,7 @@ impl Recorder {
                         continue;
                     }
                     let has_overflowed = computed.overflowed.as_ref().is_some_and(|rows| rows.value(row))
-                        || kept_digits.is_some_and(|digits| {
-                            decimal::lost_digits(&computed.column, digits, row).is_some()
-                        });
+                        || kept_digits.is_some_and(|digits| decimal::lost_digits(digits, row).is_some());
                     let flags =
                         NULL * u64::from(value == Value::Null) + OVERFLOWED * u64::from(has_overflowed);
                     record[0] |= flags << (2 * position);
@@ -399,7 +397,7 @@ fn numbers(computed: Computed, purpose: Purpose) -> Vec<Number> {
         };
         integers.values().iter().map(|&integer| Number::of_integer(integer)).collect()
     } else if let (Purpose::Extreme, Some(digits)) = (purpose, &computed.digits) {
-        let number = |row| match decimal::lost_digits(&computed.column, digits, row) {
+        let number = |row| match decimal::lost_digits(digits, row) {
             Some(_) => Number::OVERFLOWED,
             None => Number::of(computed.float_values()[row]),
         };

@@ -64,10 +64,15 @@ pub fn check(folder: &str, publisher: Publisher) -> Result<(), Error> {
     publisher.admit(&place, &survey(&place)?)
 }
 
-/// Fails only if `folder` holds a table that the `publisher` would delete, had it been asked to.
-pub fn check_is_asked_for(folder: &str, publisher: Publisher) -> Result<(), Error> {
+/// Fails if the table in one job's `folder` refuses its whole batch: it would have to be deleted unasked, or the job
+/// `may_have_a_result` and a later batch has been there. That batch may have left another job's folder empty on purpose.
+pub fn check_for_batch(folder: &str, publisher: Publisher, may_have_a_result: bool) -> Result<(), Error> {
     let place = Place::at(folder);
-    if publisher.replace { Ok(()) } else { publisher.foresee(&place, &survey(&place)?) }
+    let contents = survey(&place)?;
+    if may_have_a_result {
+        publisher.refuse_later(&place, &contents)?;
+    }
+    publisher.foresee(&place, &contents)
 }
 
 /// Makes `draft`, which is the `publisher`'s whole table, the only one in `folder`. The draft is in its [`drafts_folder`].

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Contents, Origin};
 use phantom_store::{Error, Place};
 
+const LATER: &str = "this belongs to the table of a later batch, which an earlier one never replaces";
+
 /// A command that means to put a table into a folder, or to leave none there because its job has failed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Publisher {
@@ -23,8 +25,7 @@ impl Publisher {
     pub(crate) fn admit(&self, place: &Place, contents: &Contents) -> Result<(), Error> {
         for (name, found) in contents.origins() {
             if let Some(objection) = self.objection_to_replacing(found) {
-                let reason = format!("{objection}; remove it, or choose another folder");
-                return Err(Error::at(place.show(name), reason));
+                return Err(refusal(place, name, objection));
             }
         }
         contents.refuse_obstacle()?;
@@ -50,10 +51,15 @@ impl Publisher {
         if stays { Ok(()) } else { self.check_is_asked_for(place, contents) }
     }
 
+    /// Fails if the `contents` are a later batch's table.
+    pub(crate) fn refuse_later(&self, place: &Place, contents: &Contents) -> Result<(), Error> {
+        let later = contents.origins().find(|(_, found)| found.is_later_than(&self.table));
+        later.map_or(Ok(()), |(name, _)| Err(refusal(place, name, LATER)))
+    }
+
     fn objection_to_replacing(&self, found: &Origin) -> Option<&'static str> {
-        let by_age = "this belongs to the table of a later batch, which an earlier one never replaces";
         let by_shape = self.table.shape.objection_to_replacing(found.shape);
-        by_shape.or(found.is_later_than(&self.table).then_some(by_age))
+        by_shape.or(found.is_later_than(&self.table).then_some(LATER))
     }
 
     fn check_is_asked_for(&self, place: &Place, contents: &Contents) -> Result<(), Error> {
@@ -64,4 +70,8 @@ impl Publisher {
             None => Ok(()),
         }
     }
+}
+
+fn refusal(place: &Place, name: &str, objection: &str) -> Error {
+    Error::at(place.show(name), format!("{objection}; remove it, or choose another folder"))
 }

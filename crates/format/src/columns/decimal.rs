@@ -75,12 +75,15 @@ pub fn covering(precisions: impl IntoIterator<Item = [usize; 2]>) -> Option<Prec
     (whole + scale <= MOST_DIGITS).then_some([(whole + scale) as u8, scale as u8])
 }
 
-/// The [`plain`] form of the decimal in a row, if its float spells another number.
-pub fn lost_digits<'a>(floats: &Column, digits: &'a Column, row: usize) -> Option<&'a str> {
-    let (Value::String(digits), Value::Float(float)) = (digits.get(row), floats.get(row)) else {
-        return None;
-    };
-    str::from_utf8(digits).ok().filter(|&digits| digits != spelling(float))
+/// Whether a number in [`plain`] form has so many significant digits that its nearest float may be spelled as another.
+pub fn is_long(plain: &str) -> bool {
+    plain.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count() > FLOAT_DIGITS
+}
+
+/// The [`plain`] form of the decimal in a row of a column of `digits`, if it [is long](is_long).
+pub fn lost_digits(digits: &Column, row: usize) -> Option<&str> {
+    let Value::String(digits) = digits.get(row) else { return None };
+    str::from_utf8(digits).ok().filter(|digits| is_long(digits))
 }
 
 /// What must be read to show the `fields` at some `positions`: each of them, and after a decimal that may be long, its digits.
@@ -124,7 +127,7 @@ pub fn merged_fields(fields: &[Field]) -> Vec<Field> {
 pub fn merge(fields: &[Field], columns: Vec<Column>) -> Result<Vec<Column>, String> {
     let merged = |(field, floats, digits): (&Field, Column, Option<Column>)| {
         let Some(digits) = digits else { return Ok(floats) };
-        let lost = |row| lost_digits(&floats, &digits, row);
+        let lost = |row| lost_digits(&digits, row);
         if field.precision.is_some() {
             let text = |row| {
                 let Value::Float(float) = floats.get(row) else { return None };
