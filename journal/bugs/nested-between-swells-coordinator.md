@@ -11,3 +11,5 @@
 **Test.** `nested_betweens_are_not_copied_for_each_limit` in `crates/filter/tests/filter/growth.rs` nests in each of the three places. It failed before.
 
 **Cost.** None.
+
+**Attempt to break it.** An independent test nested nine shapes 26 deep. Each was answered or refused at once, with the leader at 68 MB, and shallow ones matched DuckDB.

@@ -20,3 +20,7 @@ All four failed before.
 
 **Cost.** A frame of 37 bytes every 0.8 s on a busy link, and a reading of the clock for each read. A dead link is found as soon as before. But a frame that was lost in an exchange's very last superstep
 is missed only once no link between its members is carrying a long superstep, or another exchange has found the dead link.
+
+**Attempt to break it.** Seed 235 of the simulation's `--structure` hung with the first form of this fix: the answers of members that had left counted as progress, and hid a lost frame.
+`a_lost_last_batch_is_missed_although_those_who_have_left_answer_every_probe` failed until that was mended. An independent test then ran links of 1 to 2 Mbit/s, none of which was called silent.
+A cut in one direction and the loss of large packets were each noticed in 8.3 s. At 128 to 300 kbit/s two runs of four restarted once, which may have been TCP's own pauses.

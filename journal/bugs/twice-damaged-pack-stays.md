@@ -14,3 +14,5 @@ Those are deleted, however damaged, once the leader says that nothing lacks a co
 The older test demanded that such a pack is kept. It now demands that of a file which was there before the node, with the same endings and one more.
 
 **Cost.** Two more writes at a folder's first start. A pack that was already unrecognisable at the upgrade stays. A file that someone puts among a node's packs later, under a pack's name, is taken for a rotten one.
+
+**Attempt to break it.** An independent test damaged packs that 2c3c7b0a had written, after the upgrade. They stayed while copies were lacking, and went after repair.

@@ -15,19 +15,21 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 const TIMEOUT: Duration = Duration::from_secs(8);
-const SLOW: Rate = Some(20_000);
-const FAST: Rate = Some(1_000_000_000);
+/// In bytes a second.
+const SLOW: u32 = 20_000;
+const FAST: u32 = 1_000_000_000;
 const SOCKET_BUFFER: usize = 4 << 20;
 const PACKET: usize = 1500;
 
-/// The bytes a second that a host sends, unless all of them are lost.
-type Rate = Option<u32>;
+/// The sender and the receiver between which all bytes are lost, if there are such.
+type Cut = Arc<Mutex<Option<[usize; 2]>>>;
 
 /// One host's sockets.
 #[derive(Clone)]
 struct Host {
     number: usize,
-    rates: Arc<Mutex<Vec<Rate>>>,
+    rate: u32,
+    cut: Cut,
     ports: Arc<Mutex<BTreeMap<usize, mpsc::UnboundedSender<Connection>>>>,
 }
 
@@ -35,14 +37,16 @@ struct Callers(tokio::sync::Mutex<mpsc::UnboundedReceiver<Connection>>);
 
 impl Host {
     /// The ends at which one direction of a connection is written and read.
-    fn wire_from(&self, sender: usize) -> (DuplexStream, DuplexStream) {
+    fn wire(&self, direction: [usize; 2]) -> (DuplexStream, DuplexStream) {
         let (writer, mut queue) = duplex(SOCKET_BUFFER);
         let (mut delivery, reader) = duplex(SOCKET_BUFFER);
-        let rates = self.rates.clone();
+        let Self { rate, cut, .. } = self.clone();
         tokio::spawn(async move {
             let mut packet = [0; PACKET];
             while let Ok(bytes @ 1..) = queue.read(&mut packet).await {
-                let Some(rate) = rates.lock()[sender] else { return std::future::pending().await };
+                if *cut.lock() == Some(direction) {
+                    return std::future::pending().await;
+                }
                 sleep(Duration::from_secs(bytes as u64) / rate).await;
                 _ = delivery.write_all(&packet[..bytes]).await;
             }
@@ -54,8 +58,8 @@ impl Host {
 impl Sockets for Host {
     fn connect<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, io::Result<Connection>> {
         let peer = address.host().parse().unwrap();
-        let (writer, far_reader) = self.wire_from(self.number);
-        let (far_writer, reader) = self.wire_from(peer);
+        let (writer, far_reader) = self.wire([self.number, peer]);
+        let (far_writer, reader) = self.wire([peer, self.number]);
         _ = self.ports.lock()[&peer].send(Connection::new((far_reader, far_writer)));
         Box::pin(async { Ok(Connection::new((reader, writer))) })
     }
@@ -76,13 +80,13 @@ impl Port for Callers {
 struct Cluster {
     meshes: Vec<Mesh>,
     members: Arc<[Address]>,
-    rates: Arc<Mutex<Vec<Rate>>>,
+    cut: Cut,
 }
 
 impl Cluster {
-    async fn new(rates: &[Rate]) -> Self {
-        let members = Arc::<[_]>::from_iter((0..rates.len()).map(|it| Address::new(&it.to_string(), 1)));
-        let first = Host { number: 0, rates: Arc::new(rates.to_vec().into()), ports: Arc::default() };
+    async fn new(hosts: usize, rate: u32) -> Self {
+        let members = Arc::<[_]>::from_iter((0..hosts).map(|it| Address::new(&it.to_string(), 1)));
+        let first = Host { number: 0, rate, cut: Cut::default(), ports: Arc::default() };
         let mut meshes = Vec::new();
         for (number, address) in members.iter().enumerate() {
             let host = Host { number, ..first.clone() };
@@ -91,7 +95,7 @@ impl Cluster {
             tokio::spawn(Server::new().mesh(&mesh).serve(network.listen(address).await.unwrap()));
             meshes.push(mesh);
         }
-        Self { meshes, members, rates: first.rates }
+        Self { meshes, members, cut: first.cut }
     }
 
     fn open(&self, channel: u64, rank: usize) -> Exchange {
@@ -111,7 +115,7 @@ async fn trade(exchange: &Exchange, batches: usize, size: usize) -> Result<usize
 async fn a_superstep_outlasts_the_timeout_on_a_slow_link() {
     for (batches, size) in [(10, 100_000), (2000, 500)] {
         for senders in [[1, 0], [0, 1], [1, 1]] {
-            let cluster = &Cluster::new(&[SLOW, SLOW]).await;
+            let cluster = &Cluster::new(2, SLOW).await;
             let began = Instant::now();
             // Each leaves as soon as it may, so the last frames outlive their sender's exchange.
             let member = async |rank| trade(&cluster.open(0, rank), senders[rank] * batches, size).await;
@@ -124,7 +128,7 @@ async fn a_superstep_outlasts_the_timeout_on_a_slow_link() {
 
 #[tokio::test(start_paused = true)]
 async fn one_frame_may_take_longer_than_the_timeout() {
-    let cluster = &Cluster::new(&[SLOW, SLOW]).await;
+    let cluster = &Cluster::new(2, SLOW).await;
     let member = async |rank| cluster.open(0, rank).barrier(vec![0; 1_000_000], |_, _| {}, drop).await;
     let (value, _) = tokio::try_join!(member(0), member(1)).unwrap();
     assert_eq!(value.len(), 1_000_000);
@@ -132,7 +136,7 @@ async fn one_frame_may_take_longer_than_the_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn an_exchange_waits_behind_the_queue_of_another() {
-    let cluster = &Cluster::new(&[SLOW, SLOW]).await;
+    let cluster = &Cluster::new(2, SLOW).await;
     let heavy = async |rank| trade(&cluster.open(0, rank), 10 * rank, 100_000).await;
     let light = async |rank| {
         sleep(Duration::from_secs(2)).await;
@@ -144,14 +148,14 @@ async fn an_exchange_waits_behind_the_queue_of_another() {
 #[tokio::test(start_paused = true)]
 async fn a_link_that_dies_one_way_is_found_in_time_while_the_other_way_is_busy() {
     for (dead, rate) in [(0, SLOW), (1, SLOW), (0, FAST), (1, FAST)] {
-        let cluster = &Cluster::new(&[rate, rate]).await;
+        let cluster = &Cluster::new(2, rate).await;
         let member = async |rank| {
             let exchange = cluster.open(0, rank);
             while trade(&exchange, if rank == dead { 0 } else { 10 }, 100_000).await.is_ok() {}
         };
         let cut = async {
             sleep(2 * TIMEOUT).await;
-            cluster.rates.lock()[dead] = None;
+            *cluster.cut.lock() = Some([dead, 1 - dead]);
             sleep(TIMEOUT * 13 / 10).await;
         };
         tokio::select! {
@@ -159,6 +163,25 @@ async fn a_link_that_dies_one_way_is_found_in_time_while_the_other_way_is_busy()
             () = member(1) => {}
             () = cut => panic!("nobody noticed that {dead} is not heard"),
         }
-        assert_eq!(cluster.rates.lock()[dead], None, "the exchange broke before the cut");
+        assert!(cluster.cut.lock().is_some(), "the exchange broke before the cut");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_last_batch_is_missed_although_those_who_have_left_answer_every_probe() {
+    // Among so many, the sender and the receiver are no neighbours in the barrier's tree, and do not probe each other.
+    let cluster = &Cluster::new(20, FAST).await;
+    let [sender, receiver] = [18, 2];
+    let member = async |channel, rank| {
+        let exchange = cluster.open(channel, rank);
+        if rank == sender {
+            exchange.send(receiver, vec![0]);
+        }
+        exchange.barrier(Vec::new(), |_, _| {}, drop).await
+    };
+    let superstep = |channel| futures::future::join_all((0..20).map(move |rank| member(channel, rank)));
+    assert!(superstep(0).await.iter().all(Result::is_ok));
+    *cluster.cut.lock() = Some([sender, receiver]);
+    let outcomes = tokio::time::timeout(2 * TIMEOUT, superstep(1)).await.expect("the loss was never noticed");
+    assert!(outcomes[receiver].as_ref().is_err_and(|broken| broken.reason.contains("never came")));
 }
