@@ -109,9 +109,9 @@ class _Host:
         processes: Mapping[str, list[str]],
     ) -> None:
         self._dir = Path(parent or tempfile.gettempdir(), name)
-        self._dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for file, content in credentials.items():
-            (self._dir / file).write_bytes(content)
+        self._credentials = credentials
+        self._preparing = threading.Lock()
+        self._failure = ""
         self._stopping = threading.Event()
         self._keepers = []
         for role, own in processes.items():
@@ -123,23 +123,41 @@ class _Host:
             self._keepers[-1].start()
 
     def last_words(self) -> str:
-        return "\n".join(f"{log}: {log.read_text()[-300:].strip()}" for log in self._dir.glob("*.log"))
+        logs = (f"{log}: {log.read_text()[-300:].strip()}" for log in self._dir.glob("*.log"))
+        return self._failure or "\n".join(logs)
 
     def stop(self) -> None:
         self._stopping.set()
         for keeper in self._keepers:
             keeper.join()
-        shutil.rmtree(self._dir)
+        if self._dir.exists():
+            shutil.rmtree(self._dir)
 
     def _keep(self, role: str, argv: list[str]) -> None:
-        process = None
-        with open(self._dir / f"{role}.log", "ab") as log:
-            while process is None or not self._stopping.wait(1):
-                # A node that exits with 0 has been drained.
-                if process is None or process.poll() not in (None, 0):
-                    process = subprocess.Popen([sys.executable, "-c", _TETHER, *argv], stdout=log, stderr=log)
-        process.kill()
-        process.wait()
+        process = self._start(role, argv)
+        while not self._stopping.wait(1):
+            # A node that exits with 0 has been drained.
+            if process is None or process.poll() not in (None, 0):
+                process = self._start(role, argv)
+        if process:
+            process.kill()
+            process.wait()
+
+    def _start(self, role: str, argv: list[str]) -> subprocess.Popen[bytes] | None:
+        """Gives nothing while the disk fails. Ray would never restart an actor whose constructor raised."""
+        try:
+            with self._preparing:
+                self._dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+                for name, content in self._credentials.items():
+                    file = self._dir / name
+                    if not file.exists() or file.read_bytes() != content:
+                        file.write_bytes(content)
+            with open(self._dir / f"{role}.log", "ab") as log:
+                self._failure = ""
+                return subprocess.Popen([sys.executable, "-c", _TETHER, *argv], stdout=log, stderr=log)
+        except OSError as error:
+            self._failure = str(error)
+            return None
 
 
 def _on(address: str, code: Any, **options: Any) -> Any:

@@ -120,6 +120,29 @@ def test_a_partition_goes_before_an_adopted_files_own_column(
     assert payers(cluster, table.metadata_location, "day = 7") == [1, 2]
 
 
+def test_two_columns_of_an_adopted_file_are_not_taken_for_one(
+    cluster: phantom.Cluster, tmp_path: Path, catalog: SqlCatalog
+) -> None:
+    adopted = rows(1, amount=[16000], amount_eur=[100])
+    table = catalog.create_table("bank.payments", adopted.schema)
+    pq.write_table(adopted, tmp_path / "old.parquet")
+    table.add_files([str(tmp_path / "old.parquet")])
+    table.update_schema().delete_column("amount").commit()
+    table.update_schema().rename_column("amount_eur", "amount").commit()
+    with pytest.raises(phantom.InvalidInput, match="two of its columns may be the table's `amount`"):
+        payers(cluster, table.metadata_location, "amount > 0")
+
+
+def test_a_table_that_is_named_in_two_ways_is_read_once(
+    cluster: phantom.Cluster, tmp_path: Path, catalog: SqlCatalog
+) -> None:
+    table = catalog.create_table("bank.payments", rows(0).schema)
+    table.append(rows(1))
+    paths = [path.removeprefix("file://") for path in [table.location(), table.metadata_location]]
+    (tmp_path / "graph.toml").write_text(f"[[edges]]\npath = {json.dumps(paths)}")
+    assert cluster.load(uuid.uuid4().hex, spec=tmp_path / "graph.toml").repeated_edges == 0
+
+
 def test_an_upgraded_table_keeps_snapshots_of_the_first_format(
     cluster: phantom.Cluster, catalog: SqlCatalog
 ) -> None:

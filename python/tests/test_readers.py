@@ -1,8 +1,12 @@
 """DuckDB and Spark read results as they are, and Phantom reads what they write."""
 
+from pathlib import Path
+
 import duckdb
 import pytest
 from pyspark.sql import SparkSession
+
+import phantom
 
 EDGES = "SELECT * FROM VALUES ('ann', 'bob'), ('bob', 'cy'), ('dee', 'cy') AS edges(src, dst)"
 VERTICES = """
@@ -56,3 +60,11 @@ def test_spark(cluster, name, tmp_path, spark):
     assert spark.sql(f"SELECT {SHOWN} FROM parquet.`{tmp_path}/reached` ORDER BY id").collect() == EXPECTED
     assert spark.sql(f"SELECT sum(rank) FROM parquet.`{tmp_path}/ranks`").first() == (pytest.approx(1),)
     assert spark.sql(f"SELECT id FROM parquet.`{tmp_path}/empty`").collect() == []
+
+
+def test_sparks_lz4_pages_may_have_several_chunks(
+    cluster: phantom.Cluster, spark: SparkSession, name: str, tmp_path: Path
+) -> None:
+    edges = spark.sql("SELECT sha2(string(id), 256) AS src, 'hub' AS dst FROM range(0, 10000, 1, 1)")
+    edges.write.parquet(str(tmp_path / "edges"), compression="lz4")
+    assert cluster.load(name, tmp_path / "edges").vertices == 10_001

@@ -26,6 +26,8 @@ pub struct Findings<'a> {
     pub logs: Vec<LoggedTable>,
     pub surveys: Vec<Survey>,
     pub pruning: Pruning,
+    /// Whether a text file of any table has shown Spark's escapes.
+    pub has_seen_escapes: bool,
     /// Whether a file of it that lacks a header has found one that it could share.
     has_found_header: bool,
     /// The column that its `type` gives it, as if a file had that.
@@ -64,6 +66,10 @@ impl<'a> Findings<'a> {
             survey_files(&mut all, true)?;
         }
         all.iter_mut().try_for_each(|findings| findings.survey_logs(input))?;
+        let shows_escapes =
+            |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if dialect.shows_escapes());
+        let has_seen_escapes = all.iter().flat_map(|it| &it.surveys).any(shows_escapes);
+        all.iter_mut().for_each(|findings| findings.has_seen_escapes = has_seen_escapes);
         let mut surveys = all.iter().flat_map(|it| &it.surveys);
         headers::refuse_numbers_beside_words(surveys.clone())?;
         if input.missing_header == Some(MissingHeader::Shared)
@@ -71,7 +77,7 @@ impl<'a> Findings<'a> {
             && let Some(Survey { file, .. }) = surveys.find(|survey| lacks_header(survey))
         {
             let reason = "it has no header, and no file of its table has one with as many columns to share; name that file \
-                          too, or if its ids come first, pass --missing-header positions";
+                          too, name its ids with --src, --dst and --id, or if ids come first, pass --missing-header positions";
             return Err(Error::at(file, reason));
         }
         Ok(all)
@@ -100,6 +106,7 @@ impl<'a> Findings<'a> {
             logs: Vec::new(),
             surveys: Vec::new(),
             pruning: Pruning::default(),
+            has_seen_escapes: false,
             has_found_header: false,
             edge_type: table.edge_type.as_ref().map(|_| (File::unpinned(table.paths[0].clone(), 0), column)),
         })

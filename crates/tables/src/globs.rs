@@ -5,9 +5,11 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
-use globset::{GlobBuilder, GlobSet};
+use globset::{Glob, GlobBuilder};
+use percent_encoding::percent_decode_str;
 use phantom_store::file::{File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Outage, Walk};
+use regex::{Regex, RegexBuilder};
 
 use crate::finds::identity;
 
@@ -99,7 +101,7 @@ impl Search<'_> {
         let glob = GlobBuilder::new(pattern).empty_alternates(true).build();
         let glob =
             glob.map_err(|error| Error::at(self.glob, format!("this is no glob: {}", error.kind())))?;
-        let matcher = GlobSet::new([glob]).map_err(|_| Error::at(self.glob, "this glob is too large"))?;
+        let matcher = by_characters(&glob).ok_or_else(|| Error::at(self.glob, "this glob is too large"))?;
         self.looks += folders.len();
         if self.looks > MOST_LOOKS {
             return Err(Error::at(self.glob, format!("this glob leads into more than {MOST_LOOKS} folders")));
@@ -142,4 +144,14 @@ impl Search<'_> {
 fn subfolders(matches: &[Match]) -> impl Iterator<Item = String> {
     let children = matches.iter().flat_map(|found| &found.children);
     children.filter(|(_, file)| file.is_none()).map(|(path, _)| path.clone())
+}
+
+/// What matches a name as `glob` does, but a character at a time. Its own expression goes by bytes, which it spells as `\xc3`.
+fn by_characters(glob: &Glob) -> Option<Regex> {
+    let parts = glob.regex().strip_prefix("(?-u)")?.split(r"\\");
+    let encoded = Vec::from_iter(parts.map(|part| part.replace('%', "%25").replace(r"\x", "%"))).join(r"\\");
+    RegexBuilder::new(&percent_decode_str(&encoded).decode_utf8().ok()?)
+        .dot_matches_new_line(true)
+        .build()
+        .ok()
 }

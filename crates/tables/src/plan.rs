@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use phantom_format::columns::decimal;
 use phantom_store::outage;
 
 use crate::checks::Check;
@@ -96,7 +95,7 @@ impl Input {
         let edge_rows = EdgeRows { columns: kept.len(), is_undirected: self.undirected };
         let properties = [kept, only_filtered].concat();
         let typed = properties.iter().map(|field| &*field.name).filter(|&name| self.types.contains_key(name));
-        let decimals = properties.iter().filter_map(|field| decimal::owner(&field.name));
+        let decimals = properties.iter().filter(|field| !field.is_visible()).map(|field| &*field.name);
         let name = |id: &IdReading| id.field.name.clone();
         let mut chosen = BTreeSet::from_iter(typed.chain(decimals).map(str::to_owned));
         chosen.extend(ids.iter().filter(|id| id.is_chosen).map(name));
@@ -106,6 +105,7 @@ impl Input {
             ids: ids.len(),
             filter: findings.table.filter.clone(),
             chosen,
+            has_seen_escapes: findings.has_seen_escapes,
             nulls: self.text.nulls.clone(),
             doubts_points: ids.iter().filter(|id| id.doubts_points).map(name).collect(),
             partitions: findings.partitions.folders.clone(),

@@ -46,9 +46,10 @@ pub(crate) struct Table {
     pub ids: usize,
     pub filter: Option<String>,
     pub edge_rows: EdgeRows,
-    /// The columns whose kinds the user chose, and the decimals, whose digits are kept apart. Only in those may a value lose
-    /// something, such as a leading zero.
+    /// The columns whose kinds the user chose, in which alone a value may lose something, and the fields of decimals' digits.
     pub chosen: BTreeSet<String>,
+    /// Whether some text file of the input has shown Spark's escapes.
+    pub has_seen_escapes: bool,
     /// The words for NULL in text.
     pub nulls: Vec<String>,
     /// The columns of string ids among which some are integers, so that `2.0` may be meant as `2`.
@@ -224,6 +225,7 @@ impl Table {
             ids: *ids,
             filter: filter.clone(),
             chosen: chosen.clone(),
+            has_seen_escapes: self.has_seen_escapes,
             nulls: nulls.clone(),
             doubts_points: doubts_points.clone(),
             edge_rows: self.edge_rows,
@@ -238,6 +240,11 @@ impl Table {
         let filter = self.filter.as_deref().and_then(|text| Filter::parse(text).ok());
         let named = filter.as_ref().map(Filter::columns).unwrap_or_default();
         (0..self.fields.len()).filter(|&field| named.contains(&&*self.fields[field].name)).collect()
+    }
+
+    /// Whether a column's digits are kept apart, so that its floats may be rounded.
+    pub fn keeps_digits_of(&self, name: &str) -> bool {
+        self.chosen.contains(&decimal::digits_name(name))
     }
 
     /// The advice that ends the error for a row with no id in the column `name`.
@@ -310,7 +317,9 @@ impl Plan {
             }));
             let table = splits.first().map(|Split { table, .. }| {
                 let columns = table.fields.iter().map(|field| (&field.name, field.kind.to_string()));
-                table.edge_rows.identify((Vec::from_iter(columns), &table.filter, &table.chosen))
+                let chosen =
+                    BTreeSet::from_iter(table.chosen.iter().map(|name| decimal::owner(name).unwrap_or(name)));
+                table.edge_rows.identify((Vec::from_iter(columns), &table.filter, chosen))
             });
             (files, headers, table)
         })

@@ -19,6 +19,8 @@ pub struct Survey {
     pub format: Format,
     /// Among the [surveys](super::surveys) of a table, only those that no earlier file has in the same form.
     pub columns: Vec<Found>,
+    /// What its header calls the ids, if they were found only by their places.
+    pub id_names: Vec<String>,
     pub ranges: Vec<Range<u64>>,
     pub rows: u64,
     pub bytes: u64,

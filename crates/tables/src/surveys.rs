@@ -3,7 +3,7 @@
 //! Files are surveyed several at a time, and each survey is at once folded into the earlier ones. Text files with the same
 //! names share one list of them, and a survey keeps only the columns that it is the first to have in that form.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -62,10 +62,21 @@ pub fn survey_table(
     };
     let mut folded = Folded::default();
     let mut lacking = None;
+    let mut id_places = BTreeMap::new();
     for files in files.chunks(SURVEY_THREADS) {
         let outcomes = at_once(SURVEY_THREADS, files, |file| Ok::<_, Error>(survey_if_light(file)))?;
         for (file, outcome) in files.iter().zip(outcomes) {
-            let Some(survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
+            let Some(mut survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
+            for (place, name) in std::mem::take(&mut survey.id_names).into_iter().enumerate() {
+                let (its_place, first) =
+                    *id_places.entry(format!("{:.200}", name.to_lowercase())).or_insert((place, file));
+                if place != its_place {
+                    let reason = format!(
+                        "`{name:.200}` is another column here than in {first}; name the ids with --src and --dst"
+                    );
+                    return Err(Error::at(file, reason));
+                }
+            }
             if survey.format == Format::Parquet {
                 let ids =
                     reading.ids.iter().filter(|id| needs.folders.text_of(&file.path, id.name).is_none());

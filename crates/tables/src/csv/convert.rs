@@ -18,6 +18,8 @@ pub struct Target<'a> {
     is_chosen: bool,
     /// Whether it holds a decimal's digits.
     is_digits: bool,
+    /// Whether another field holds its digits.
+    has_digits: bool,
     doubts_points: bool,
 }
 
@@ -30,6 +32,7 @@ impl<'a> Target<'a> {
             is_id: number < table.ids,
             is_chosen: table.chosen.contains(&field.name),
             is_digits: !field.is_visible(),
+            has_digits: table.keeps_digits_of(&field.name),
             doubts_points: table.doubts_points.contains(&field.name),
         };
         table.fields.iter().enumerate().map(target).collect()
@@ -46,7 +49,7 @@ impl<'a> Target<'a> {
             let digits = str::from_utf8(cell.text).ok().and_then(decimal::digits);
             column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
         } else {
-            column.push(property(cell, self.field, self.is_chosen, &self.nulls)?);
+            column.push(property(cell, self)?);
         }
         Ok(())
     }
@@ -157,7 +160,8 @@ fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>
 
 /// The value of a `cell` that is not known to be NULL.
 #[inline]
-fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -> Result<Value<'a>, String> {
+fn property<'a>(cell: Cell<'a>, target: &Target) -> Result<Value<'a>, String> {
+    let &Target { field, ref nulls, is_chosen, has_digits, .. } = target;
     let Field { name, kind, .. } = field;
     if *kind == Kind::Text && nulls.doubts_text(cell) {
         return Err(nulls::doubt(name, &excerpt(cell.text)));
@@ -172,6 +176,7 @@ fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool, nulls: &Nulls) -
     let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
     let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;
     match value::loss(cell.text, *kind) {
+        Some(value::LAST_DIGITS) if has_digits => Ok(value),
         Some(lost) if !is_chosen => Err(format!(
             "`{name}` is {}, which would lose {lost} in a column of kind {kind}; pass --type {name}=text to keep \
              it, or --type {name}={kind} to do without",

@@ -70,6 +70,11 @@ pub fn find(
     }
     let is_above_numbers = rest[..ids.len()].iter().all(Sample::is_mostly_numbers);
     match reading.text.header {
+        Some(true) if reading.missing_header.is_some() => Err(Error::at(
+            file,
+            "--header says that its first line is a header, and --missing-header that it may be a row; leave --header out, and \
+             name the ids with --src, --dst and --id",
+        )),
         Some(true) => Ok(Header::FirstLine),
         None if !is_row && ids.iter().any(|id| first.iter().any(|name| name == id.name)) => {
             Ok(Header::FirstLine)
@@ -125,7 +130,7 @@ impl Comment {
         }
         if has_one && could_be_names && !shape.integers.is_empty() {
             header(&unmarked)
-        } else if !is_prose && whole.fits(shape) {
+        } else if !is_prose && shape.may_begin_with(text, syntax) {
             Self::Doubtful(comment_or_row(text))
         } else if has_one && could_be_names {
             Self::Doubtful(format!(

@@ -1,6 +1,6 @@
 //! One line cut into fields by itself, to see whether it could be a row or a header.
 
-use super::value;
+use super::{Syntax, value};
 
 /// Bounds the list of a record's fields, which takes 24 bytes for each delimiter.
 pub const MOST_FIELDS: usize = 1 << 16;
@@ -19,6 +19,24 @@ pub struct Shape {
     pub width: usize,
     /// The positions of the ids, if those are integers.
     pub integers: Vec<usize>,
+}
+
+impl Shape {
+    /// Whether a row could begin with this `line`, with escapes or without. The samples need not have shown a file to have those.
+    pub fn may_begin_with(&self, line: &[u8], syntax: &Syntax) -> bool {
+        let escape = syntax.escape.map_or(b'\\', |escape| escape.byte);
+        let line = line.strip_suffix(b"\n").unwrap_or(line);
+        let mut is_escaped = false;
+        let mask = |&byte: &u8| {
+            let was_escaped = is_escaped;
+            is_escaped = byte == escape && !was_escaped;
+            if was_escaped { b'_' } else { byte }
+        };
+        let masked = Vec::from_iter(line.strip_suffix(b"\r").unwrap_or(line).iter().map(mask));
+        let mut escaped = Line::new(&masked, syntax.delimiter, syntax.quote);
+        escaped.is_open |= is_escaped && syntax.escape.is_some();
+        escaped.fits(self) || Line::new(line, syntax.delimiter, syntax.quote).fits(self)
+    }
 }
 
 impl<'a> Line<'a> {

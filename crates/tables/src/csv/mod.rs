@@ -56,6 +56,13 @@ pub struct Escape {
     is_only_in_quotes: bool,
 }
 
+/// How the way back differs from a row that stands for an edge both ways.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mirror {
+    /// The position of a number that changes its sign.
+    negated: Option<usize>,
+}
+
 /// How one file is written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dialect {
@@ -73,8 +80,8 @@ pub struct Dialect {
     pub(super) names: Arc<Vec<String>>,
     /// Whether a row was sampled. If not, what seem its comments may be all of its rows.
     has_sampled_rows: bool,
-    /// Whether the file says that each of its rows stands for an edge both ways.
-    is_symmetric: bool,
+    /// Present if the file says that each of its rows stands for an edge both ways.
+    mirror: Option<Mirror>,
     /// Whether the user has said, or some file of the table has shown, that quotes are no part of a field's text.
     means_quotes: bool,
     /// Whether its first line has every field in quotes.
@@ -83,4 +90,11 @@ pub struct Dialect {
     quotes_all: bool,
     /// Whether `""` is NULL: it `quotes_first_line`, and no such file of its table has a sampled NULL without quotes.
     quotes_nulls: bool,
+}
+
+impl Dialect {
+    /// Whether its samples have shown that it is written with Spark's escapes.
+    pub(super) fn shows_escapes(&self) -> bool {
+        self.syntax.escape.is_some_and(|escape| escape.is_only_in_quotes)
+    }
 }

@@ -4,7 +4,7 @@ use phantom_store::file::File;
 
 use super::line::Line;
 use super::records::{Records, excerpt};
-use super::{Syntax, delimiter};
+use super::{Mirror, Syntax, delimiter};
 use crate::Error;
 use crate::survey::Reading;
 
@@ -23,8 +23,10 @@ pub struct Preface {
     pub has_comments: bool,
     /// Whether it is a Matrix Market file, which has no header.
     pub is_matrix: bool,
-    /// Whether each row stands for an edge both ways.
-    pub is_symmetric: bool,
+    /// How many rows such a file says that it has.
+    pub entries: Option<u64>,
+    /// Present if each row stands for an edge both ways.
+    pub mirror: Option<Mirror>,
 }
 
 /// Reads the preface from `records`, which are at the start of the file, and completes their syntax.
@@ -59,6 +61,7 @@ pub fn read(records: &mut Records, file: &File, reading: &Reading) -> Result<Pre
             }
         } else if std::mem::take(&mut awaits_size) {
             let size = Line::new(text, b' ', None).fields;
+            preface.entries = size.get(2).and_then(|count| str::from_utf8(count).ok()?.parse().ok());
             if size.first() != size.get(1) && reading.marks.comment.is_none() {
                 return Err(Error::at(file, two_sets("a matrix that is not square")));
             }
@@ -104,21 +107,32 @@ pub fn is_comment(line: &[u8], reading: &Reading) -> bool {
 impl Preface {
     /// Heeds a first line that Matrix Market or KONECT has written. With `--comment`, KONECT's is a comment like any other.
     fn read_banner(&mut self, line: &[u8], reading: &Reading) -> Result<(), String> {
-        let line = excerpt(line).to_ascii_lowercase();
+        const LONGEST_BANNER: usize = 200;
+        let line = String::from_utf8_lossy(&line[..line.len().min(LONGEST_BANNER)]).to_ascii_lowercase();
         match Vec::from_iter(line.split_whitespace())[..] {
-            ["%%matrixmarket" | "%matrixmarket", "matrix", "coordinate", _, symmetry, ..] => {
+            ["%%matrixmarket" | "%matrixmarket", "matrix", "coordinate", numbers, symmetry, ..] => {
                 self.is_matrix = true;
-                self.is_symmetric = symmetry != "general";
+                self.mirror = match symmetry {
+                    "general" => None,
+                    "symmetric" => Some(Mirror::default()),
+                    "skew-symmetric" if numbers != "complex" => Some(Mirror { negated: Some(2) }),
+                    "hermitian" => Some(Mirror { negated: Some(3) }),
+                    _ => {
+                        return Err(format!(
+                            "a {numbers} {symmetry} matrix is not understood; write it as `general`"
+                        ));
+                    }
+                };
             }
             ["%%matrixmarket", ..] => {
                 return Err("of Matrix Market's formats, only `matrix coordinate` lists edges".to_owned());
             }
             _ if reading.marks.comment.is_some() => {}
-            ["%", "sym", _] => self.is_symmetric = true,
+            ["%", "sym", _] => self.mirror = Some(Mirror::default()),
             ["%", "bip", _] => return Err(two_sets("a bipartite graph")),
             _ => {}
         }
-        self.is_symmetric &= reading.ids.len() == 2 && !reading.is_undirected;
+        self.mirror = self.mirror.filter(|_| reading.ids.len() == 2 && !reading.is_undirected);
         Ok(())
     }
 }

@@ -10,8 +10,8 @@ use super::convert::Target;
 use super::line::Shape;
 use super::nulls::Nulls;
 use super::plain::{RUN_BYTES, Run};
-use super::records::{BYTE_ORDER_MARK, Records};
-use super::{Dialect, boundary, doubts};
+use super::records::{BYTE_ORDER_MARK, Cell, Records};
+use super::{Dialect, boundary, doubts, value};
 use crate::split::{Batches, Table};
 use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
@@ -77,7 +77,8 @@ impl Reader {
         };
         let positions = Vec::from_iter(table.fields.iter().map(position));
         let id_positions = Vec::from_iter(positions[..table.ids].iter().flatten().copied());
-        let has_integers = table.fields[0].kind == Kind::Int && dialect.has_sampled_rows;
+        let has_integers =
+            table.fields[..table.ids].iter().all(|id| id.kind == Kind::Int) && dialect.has_sampled_rows;
         let integers = if has_integers { id_positions.clone() } else { Vec::new() };
         let shape = Shape { width: dialect.names.len(), integers };
         records.width = shape.width;
@@ -94,6 +95,11 @@ impl Reader {
             is_finished: false,
             starts: Vec::new(),
         })
+    }
+
+    /// Whether this file has shown no escapes, though another has.
+    fn doubts_escapes(&self) -> bool {
+        self.table.has_seen_escapes && self.dialect.syntax.escape.is_none()
     }
 
     /// Whether the current record is a row, and not the header again where files have been joined.
@@ -118,6 +124,14 @@ impl Reader {
                  are quoted, and --quote '' if quotes are part of the text"
             ));
         }
+        let may_be_escaped = |cell: Cell| cell.quoted && memchr::memmem::find(cell.text, br"\\").is_some();
+        if self.doubts_escapes()
+            && self.positions.iter().flatten().any(|&at| may_be_escaped(records.cell(at)))
+        {
+            return Err("two backslashes in quotes may stand for one, as they do in another file of this load; if so, pass \
+                        --escape '\\', and if not, write the files alike"
+                .to_owned());
+        }
         let has_integers = !shape.integers.is_empty();
         let first_id = records.cell(self.id_positions[0]).text;
         if has_integers && first_id.first().is_none_or(u8::is_ascii_digit) {
@@ -138,6 +152,12 @@ impl Reader {
     fn push_record(&self, batch: &mut Batch, is_mirrored: bool) -> Result<(), String> {
         for (i, (target, column)) in batch.targets.iter().zip(&mut batch.columns).enumerate() {
             match self.positions[if is_mirrored && i < self.table.ids { 1 - i } else { i }] {
+                Some(position)
+                    if is_mirrored && self.dialect.mirror.is_some_and(|it| it.negated == Some(position)) =>
+                {
+                    let cell = self.records.cell(position);
+                    target.push(Cell { text: &value::negated(cell.text), ..cell }, column)?;
+                }
                 Some(position) => target.push(self.records.cell(position), column)?,
                 None => column.push(Value::Null),
             }
@@ -152,7 +172,7 @@ impl Reader {
         if self.is_row()? {
             self.push_record(batch, false)?;
             let end = |number: usize| self.records.cell(self.id_positions[number]).text;
-            if self.dialect.is_symmetric && end(0) != end(1) {
+            if self.dialect.mirror.is_some() && end(0) != end(1) {
                 self.push_record(batch, true)?;
             }
         }
@@ -162,10 +182,13 @@ impl Reader {
     /// Adds the plain rows that come next, a column at a time, and returns whether there were any. It stops before a row
     /// that [`is_row`](Self::is_row) might not pass, or that might be a comment or blank.
     fn push_run(&mut self, batch: &mut Batch) -> Result<bool, Error> {
+        let doubts_escapes = self.doubts_escapes();
         let Self { records, dialect, shape, starts, .. } = self;
         let left = self.end.saturating_sub(records.end).min(RUN_BYTES as u64) as usize;
         let text = records.peek()?;
-        let mut run = Run::find(&text[..left.min(text.len())], &dialect.syntax, shape.width, starts);
+        let text = &text[..left.min(text.len())];
+        let doubt = doubts_escapes.then(|| memchr::memchr(b'\\', text)).flatten();
+        let mut run = Run::find(&text[..doubt.unwrap_or(text.len())], &dialect.syntax, shape.width, starts);
 
         let first_id = self.id_positions[0];
         let id_name = dialect.names[first_id].as_bytes();
@@ -238,7 +261,7 @@ impl Reader {
             columns: table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect(),
             size: Size::default(),
         };
-        let is_symmetric = self.dialect.is_symmetric;
+        let is_symmetric = self.dialect.mirror.is_some();
         let mut until_run: usize = 0;
         while batch.size.has_room(1 + usize::from(is_symmetric)) && !self.is_finished {
             if until_run == 0 && !is_symmetric {

@@ -10,7 +10,7 @@ use std::ops::Range;
 use phantom_store::file::File;
 
 use super::compression::stream;
-use super::line::{Line, MOST_FIELDS, Shape};
+use super::line::{MOST_FIELDS, Shape};
 use super::{Escape, Syntax, nulls};
 use crate::survey::Weight;
 use crate::{Error, memory};
@@ -143,14 +143,14 @@ impl Records {
     /// A tab before the mark makes it a row, if fields are separated by tabs.
     #[inline]
     fn is_comment(&mut self) -> Result<bool, Error> {
-        let Syntax { delimiter, quote, comment, is_comment_given, .. } = self.syntax;
+        let Syntax { delimiter, comment, is_comment_given, .. } = self.syntax;
         let is_padding = |byte: u8| byte.is_ascii_whitespace() && (byte == b' ' || byte != delimiter);
         let line = &self.text[self.skip(0, is_padding)..];
         if line.first() != comment.as_ref() || (!is_comment_given && nulls::starts_with_formula_error(line)) {
             return Ok(false);
         }
         match &self.shape {
-            Some(shape) if !is_comment_given && Line::new(line, delimiter, quote).fits(shape) => {
+            Some(shape) if !is_comment_given && shape.may_begin_with(line, &self.syntax) => {
                 Err(self.malformed(comment_or_row(line)))
             }
             _ => Ok(true),

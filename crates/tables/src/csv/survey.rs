@@ -22,6 +22,8 @@ const SPLIT_BYTES: u64 = 8 << 20;
 const PLACES_SAMPLED: u64 = 16;
 /// More than a compressor needs for the first of a file's text.
 const COMPRESSION_SLACK: u64 = 128 << 10;
+/// The entries of a matrix are counted unless its text is longer than this.
+const COUNTED_BYTES: u64 = 1 << 30;
 /// The survey of a file with more columns is not light.
 const LIGHT_COLUMNS: usize = 4096;
 
@@ -150,6 +152,23 @@ impl<'a> Surveyor<'a> {
         Ok(Some(sampler))
     }
 
+    /// Fails unless a matrix has so many `entries` from `start` on, as it says.
+    fn check_count(&self, start: u64, entries: u64) -> Result<(), Error> {
+        if self.file.len > COUNTED_BYTES {
+            return Ok(());
+        }
+        let mut records = self.open(start)?;
+        let mut count = 0;
+        while let Some(line) = records.next_line(COUNTED_BYTES)? {
+            count += u64::from(!matches!(line.trim_ascii(), [b'%' | b'#', ..]));
+        }
+        if count == entries || records.end >= COUNTED_BYTES {
+            return Ok(());
+        }
+        let advice = "write it again, or correct the line that gives its size";
+        Err(Error::at(self.file, format!("it should have {entries} entries, and has {count}; {advice}")))
+    }
+
     fn conclude(&self, mut sampler: Sampler, preface: &Preface) -> Result<Survey, Error> {
         let Self { file, reading, syntax, .. } = *self;
         let first = std::mem::take(&mut sampler.first);
@@ -173,11 +192,19 @@ impl<'a> Surveyor<'a> {
             && first.fields[..reading.ids.len()].iter().all(|name| value::is_number(name.as_bytes()))
             && !first.fields.iter().any(is_id);
         let has_header = !matches!(header, Header::Missing);
+        let spelled = match &header {
+            Header::FirstLine => first.fields[..reading.ids.len()].to_vec(),
+            Header::Comment(names) => names[..reading.ids.len()].to_vec(),
+            Header::Missing => Vec::new(),
+        };
         let names = match header {
             Header::FirstLine => headers::names(first.fields, &sampler.columns, reading),
             Header::Comment(names) => headers::names(names, &sampler.columns, reading),
             Header::Missing => headers::by_position(first.fields.len(), reading.ids),
         };
+        let is_renamed = spelled.iter().zip(&names).all(|(own, name)| !own.eq_ignore_ascii_case(name));
+        let id_names = if is_renamed && spelled.first() != spelled.get(1) { spelled } else { Vec::new() };
+        preface.entries.map_or(Ok(()), |entries| self.check_count(first.start, entries))?;
         let dialect = Dialect {
             syntax,
             has_header,
@@ -187,7 +214,7 @@ impl<'a> Surveyor<'a> {
             first_row: if is_first_a_row { first.start } else { first.end },
             names: Arc::new(names),
             has_sampled_rows: sampler.rows > 0,
-            is_symmetric: preface.is_symmetric,
+            mirror: preface.mirror,
             means_quotes: sampler.saw_needed_quotes
                 || first.is_quoted
                 || reading.marks.quote.or(reading.marks.escape).is_some(),
@@ -198,7 +225,7 @@ impl<'a> Surveyor<'a> {
         let is_compressed = syntax.compression.is_some();
         let basis =
             0..if is_compressed { file.len.min(2 * first.end + COMPRESSION_SLACK) } else { first.end };
-        Ok(sampler.into_survey(&file.based_on(basis)?, dialect))
+        Ok(Survey { id_names, ..sampler.into_survey(&file.based_on(basis)?, dialect) })
     }
 }
 
@@ -345,8 +372,9 @@ impl<'a> Sampler<'a> {
         Survey {
             file: file.clone(),
             columns: dialect.names.iter().zip(self.columns).map(found).collect(),
-            rows: rows.max(self.rows) << u32::from(dialect.is_symmetric),
+            rows: rows.max(self.rows) << u32::from(dialect.mirror.is_some()),
             format: Format::Csv(Arc::new(dialect)),
+            id_names: Vec::new(),
             ranges,
             bytes,
         }

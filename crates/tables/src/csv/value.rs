@@ -7,6 +7,9 @@ use super::nulls::spells_null;
 /// Every whole number below this has a float of its own, and at it two share one.
 pub const EXACT_FLOATS: i64 = 1 << 53;
 
+/// The [`loss`] of a number that a float would round.
+pub const LAST_DIGITS: &str = "its last digits";
+
 /// `text` as a value of `kind`, if it is one. It is NULL only if the kind is not text.
 #[inline]
 pub fn parse(text: &[u8], kind: Kind) -> Option<Value<'_>> {
@@ -83,6 +86,12 @@ pub fn parse_int(text: &[u8]) -> Option<i64> {
     if text[0] == b'-' { 0i64.checked_sub_unsigned(magnitude) } else { magnitude.try_into().ok() }
 }
 
+/// The number `text` with the other sign.
+pub fn negated(text: &[u8]) -> Vec<u8> {
+    let sign: &[u8] = if text.starts_with(b"-") || !is_number(text) { b"" } else { b"-" };
+    [sign, unsigned(text)].concat()
+}
+
 fn unsigned(text: &[u8]) -> &[u8] {
     if let [b'-' | b'+', digits @ ..] = text { digits } else { text }
 }
@@ -124,11 +133,9 @@ pub fn loss(text: &[u8], kind: Kind) -> Option<&'static str> {
     match kind {
         Kind::Int | Kind::Float if is_zero_padded(text) => Some("its leading zero"),
         Kind::Int if text.starts_with(b"+") => Some("its plus sign"),
-        Kind::Float if text.len() > EXACT_DIGITS && is_whole(text) && !is_exact() => Some("its last digits"),
-        Kind::Float if unsigned(text).len() > EXACT_DIGITS && is_vast_and_rounded(text) => {
-            Some("its last digits")
-        }
-        Kind::Float if is_longer_than_its_float(text) => Some("its last digits"),
+        Kind::Float if text.len() > EXACT_DIGITS && is_whole(text) && !is_exact() => Some(LAST_DIGITS),
+        Kind::Float if unsigned(text).len() > EXACT_DIGITS && is_vast_and_rounded(text) => Some(LAST_DIGITS),
+        Kind::Float if is_longer_than_its_float(text) => Some(LAST_DIGITS),
         Kind::Float if is_beyond_floats(text) => Some("its size"),
         Kind::Date | Kind::Timestamp
             if text.contains(&b'.') && str::from_utf8(text).is_ok_and(time::is_finer_than_micros) =>
@@ -163,10 +170,12 @@ fn is_vast_and_rounded(text: &[u8]) -> bool {
     plain != decimal::spelling(float) && decimal::plain(&format!("{float:.places$}")) != Some(plain)
 }
 
-/// Whether the number `text` has no exponent, more significant digits than any float needs, and not those of a float.
+/// Whether the number `text` has no exponent, more significant digits than a float is sure to keep, and not those of a float.
+/// Some programs print the last of a float's 17 digits loosely, so up to there only the few places of an amount are doubted.
 #[inline]
 fn is_longer_than_its_float(text: &[u8]) -> bool {
     const PRINTED_DIGITS: usize = 17;
+    const AMOUNT_PLACES: usize = 8;
     let significant = || {
         let is_significant = |byte: &u8| (b'1'..=b'9').contains(byte);
         let digits = &text[text.iter().position(is_significant)?..=text.iter().rposition(is_significant)?];
@@ -175,10 +184,12 @@ fn is_longer_than_its_float(text: &[u8]) -> bool {
     let is_printed_float = || {
         let plain = decimal::plain(str::from_utf8(text).ok()?)?;
         let places = plain.split_once('.').map_or(0, |(_, fraction)| fraction.len()).min(u16::MAX.into());
-        Some(format!("{:.places$}", plain.parse::<f64>().ok()?) == plain)
+        let float: f64 = plain.parse().ok()?;
+        Some(format!("{float:.places$}") == plain || decimal::spelling(float) == plain)
     };
-    text.len() > PRINTED_DIGITS
+    let is_amount = || text.iter().rev().take(AMOUNT_PLACES + 1).any(|&byte| byte == b'.');
+    text.len() > decimal::FLOAT_DIGITS
         && !text.iter().any(u8::is_ascii_alphabetic)
-        && significant() > Some(PRINTED_DIGITS)
+        && significant() > Some(if is_amount() { decimal::FLOAT_DIGITS } else { PRINTED_DIGITS })
         && is_printed_float() == Some(false)
 }

@@ -134,6 +134,7 @@ impl LoggedTable {
             file: whole,
             format: Format::Parquet,
             columns,
+            id_names: Vec::new(),
             ranges: Vec::new(),
             rows: 0,
             bytes: 0,

@@ -44,7 +44,14 @@ impl<'t> Naming<'t> {
 
     fn by_names(&self, Survey { file, columns, .. }: &Survey) -> Result<Vec<Option<&'t str>>, Error> {
         let exact = |found: &Found| self.by_name.get(&*found.name).copied();
-        let spelled_exactly = BTreeSet::from_iter(columns.iter().filter_map(exact));
+        let mut spelled_exactly = BTreeSet::new();
+        if let Some(name) = columns.iter().filter_map(exact).find(|&name| !spelled_exactly.insert(name)) {
+            let advice = "leave only the right one's name in the table's schema.name-mapping.default, or rewrite the file";
+            return Err(Error::at(
+                file,
+                format!("two of its columns may be the table's `{name:.200}`; {advice}"),
+            ));
+        }
         let mut respelled = BTreeSet::new();
         let name = |found: &Found| {
             let alike = self.by_small_letters.get(&found.name.to_lowercase());

@@ -252,6 +252,7 @@ pub fn survey_with_ids(file: &File, weight: &Weight) -> Result<(Survey, Vec<Opti
         file: file.clone(),
         format: Format::Parquet,
         columns: columns.collect(),
+        id_names: Vec::new(),
         ranges,
         rows,
         bytes,

@@ -83,6 +83,32 @@ impl<R: BufRead> Read for Inflater<R> {
     }
 }
 
+/// Adds to `output` what a page of the codec `LZ4` holds, which should be `size` bytes. Writers mean two things by that name:
+/// Hadoop's framing, or one bare block.
+pub fn older_lz4(input: &[u8], size: usize, output: &mut Vec<u8>) -> io::Result<()> {
+    let start = output.len();
+    if hadoop_lz4(input, start + size, output).is_none() {
+        output.truncate(start);
+        Inflater::new(CompressionCodec::LZ4_RAW, input)?.take(size as u64 + 1).read_to_end(output)?;
+    }
+    Ok(())
+}
+
+/// Fills `output` up to `end`. Each of Hadoop's blocks has its whole size, and then chunks, each after its compressed size.
+fn hadoop_lz4(mut input: &[u8], end: usize, output: &mut Vec<u8>) -> Option<()> {
+    let size = |input: &mut &[u8]| Some(u32::from_be_bytes(input.split_off(..4)?.try_into().ok()?) as usize);
+    while !input.is_empty() {
+        let block_end = Some(output.len() + size(&mut input)?).filter(|&block_end| block_end <= end)?;
+        while output.len() < block_end {
+            let compressed = size(&mut input)?;
+            let chunk = Inflater::new(CompressionCodec::LZ4_RAW, input.split_off(..compressed)?).ok()?;
+            chunk.take((block_end + 1 - output.len()) as u64).read_to_end(output).ok()?;
+        }
+        (output.len() == block_end).then_some(())?;
+    }
+    (output.len() == end).then_some(())
+}
+
 /// One instruction of an LZ77 stream.
 #[derive(Clone, Copy)]
 enum Step {

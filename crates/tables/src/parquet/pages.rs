@@ -15,7 +15,7 @@ use parquet::schema::types::{SchemaDescriptor, Type};
 
 use super::contain::contain;
 use super::delta;
-use super::inflate::Inflater;
+use super::inflate::{self, Inflater};
 use super::layout::{Layout, Levels, PageSpan};
 use super::slicer::Slicer;
 use crate::{Error, memory};
@@ -82,9 +82,11 @@ impl ColumnChunk {
         let bytes = self.handle.read(page.start..page.body.end)?;
         let codec = self.layout.chunk.compression_codec();
         let mut alone = self.layout.chunk.clone().into_builder();
-        // The crate inflates these to their end, however much more that is than the page's header says.
-        let is_unbounded = matches!(codec, CompressionCodec::GZIP | CompressionCodec::BROTLI);
-        if is_unbounded {
+        // The crate inflates these to their end, however much more that is than the page's header says. Nor does it
+        // know Hadoop's LZ4 blocks of several chunks.
+        let is_inflated_here =
+            matches!(codec, CompressionCodec::GZIP | CompressionCodec::BROTLI | CompressionCodec::LZ4);
+        if is_inflated_here {
             alone = alone.set_compression(Compression::UNCOMPRESSED);
         }
         let levels_bytes = if let Levels::Before { bytes, .. } = page.levels { bytes } else { 0 };
@@ -99,7 +101,7 @@ impl ColumnChunk {
             .build()?;
         let read = SerializedPageReader::new(Arc::new(bytes), &alone, page.rows, None)?.get_next_page()?;
         let mut read = read.ok_or_else(|| ParquetError::General("a page is empty".into()))?;
-        if is_unbounded {
+        if is_inflated_here {
             inflate_page(&mut read, codec, page.uncompressed)?;
         }
         let is_nullable = self.layout.chunk.column_descr().max_def_level() > 0;
@@ -147,7 +149,9 @@ fn inflate_page(page: &mut Page, codec: CompressionCodec, size: usize) -> io::Re
     let mut inflated = Vec::with_capacity(size + 1);
     inflated.extend(levels);
     // A page of NULLs may have no compressed stream at all.
-    if wanted > 0 {
+    if wanted > 0 && codec == CompressionCodec::LZ4 {
+        inflate::older_lz4(values, wanted, &mut inflated)?;
+    } else if wanted > 0 {
         // Asking for one more byte makes the decoder reach the stream's end, and check its checksum.
         Inflater::new(codec, values)?.take(wanted as u64 + 1).read_to_end(&mut inflated)?;
     }

@@ -128,7 +128,8 @@ impl Reader {
                     quota: rows.saturating_mul(widths.usual),
                     chunk_rows: self.chunk_rows,
                 };
-                let is_chosen = self.open.split.table.chosen.contains(&field.name);
+                let is_chosen = self.open.split.table.chosen.contains(&field.name)
+                    || self.open.split.table.keeps_digits_of(&field.name);
                 let is_uuid = field.kind == Kind::Text
                     && self.open.split.entry().is_some_and(|entry| entry.uuids.contains(&field.name));
                 let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible(), is_uuid };

@@ -11,7 +11,7 @@ use proptest::sample::select;
 use proptest::test_runner::RngSeed;
 
 use crate::parquet::{ints, write};
-use crate::{Files, assert_settled, rows, rows_of};
+use crate::{Files, assert_refused, assert_settled, rows, rows_of};
 
 /// Parquet with one edge from `src`, in each type that an amount may have.
 fn parquet_files(name: &str, src: i64) -> [Vec<u8>; 4] {
@@ -77,4 +77,13 @@ fn floats_of_32_bits_stay_so_beside_values_that_they_hold() {
     }
     assert_settled(risky(&beside(&decimal)), "--type=risk=float", &[]);
     assert_settled(risky(&beside(b"src,dst,risk\n2,9,16777217")), "--type=risk=float", &["2 9"]);
+}
+
+#[test]
+fn text_beside_decimals_loses_nothing() {
+    let [.., decimal] = parquet_files("amount", 1);
+    for text in ["src,dst,amount\n2,9,007", "src,dst,amount\n2,9,1e+999"] {
+        let files = Files::new(&[("e/a", &decimal), ("e/b", text.as_bytes())]);
+        assert_refused(&Input { edge_columns: vec!["amount".into()], ..files.input() }, "would lose");
+    }
 }

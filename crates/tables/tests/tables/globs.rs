@@ -90,3 +90,13 @@ fn a_glob_follows_links_once_and_never_out_of_the_roots() {
         assert_refused(&confined, "leads out of the roots");
     }
 }
+
+#[test]
+fn a_wildcard_stands_for_a_character_of_any_length() {
+    let files = Files::new(&[("Zürich", b"1,0"), ("Århus", b"2,0"), ("Örebro%41", b"3,0")]);
+    for (glob, expected) in [("Z?rich", "1 0"), ("Z[uü]rich", "1 0"), ("[!ÖZ]*", "2 0"), ("[Ö]*%41", "3 0")]
+    {
+        let input = Input { edges: vec![files.path(glob)], ..Input::default() };
+        assert_eq!(crate::rows(&input).unwrap(), [expected], "{glob}");
+    }
+}

@@ -4,6 +4,7 @@ mod arrangements;
 mod csv;
 mod damage;
 mod decimals;
+mod disagreements;
 mod excerpts;
 mod folders;
 mod forged_errors;

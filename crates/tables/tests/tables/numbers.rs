@@ -33,3 +33,13 @@ fn a_number_after_a_tab_may_be_a_weight() {
     let input = crate::told(files.input(), "--string-ids --no-header");
     assert_settled(input, "--delimiter=space", &["'ann' 'bob'", "'bob' 'cy'"]);
 }
+
+#[test]
+fn an_amount_loses_no_cent() {
+    assert_settled(
+        vertices("id,x\n1,90071992547409.93").input(),
+        "--type=x=text",
+        &["1 '90071992547409.93'"],
+    );
+    assert_eq!(rows(&vertices("id,x\n1,90071992547409.94").input()).unwrap(), ["1 90071992547409.94"]);
+}
