@@ -13,6 +13,7 @@ use phantom_storage::{BlobId, Object};
 
 use crate::export_plan::{EndedJob, Subject};
 use crate::ids::NodeId;
+use crate::origin::are_proved_alike;
 use crate::placement::ByShard;
 use crate::rights::{self, Rights};
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
@@ -267,7 +268,10 @@ pub(super) fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
 /// Whether two snapshots are of one input, and have shards of the same sizes.
 fn are_loaded_alike(one: &SnapshotRecord, other: &SnapshotRecord) -> bool {
     let sizes = |record: &SnapshotRecord| Vec::from_iter(record.shape.shards.iter().map(|shard| shard.0));
-    one.input.is_some() && one.input == other.input && sizes(one) == sizes(other)
+    one.input.is_some()
+        && one.input == other.input
+        && are_proved_alike(one.origin.proof, other.origin.proof)
+        && sizes(one) == sizes(other)
 }
 
 /// How to tell a client that something has no whole copy. It tries again after `Unavailable`.
