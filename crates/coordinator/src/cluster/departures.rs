@@ -81,7 +81,7 @@ impl Cluster {
         }
         // A node that is down or cut off, or cannot read all that it has, may hold whatever lacks a copy.
         if !self.replication.is_all_durable(&self.members) {
-            free.retain(|&node| self.members.has_listed_all(node));
+            free.retain(|&node| self.members.has_listed_all(node) || self.members.is_merely_forgotten(node));
         }
         for node in free {
             let may_have_last_copy = self.members.withholds(node) && self.replication.is_anything_missing();
@@ -94,7 +94,9 @@ impl Cluster {
     /// Takes a node out of the cluster. The caller then updates the ring.
     pub(super) fn retire(&mut self, node: NodeId, departure: Departure) {
         self.replication.forget_node(node);
-        self.members.retire(node, departure, &mut self.cx);
+        self.members.retire(node, departure, self.tables.root.latest_stamp(), &mut self.cx);
+        // It must be sent no later stamp.
+        self.review_history();
     }
 
     /// Whether a node has a copy or a checkpoint to give, or a vote or a tail.

@@ -102,6 +102,11 @@ impl Membership {
             || self.roster.iter().all(|(_, node)| node.is_unheard() || node.is_spot())
     }
 
+    /// Whether a node is a spot node by its own word, and nobody will be told that its disk is not needed when it leaves.
+    pub fn is_merely_forgotten(&self, id: NodeId) -> bool {
+        self.roster.get(id).is_some_and(|node| node.record.process.spot && !node.record.draining)
+    }
+
     /// The nodes that leave as soon as they are not needed: those that are being drained, and spot nodes that have gone.
     /// One that has gone down by itself is first given time to return.
     pub fn leaving_nodes(&self) -> Vec<NodeId> {

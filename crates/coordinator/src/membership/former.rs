@@ -15,6 +15,11 @@ use crate::tables::records::{Departure, NodeRecord, Record};
 /// So many of the nodes that have left are remembered, which are the latest.
 const MOST_REMEMBERED: usize = 4096;
 
+/// Whether a node has the folder with which it left. A catalogue that has been restored may not know that it has had another since.
+pub(super) fn is_of_same_folder(record: &NodeRecord, hello: &NodeHello) -> bool {
+    hello.cluster.is_some() && hello.stamp <= record.last_stamp
+}
+
 impl Roster {
     /// How the node of this name has left, if it has.
     pub fn departure_of(&self, name: &str) -> Option<Departure> {
@@ -28,7 +33,8 @@ impl Roster {
 
     /// Whether a node that calls has been drained, and has the folder that it had then.
     pub fn was_drained(&self, hello: &NodeHello) -> bool {
-        hello.cluster.is_some() && self.departure_of(&hello.process.id) == Some(Departure::Drained)
+        let name = &hello.process.id;
+        self.departure_of(name) == Some(Departure::Drained) && is_of_same_folder(&self.former[name], hello)
     }
 
     /// Spot nodes come and go in any number, so one is remembered only if the operator has asked it to leave.

@@ -1,6 +1,6 @@
 //! Whose copies count, and how far apart they must be.
 //!
-//! The ring says only where new copies go. A node that sits out, because it is slow or its disk takes no writes, still
+//! The ring says only where new copies go. A node that sits out, because it is slow or its disk is full, still
 //! holds what it has. So there are two standards. What is stored now must be as far apart as the ring allows, since a rack
 //! that cannot store must not hold up a commit. What is less far apart than the nodes that are up is *short* all the same.
 
@@ -27,6 +27,8 @@ pub(super) struct Holders {
     sitting_out: Vec<NodeId>,
     /// The nodes whose copies do not count, though they are up.
     unreliable: Vec<NodeId>,
+    /// The nodes outside the ring whose disks have failed, and may not deliver what they list. In order.
+    failing: Vec<NodeId>,
     /// Of the ring.
     attainable: Spread,
     /// Of the ring and those nodes together.
@@ -65,9 +67,9 @@ impl Membership {
         session.is_some_and(|it| std::mem::replace(&mut it.is_endangered, is_endangered) != is_endangered)
     }
 
-    /// Whether a shard that is whole on these nodes may be confirmed. A machine that is bypassed has probably failed.
+    /// Whether a shard that is whole on these nodes may be confirmed.
     pub fn are_spread(&self, nodes: &[NodeId]) -> bool {
-        self.reach(nodes.iter().filter(|node| !self.bypassed.contains(node)), self.holders.attainable)
+        self.reach(nodes.iter().filter(|&&node| !self.is_in_doubt(node)), self.holders.attainable)
     }
 
     /// Whether a shard that is whole on these nodes is on too few machines, or in one rack while two are up.
@@ -84,7 +86,12 @@ impl Membership {
     pub fn holds_while_sitting_out(&self, node: NodeId) -> bool {
         self.holders.sitting_out.binary_search(&node).is_ok()
             && self.counts_copies_at(node)
-            && !self.bypassed.contains(&node)
+            && !self.is_in_doubt(node)
+    }
+
+    /// Whether a node's copies may well be gone, though that is not known yet.
+    fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.bypassed.contains(&node) || self.holders.failing.binary_search(&node).is_ok()
     }
 
     fn reach<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>, spread: Spread) -> bool {
@@ -99,10 +106,16 @@ impl Membership {
         };
         let sitting_out = Vec::from_iter(self.roster.iter().filter(sits_out).map(|(id, _)| id));
         let unreliable = self.roster.up().filter(|&node| !self.counts_copies_at(node)).collect();
+        let is_failing = |&(id, node): &(NodeId, &Node)| {
+            node.session.as_ref().is_some_and(|session| session.has_failing_disk) && !self.ring.contains(id)
+        };
+        let failing = self.roster.iter().filter(is_failing).map(|(id, _)| id).collect();
         let attainable = self.spread(self.ring.nodes());
         let wanted = self.spread(self.ring.nodes().iter().chain(&sitting_out));
-        let earlier =
-            std::mem::replace(&mut self.holders, Holders { sitting_out, unreliable, attainable, wanted });
+        let earlier = std::mem::replace(
+            &mut self.holders,
+            Holders { sitting_out, unreliable, failing, attainable, wanted },
+        );
         earlier != self.holders
     }
 }

@@ -29,7 +29,7 @@ mod slow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_protocol::{ClusterId, NodeHello, Order};
+use phantom_protocol::{ClusterId, NodeHello, Order, RunId};
 use phantom_transport::{Address, Epoch};
 use tracing::{info, warn};
 
@@ -153,7 +153,8 @@ impl Membership {
         let namesake =
             self.roster.named(&hello.process.id).and_then(|id| self.roster.get(id)?.session.as_ref());
         let is_taken = namesake.is_some_and(|other| other.spare_name != hello.spare_name);
-        let spare = hello.spare_name.as_ref().filter(|spare| is_taken || self.roster.named(spare).is_some());
+        let is_known = |name| self.roster.named(name).is_some() || self.roster.departure_of(name).is_some();
+        let spare = hello.spare_name.as_ref().filter(|&spare| is_taken || is_known(spare));
         spare.unwrap_or(&hello.process.id).clone()
     }
 
@@ -374,11 +375,18 @@ impl Membership {
     }
 
     /// Takes a node off the roster, and tells it to exit if it is up.
-    pub fn retire(&mut self, node: NodeId, departure: Departure, cx: &mut Context) {
+    pub fn retire(
+        &mut self,
+        node: NodeId,
+        departure: Departure,
+        last_stamp: Option<RunId>,
+        cx: &mut Context,
+    ) {
         info!(node = self.roster.process(node).id, ?departure, "a node has left the cluster");
         if let Some(session) = self.roster.session_of(node) {
             cx.send_after_commit(session, Order::Retire);
         }
+        self.roster.node_mut(node).record.last_stamp = last_stamp;
         self.roster.remove(node, departure, cx);
         self.detector.unwatch(node);
         self.health.forget(node);

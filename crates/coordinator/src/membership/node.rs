@@ -76,6 +76,8 @@ pub(super) struct Session {
     pub is_shunned: bool,
     /// The last fault of its disk, and until when work that needs that disk does not try again.
     pub disk_fault: Option<(Fault, Duration)>,
+    /// Whether its disk has had a fault other than a lack of room, since it was last taken back.
+    pub has_failing_disk: bool,
     pub quarantines: u32,
     quarantined_until: Duration,
     /// What to tell the operator of its quarantine, while that keeps it out of the ring.
@@ -135,6 +137,7 @@ impl Node {
             slow_since: Duration::ZERO,
             is_shunned: false,
             disk_fault: None,
+            has_failing_disk: false,
             quarantines: 0,
             quarantined_until: now + penalty,
             quarantined_for: (!penalty.is_zero())

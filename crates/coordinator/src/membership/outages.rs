@@ -96,7 +96,11 @@ impl Membership {
 
     /// Quarantines a node, so that what it would have stored goes elsewhere.
     pub fn note_disk_fault(&mut self, node: NodeId, reason: &str) {
-        self.roster.node_mut(node).quarantine(Some(format!("it cannot store data: {reason}")), self.now);
+        let node = self.roster.node_mut(node);
+        node.quarantine(Some(format!("it cannot store data: {reason}")), self.now);
+        if let Some(session) = &mut node.session {
+            session.has_failing_disk |= !Fault::Disk(session.address.clone(), reason.into()).is_full_disk();
+        }
     }
 
     /// Notes that a disk has failed some work, which then leaves it alone for a while even if it is in the ring.

@@ -23,7 +23,10 @@ impl Membership {
         self.mark_cut_off();
         let (ring, shunned) = self.choose_ring();
         for (_, node) in self.roster.iter_mut().filter(|(_, node)| !node.is_quarantined(self.now)) {
-            node.session.iter_mut().for_each(|session| session.quarantined_for = None);
+            if let Some(session) = &mut node.session {
+                session.quarantined_for = None;
+                session.has_failing_disk = false;
+            }
         }
         let has_shunning_changed = self.mark_shunned(&shunned);
         let earlier = std::mem::replace(&mut self.ring, ring);

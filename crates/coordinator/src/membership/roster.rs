@@ -7,6 +7,7 @@ use phantom_api::{NodeStatus, Process};
 use phantom_protocol::{NodeHello, Order};
 use phantom_transport::Address;
 
+use super::former::is_of_same_folder;
 use super::node::Node;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -216,10 +217,15 @@ impl Roster {
         let known = self.named(&hello.process.id);
         let id = known.unwrap_or_else(|| NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0 + 1)));
         // One that was given up in the middle of its drain goes on with that, if it has its folder.
-        let former = self.former.remove(&hello.process.id).filter(|_| hello.cluster.is_some());
+        let former = self.former.remove(&hello.process.id).filter(|record| is_of_same_folder(record, hello));
         let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
-        let record =
-            NodeRecord { process: hello.process.clone(), memory: hello.memory, draining, left: None };
+        let record = NodeRecord {
+            process: hello.process.clone(),
+            memory: hello.memory,
+            draining,
+            left: None,
+            last_stamp: None,
+        };
         if known.is_none_or(|id| self.nodes[&id].record != record) {
             cx.write(record.put());
         }

@@ -92,3 +92,28 @@ fn the_holders_of_what_is_kept_for_a_record_that_is_set_aside_are_not_drained_wh
     rig.wait(30);
     rig.drain(holders[0]).unwrap();
 }
+
+#[test]
+fn a_node_that_has_rejoined_since_its_drain_is_let_in_by_a_catalogue_that_does_not_know_that() {
+    let mut rig = Rig::new(4, None);
+    rig.drain(3).unwrap();
+    rig.wait(5);
+    let as_backed_up = rig.catalogue["node/n3"].clone();
+    rig.stamps[3] = None;
+    rig.start(3);
+    rig.wait(5);
+    rig.catalogue.insert("node/n3".into(), as_backed_up);
+    rig.hand_over();
+    rig.wait(5);
+    assert_eq!((rig.cluster.status().nodes.len(), rig.cluster.status().drained.len()), (4, 0));
+}
+
+#[test]
+fn a_drained_host_does_not_come_back_under_the_name_of_one_that_shares_its_machine() {
+    let mut rig = Rig::new(4, None);
+    rig.drain(3).unwrap();
+    rig.wait(5);
+    rig.kill(2);
+    rig.greet(3, NodeHello { process: rig.hello(2).process, spare_name: Some("n3".into()), ..rig.hello(3) });
+    assert_eq!(rig.hush(0..0, 1), 2);
+}

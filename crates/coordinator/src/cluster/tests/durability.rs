@@ -15,7 +15,7 @@ impl Rig {
         })
     }
 
-    fn release_repairs(&mut self) {
+    pub(super) fn release_repairs(&mut self) {
         for (node, task) in self.held_repairs.take().unwrap() {
             let listing = self.obey(node, Order::Repair(task)).unwrap();
             self.tell(node, listing);

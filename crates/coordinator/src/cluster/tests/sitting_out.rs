@@ -126,3 +126,32 @@ fn the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down() {
         assert_eq!(rig.cluster.members.roster().free_disk_bytes(), Some(total));
     }
 }
+
+#[test]
+fn no_commit_relies_on_a_disk_that_has_failed_and_its_copies_are_made_elsewhere() {
+    let mut rig = Rig::new(4, None);
+    rig.held_repairs = Some(Vec::new());
+    rig.submit(vec![lone(0, "a")]);
+    rig.fail(0, Fault::Disk(address(0), "the disk failed".into()));
+    rig.wait(3);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Running);
+    rig.release_repairs();
+    rig.wait(3);
+    assert_eq!(rig.job(1).state, JobState::Done);
+    assert!(rig.copies_on(1..4).values().all(|holders| holders.len() == 2));
+}
+
+#[test]
+fn a_machine_stores_again_once_its_spot_node_has_long_been_gone() {
+    let mut rig = Rig::new(3, None);
+    rig.spots = 2..3;
+    rig.describe = |node, process| process.machine = format!("m{}", node.min(1));
+    rig.label(&[0; 3]);
+    rig.wait(1);
+    rig.kill(2);
+    rig.wait(70);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    assert_eq!(rig.job(1).stored_on, ["m0", "m1"]);
+}

@@ -1,6 +1,7 @@
 //! The record of a node.
 
 use phantom_api::Process;
+use phantom_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -11,6 +12,9 @@ pub struct NodeRecord {
     /// How it has left the cluster, if it has, and when, in milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left: Option<(Departure, u64)>,
+    /// The catalogue's latest stamp when it left. A folder with a later one has been in the cluster since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_stamp: Option<RunId>,
 }
 
 /// How a node has left the cluster.
