@@ -93,3 +93,15 @@ def test_a_write_that_the_server_ends_late_changes_nothing(s3, graph, monkeypatc
     may_end.set()
     assert has_ended.wait(120)
     assert contents() == before
+
+
+def test_a_server_that_takes_an_upload_for_another_call_gets_plain_copies(s3, graph, monkeypatch):
+    serve = S3Response._key_response
+
+    def misunderstand(response, *arguments):
+        return (200, {}, "no upload") if "uploads" in response.querystring else serve(response, *arguments)
+
+    monkeypatch.setattr(S3Response, "_key_response", misunderstand)
+    graph.cc().save("s3://graphs/plain")
+    listing = s3.list_objects_v2(Bucket="graphs", Prefix="plain/")["Contents"]
+    assert [it["Key"] for it in listing] == ["plain/_SUCCESS", "plain/result.parquet"]

@@ -17,6 +17,7 @@ use serde::Deserialize;
 use super::errors::explain;
 use super::object::Object;
 use super::runtime::wait;
+use crate::error::refusal;
 
 /// Nothing of it can be seen until it is completed.
 #[derive(Clone)]
@@ -34,8 +35,12 @@ impl Upload {
     /// Begins one that will make this `object`.
     pub fn begin(object: Object) -> io::Result<Self> {
         let Object { bucket, key } = object.clone();
-        let id = wait(async move { bucket.uploads().create_multipart(&key).await }).map_err(explain)?;
-        Ok(Self { object, id })
+        match wait(async move { bucket.uploads().create_multipart(&key).await }) {
+            Ok(id) => Ok(Self { object, id }),
+            // A server that has no such call may take it for another, and would do so at every try.
+            Err(error) if error.to_string().contains("invalid multipart response") => Err(refusal(error)),
+            Err(error) => Err(explain(error)),
+        }
     }
 
     /// Gives it a few bytes.
