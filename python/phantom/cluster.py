@@ -181,15 +181,24 @@ class Cluster:
         """Those who have a token. Only the operator may ask."""
         return list(self._command("token list"))
 
-    def grant(self, pattern: str, user: str, *, except_: str | Iterable[str] = ()) -> dict[str, Any]:
+    def grant(
+        self,
+        pattern: str,
+        user: str,
+        *,
+        except_: str | Iterable[str] = (),
+        allow_unknown_columns: bool = False,
+    ) -> dict[str, Any]:
         """Lets `user` run jobs on the snapshots whose names match a glob, now or later.
 
-        It does not open the columns in `except_`. Anyone but the operator grants only what they loaded.
+        It does not open the columns in `except_`. Each must be in some matching snapshot, unless you
+        `allow_unknown_columns`. Anyone but the operator grants only what they loaded.
         """
         columns = listed(except_)
         if any("," in column for column in columns):
             raise InvalidInput("give `except_` as a list of columns, with no comma in any")
-        return dict(self._command("grant", pattern, user=user, **{"except": columns}))
+        flags: dict[str, Any] = {"except": columns, "allow_unknown_columns": allow_unknown_columns}
+        return dict(self._command("grant", pattern, user=user, **flags))
 
     def revoke(self, pattern: str, user: str) -> None:
         """Ends the grant with exactly this pattern, and fails the jobs that needed it. Results stay."""

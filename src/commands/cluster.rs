@@ -135,7 +135,7 @@ impl GiveUp {
 }
 
 fn describe_losses(losses: &Losses, is_done: bool) -> String {
-    let Losses { nodes, snapshots, results, jobs, batches } = losses;
+    let Losses { nodes, snapshots, results, jobs, batches, unless_on } = losses;
     if nodes.is_empty() {
         return "No node is down.".into();
     }
@@ -149,6 +149,12 @@ fn describe_losses(losses: &Losses, is_done: bool) -> String {
         text += &format!(
             "Their batches: {}\n",
             Vec::from_iter(batches.iter().map(ToString::to_string)).join(", ")
+        );
+    }
+    if !unless_on.is_empty() {
+        text += &format!(
+            "Other machines that are down, and may or may not have copies: {}\n",
+            unless_on.join(", ")
         );
     }
     text + match (is_done, batches.is_empty() && losses.snapshots.is_empty()) {

@@ -17,6 +17,9 @@ pub struct Give {
     /// Vertex or edge columns that this grant does not open
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     except: Vec<String>,
+    /// Let --except name columns that no matching snapshot has yet
+    #[arg(long)]
+    allow_unknown_columns: bool,
 }
 
 #[derive(clap::Args)]
@@ -32,7 +35,7 @@ impl Give {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let except = self.except.iter().map(|column| column.trim().to_owned()).collect();
         let grant = Grant { pattern: self.pattern, user: self.user, except, granted_by: None };
-        let grant = client.grant(&grant).await?;
+        let grant = client.grant(&grant, self.allow_unknown_columns).await?;
         let whose = if grant.granted_by.is_some() { "your" } else { "the" };
         let mut text = format!("{} may use {whose} snapshots that match {}", grant.user, grant.pattern);
         if !grant.except.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{BatchId, JobId, JobStatus};
 use phantom_client::Client;
@@ -89,7 +89,7 @@ pub struct Cancel {
 
 impl Cancel {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let mut ids = self.jobs.resolve(client, |job| !job.state.has_ended()).await?;
+        let (mut ids, _) = self.jobs.resolve(client, |job| !job.state.has_ended()).await?;
         // The last in the queue go first, or each cancellation would start a job that is about to be cancelled.
         ids.reverse();
         let mut jobs = for_each_job(&ids, |id| client.cancel(id)).await?;
@@ -108,7 +108,8 @@ impl Selection {
     pub async fn rerun(self, client: &Client, console: &Console) -> Result<()> {
         let lacks_result =
             |job: &JobStatus| job.state.has_ended() && (job.rows.is_none() || job.error.is_some());
-        let ids = self.resolve(client, lacks_result).await?;
+        let batch = self.batch;
+        let (ids, removed) = self.resolve(client, lacks_result).await?;
         // A job that uses a failed one would fail again at once, so it is queued after that one.
         let mut pending = for_each_job(&ids, |id| client.job(id)).await?;
         let endings: BTreeMap<_, _> = pending.iter().map(|job| (job.id, job.ended_at)).collect();
@@ -119,20 +120,32 @@ impl Selection {
             let ready: Vec<_> = ready.map(|job| job.id).collect();
             jobs.extend(for_each_job(&ready, |id| client.rerun(id, endings[&id])).await?);
         }
+        if let Some(batch) = batch.filter(|_| removed > 0) {
+            bail!(ErrorKind::NotFound.because(format!(
+                "{removed} jobs of batch {batch} have been removed, and must be submitted again; {} others were rerun",
+                jobs.len()
+            )));
+        }
         console.answer(&jobs, describe(&jobs));
         Ok(())
     }
 
-    /// The jobs that were named, and those of the batch to which the command `applies`.
-    async fn resolve(mut self, client: &Client, applies: impl Fn(&JobStatus) -> bool) -> Result<Vec<JobId>> {
+    /// The jobs that were named and those of the batch to which the command `applies`, and how many that has had removed.
+    async fn resolve(
+        mut self,
+        client: &Client,
+        applies: impl Fn(&JobStatus) -> bool,
+    ) -> Result<(Vec<JobId>, u64)> {
+        let mut removed = 0;
         if let Some(batch) = self.batch {
-            self.ids
-                .extend(client.batch(batch).await?.jobs.iter().filter(|job| applies(job)).map(|job| job.id));
+            let batch = client.batch(batch).await?;
+            self.ids.extend(batch.jobs.iter().filter(|job| applies(job)).map(|job| job.id));
+            removed = batch.removed;
         }
         // A job that is named twice is acted on once.
         let mut seen = BTreeSet::new();
         self.ids.retain(|&id| seen.insert(id));
-        Ok(self.ids)
+        Ok((self.ids, removed))
     }
 }
 
@@ -155,7 +168,7 @@ pub struct Remove {
 
 impl Remove {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let ids = self.jobs.resolve(client, |_| true).await?;
+        let (ids, _) = self.jobs.resolve(client, |_| true).await?;
         for_each_job(&ids, |id| client.remove_job(id)).await?;
         let mut text: String = ids.iter().map(|id| format!("Removed job {id}.\n")).collect();
         if let Some(graph) = &self.graph {

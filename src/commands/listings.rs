@@ -19,6 +19,8 @@ pub async fn batches(client: &Client, console: &Console) -> Result<()> {
             (batch.failed, "failed"),
             (batch.unreadable, "unreadable"),
             (batch.cancelled, "cancelled"),
+            (batch.removed.saturating_sub(batch.removed_without_result), "removed"),
+            (batch.removed_without_result, "removed without a result"),
         ];
         let counts =
             counts.iter().filter(|(count, _)| *count > 0).map(|(count, state)| format!("{count} {state}"));

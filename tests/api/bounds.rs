@@ -232,7 +232,11 @@ fn drive_the_rest(driver: &mut Driver) -> Result<()> {
     driver.drive("POST /v1/quotas", "", json!({"user": name, "limits": {"kept_jobs": u64::MAX}}))?;
     let pattern = "*n".repeat(128);
     let except = Vec::from_iter((0..2000).map(|number| number.to_string()));
-    driver.drive("POST /v1/grants", "", json!({"pattern": pattern, "user": name, "except": except}))?;
+    driver.drive(
+        "POST /v1/grants?allow_unknown_columns=true",
+        "",
+        json!({"pattern": pattern, "user": name, "except": except}),
+    )?;
     driver.ask("GET /v1/grants", "")?;
     driver.drive("POST /v1/grants/revoke", "", json!({"pattern": pattern, "user": name}))?;
     for path in ["healthz", "readyz", "metrics", "v1/graphs", "v1/tokens", "v1/quotas", "v1/catalogue/backup"]

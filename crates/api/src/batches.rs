@@ -32,6 +32,12 @@ pub struct BatchSummary {
     pub failed: u32,
     /// How many were cancelled.
     pub cancelled: u32,
+    /// How many more it had, which have been removed.
+    #[serde(default)]
+    pub removed: u32,
+    /// How many of those had failed, been cancelled or lost their results.
+    #[serde(default)]
+    pub removed_without_result: u32,
     /// How often they have restarted, in all.
     pub resumes: u64,
     /// When it was accepted, in milliseconds since 1970.

@@ -135,7 +135,7 @@ pub struct Absentees {
     pub names: Vec<String>,
 }
 
-/// What is missing, and cannot return once some nodes are given up.
+/// What is missing, and is not known to be anywhere once some nodes are given up.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Losses {
     /// Those nodes.
@@ -148,4 +148,7 @@ pub struct Losses {
     pub jobs: u64,
     /// The batches of those jobs and results, the newest first, up to 100 of them.
     pub batches: Vec<BatchId>,
+    /// Other machines that are down and may have some of all that. The leader cannot tell, so it does not count on them.
+    #[serde(default)]
+    pub unless_on: Vec<String>,
 }

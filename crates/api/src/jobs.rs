@@ -84,7 +84,7 @@ pub struct Submission {
     pub user: Option<String>,
 }
 
-/// A batch and its jobs.
+/// A batch, and those of its jobs that the caller may see.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
     /// Its id.

@@ -118,12 +118,22 @@ pub trait Service: Send + Sync {
     async fn submit(&self, request: Submission) -> Result<Batch>;
 
     /// A batch, as soon as at least `ended` of its jobs have ended, or as it is after `timeout`.
-    async fn batch(&self, id: BatchId, ended: usize, timeout: Duration) -> Result<Batch>;
-
-    /// Waits as [`batch`](Self::batch) does, without listing the batch.
-    async fn wait_for_batch(&self, id: BatchId, ended: usize, timeout: Duration) -> Result<()> {
-        self.batch(id, ended, timeout).await.map(drop)
+    async fn batch(&self, id: BatchId, ended: usize, timeout: Duration) -> Result<Batch> {
+        self.wait_for_batch(id, None, ended, timeout).await?;
+        self.share_of_batch(id, None).await
     }
+
+    /// A batch with only `user`'s jobs. It is refused if they have none in it.
+    async fn share_of_batch(&self, id: BatchId, user: Option<&str>) -> Result<Batch>;
+
+    /// Waits at most `timeout` for `ended` of `user`'s jobs in a batch to have ended.
+    async fn wait_for_batch(
+        &self,
+        id: BatchId,
+        user: Option<&str>,
+        ended: usize,
+        timeout: Duration,
+    ) -> Result<()>;
 
     /// A bounded number of the batches of the jobs that follow `after`, oldest first. With a user, only their jobs count.
     async fn batch_page(&self, user: Option<&str>, after: JobId) -> Result<BatchPage>;
@@ -224,8 +234,9 @@ pub trait Service: Send + Sync {
     /// The grants that `user` has given or been given.
     async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>>;
 
-    /// Stores a grant durably, replacing any with the same giver, user and pattern.
-    async fn grant(&self, grant: Grant) -> Result<()>;
+    /// Stores a grant durably, replacing any with the same giver, user and pattern. Unless that is allowed, it must close
+    /// no column that all the snapshots which it matches lack.
+    async fn grant(&self, grant: Grant, allows_unknown_columns: bool) -> Result<()>;
 
     /// Ends a grant of the `caller`'s durably, and fails the jobs that needed it.
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()>;

@@ -300,9 +300,9 @@ impl Client {
         self.get("/v1/grants").await
     }
 
-    /// Lets a user run jobs on some snapshots.
-    pub async fn grant(&self, grant: &Grant) -> Result<Grant> {
-        self.post("/v1/grants", grant).await
+    /// Lets a user run jobs on some snapshots. It may close columns that none of them has only if that is allowed.
+    pub async fn grant(&self, grant: &Grant, allows_unknown_columns: bool) -> Result<Grant> {
+        self.post(&format!("/v1/grants?allow_unknown_columns={allows_unknown_columns}"), grant).await
     }
 
     /// Ends a grant.

@@ -18,8 +18,8 @@ use crate::view::View;
 pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapshot>, Vec<Route>, Rights)> {
     let (snapshot, rights) = rights::named(view, user, name)?;
     let id = snapshot.id();
-    if view.replication.lacks_shards(id) {
-        return Err(results::absence(view.is_lost(id)).because(view.describe_loss(id)));
+    if let Some(kind) = view.presence_of(id).refusal() {
+        return Err(kind.because(view.describe_loss(id)));
     }
     Ok((snapshot.shape.clone(), results::routes(view, &[id.body(), id.rows(), id.ids()]), rights))
 }

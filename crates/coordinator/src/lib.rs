@@ -24,6 +24,7 @@ mod activity;
 mod admission;
 mod cluster;
 mod context;
+mod definition;
 mod edges;
 mod effort;
 mod export_plan;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use phantom_api::{Error, ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Grant, Result};
 use phantom_filter::names_in;
 use phantom_format::columns::decimal;
 use phantom_protocol::Snapshot;
@@ -106,13 +106,16 @@ pub fn to_load(view: View, user: Option<&str>, name: &str, loader: Option<&str>)
     granted(view, user, loader, |pattern| pattern.matches(name))
 }
 
-/// The rights of `user` to a snapshot. One that had to give up its name keeps the grants that it had. Its new name, which
-/// nobody chose, is matched only by a grant that spells it out.
+/// The rights of `user` to a snapshot.
 pub fn to_snapshot(view: View, user: Option<&str>, snapshot: &SnapshotRecord) -> Option<Rights> {
+    granted(view, user, snapshot.graph.user.as_deref(), |pattern| matches(pattern, snapshot))
+}
+
+/// A snapshot that had to give up its name keeps the grants that it had. Its new name, which nobody chose, is matched only
+/// by a grant that spells it out.
+fn matches(pattern: &glob::Pattern, snapshot: &SnapshotRecord) -> bool {
     let name = &snapshot.graph.name;
-    let first_name = snapshot.former_names.first().unwrap_or(name);
-    let loader = snapshot.graph.user.as_deref();
-    granted(view, user, loader, |pattern| pattern.matches(first_name) || pattern.as_str() == name)
+    pattern.matches(snapshot.former_names.first().unwrap_or(name)) || pattern.as_str() == name
 }
 
 /// The rights of `user` to the load that has this name, or else to the snapshot. That is where a batch would run.
@@ -131,12 +134,56 @@ pub fn named<'a>(view: View<'a>, user: Option<&str>, name: &str) -> Result<(&'a 
 
 /// The rights with which a job that has not ended would be accepted now.
 pub fn of_open_job(view: View, job: &JobRecord) -> Option<Rights> {
-    let user = job.line.user.as_deref().filter(|_| job.needs_grant);
+    let user = job.acting_user();
     let batch = view.tables.jobs.batch_of(job);
     match job.awaits_load {
         true => to_load(view, user, &batch.graph, batch.loader.as_deref()),
         false => to_snapshot(view, user, &view.tables.snapshots[job.snapshot]),
     }
+}
+
+/// Whether `user` may see a job, act on it and read its result.
+pub fn owns(user: Option<&str>, job: &JobRecord) -> bool {
+    user.is_none() || job.line.user.as_deref() == user
+}
+
+/// Refuses to run a job with the rights of `user` if it uses a result that is not theirs.
+pub fn check_uses(view: View, user: Option<&str>, job: &JobRecord) -> Result<()> {
+    let mut used = job.uses.iter().filter_map(|used| view.tables.jobs.job(used.job).ok());
+    let Some(foreign) = used.find(|used| !owns(user, used)) else { return Ok(()) };
+    Err(ErrorKind::Forbidden.because(format!(
+        "job {} uses job {}, which is another user's, so it runs only with the operator's rights",
+        job.id, foreign.id
+    )))
+}
+
+/// Refuses a grant that would not close all that it names. A name that no snapshot has is most likely misspelt, and would
+/// leave open the column that was meant, so it is taken only if its giver `allows_unknown` ones.
+pub fn check_exceptions(view: View, grant: &Grant, allows_unknown: bool) -> Result<()> {
+    view.tables.grants.allow(grant)?;
+    let pattern = glob::Pattern::new(&grant.pattern).expect("it has been allowed");
+    let may_give = |loader: &Option<String>| grant.granted_by.is_none() || grant.granted_by == *loader;
+    let snapshots =
+        view.tables.snapshots.listed().rev().filter(|it| may_give(&it.graph.user) && matches(&pattern, it));
+    let loads = view.loads.iter().filter(|load| may_give(&load.user) && pattern.matches(&load.name));
+    let loaded = snapshots.flat_map(|it| it.shape.fields.iter().chain(&it.shape.edge_fields));
+    let loading = loads.flat_map(|load| load.source.fields().iter().chain(load.source.edge_fields()));
+    let mut unknown = BTreeMap::from_iter(grant.except.iter().map(|column| (plain(column), column)));
+    let mut fields = loading.chain(loaded).filter(|field| field.is_visible());
+    while !unknown.is_empty()
+        && let Some(field) = fields.next()
+    {
+        unknown.remove(&plain(&field.name));
+    }
+    if let Some(end) = ["src", "dst"].into_iter().find(|&end| unknown.contains_key(end)) {
+        return Err(ErrorKind::Invalid.because(format!("`{end}` cannot be closed, since every edge has it")));
+    }
+    let Some(column) = unknown.into_values().next().filter(|_| !allows_unknown) else { return Ok(()) };
+    Err(ErrorKind::Invalid.because(format!(
+        "no snapshot that matches {} has a column `{column:.200}`, so nothing was changed; `phantom graphs` lists the \
+         columns, and for one that is still to come say --allow-unknown-columns",
+        grant.pattern
+    )))
 }
 
 /// The one answer for a snapshot that does not exist, and for one that has not been granted.

@@ -20,10 +20,10 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
-use crate::queries::{batches, jobs, reports, results, snapshots, users};
+use crate::queries::{batches, jobs, reports, reruns, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
-use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
+use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
 
 /// How long one try of a revocation waits for the nodes to write it down, if the store is embedded.
 const WITNESSING: Duration = Duration::from_secs(10);
@@ -291,18 +291,25 @@ impl Service for Coordinator {
         };
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept_once(ticket.as_ref(), checked)?;
-            jobs::batch_status(cluster.view(), cluster.scheduler(), id)
+            jobs::batch_status(cluster.view(), cluster.scheduler(), id, None)
         };
         leadership.write(accept).await
     }
 
-    async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch> {
-        self.wait_for_batch(id, ended, patience).await?;
-        self.leadership()?.query(|view, scheduler| jobs::batch_status(view, scheduler, id)).await
+    async fn share_of_batch(&self, id: BatchId, user: Option<&str>) -> Result<Batch> {
+        self.leadership()?.query(|view, scheduler| jobs::batch_status(view, scheduler, id, user)).await
     }
 
-    async fn wait_for_batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<()> {
-        self.leadership()?.wait(patience, |view| jobs::has_ended(view, id, ended).unwrap_or(true)).await;
+    async fn wait_for_batch(
+        &self,
+        id: BatchId,
+        user: Option<&str>,
+        ended: usize,
+        patience: Duration,
+    ) -> Result<()> {
+        self.leadership()?
+            .wait(patience, |view| jobs::has_ended(view, id, user, ended).unwrap_or(true))
+            .await;
         Ok(())
     }
 
@@ -331,8 +338,7 @@ impl Service for Coordinator {
 
     async fn rerun(&self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<JobStatus> {
         let leadership = self.leadership()?;
-        if let Some(rerun) = leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at, user)).await?
-        {
+        if let Some(rerun) = leadership.query(|view, _| reruns::prepare(view, id, ended_at, user)).await? {
             let algorithms = self.algorithms;
             let turn =
                 if rerun.line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
@@ -474,8 +480,12 @@ impl Service for Coordinator {
         self.leadership()?.query(|view, _| Ok(users::grants(view, user))).await
     }
 
-    async fn grant(&self, grant: Grant) -> Result<()> {
-        self.change_tokens(|cluster| cluster.grant(grant).map(|()| String::new())).await.map(drop)
+    async fn grant(&self, grant: Grant, allows_unknown_columns: bool) -> Result<()> {
+        let give = |cluster: &mut Cluster| {
+            rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
+            cluster.grant(grant).map(|()| String::new())
+        };
+        self.change_tokens(give).await.map(drop)
     }
 
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {

@@ -81,7 +81,7 @@ impl<'a> View<'a> {
         attempt.hung_mount().or(from_start).or(after_rows)
     }
 
-    /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.
+    /// Whether both copies of some shard of a snapshot have been missing for long enough to say so.
     pub fn is_lost(self, snapshot: RunId) -> bool {
         self.replication.objects_of(snapshot).any(|object| self.replication.is_lost(object, self.members))
     }

@@ -235,7 +235,7 @@ mod tests {
             alias: "d".into(),
             run: 1,
             lane: 0,
-            columns: Vec::new(),
+            columns: Default::default(),
             snapshot: None,
         }]);
         let prepared = prepare(vec![Condition { text: job.filter.unwrap(), used: job.used }]);

@@ -181,6 +181,9 @@ pub type Answers = Vec<(usize, Result<Answer, String>)>;
 pub struct Answer {
     /// How many rows it has.
     pub rows: u64,
+    /// What one copy of them takes. Earlier releases did not record this.
+    #[serde(default)]
+    pub bytes: u64,
     /// The sources that the algorithm sampled.
     pub sampled: Vec<Id>,
     /// The sources that the job left out, because they are unknown or filtered out.

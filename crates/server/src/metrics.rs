@@ -139,8 +139,10 @@ fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<u64>), u64> {
         by_snapshot.entry((batch.graph.as_str(), batch.loaded_at)).or_default().push(batch);
     }
     let last_end = |own: Vec<&BatchSummary>| {
-        let most = own.iter().map(|batch| batch.jobs).max()?;
-        let good = own.iter().filter(|batch| 2 * batch.jobs > most && batch.done == batch.jobs);
+        let size = |batch: &BatchSummary| batch.jobs + batch.removed;
+        let most = own.iter().map(|batch| size(batch)).max()?;
+        let nights = own.iter().filter(|batch| 2 * size(batch) > most);
+        let good = nights.filter(|batch| batch.done == batch.jobs && batch.removed_without_result == 0);
         good.filter_map(|batch| batch.last_ended_at).max()
     };
     by_snapshot.into_iter().filter_map(|(snapshot, own)| Some((snapshot, last_end(own)?))).collect()

@@ -9,9 +9,14 @@ use phantom_format::columns::Field;
 use phantom_format::jobs::{Job, Measure};
 use phantom_protocol::Snapshot;
 
-use crate::tables::records::Use;
+use super::PlannedUse;
 
-pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Result<(), String> {
+pub fn check(
+    job: &Job,
+    uses: &[PlannedUse],
+    snapshot: &Snapshot,
+    algorithms: Registry,
+) -> Result<(), String> {
     let fields = snapshot.filterable();
     for text in job.filters() {
         let filter = Filter::parse(text).map_err(|error| error.to_string())?;
@@ -37,7 +42,7 @@ pub fn check(job: &Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry)
 /// Whether any of some names is a column of a used result. If so, all of them are checked to exist.
 fn reads_a_result<'a>(
     names: impl IntoIterator<Item = &'a str>,
-    uses: &[Use],
+    uses: &[PlannedUse],
     fields: &[Field],
 ) -> Result<bool, String> {
     let mut reads_a_result = false;

@@ -60,31 +60,16 @@ pub struct CheckedBatch {
     pub uses: Vec<Vec<PlannedUse>>,
 }
 
-/// As [`check_batch`], and also fails each job that names a column which its submitter's rights leave closed.
+/// Checks a batch against a snapshot, and its submitter's rights to that. It is refused whole if it is too large, if its
+/// jobs cannot be told apart, or if some of them wait for each other.
 pub fn check_granted_batch(
     submission: Submission,
     granted: Option<(Arc<Snapshot>, Rights)>,
     earlier: &EarlierJobs,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Some((snapshot, rights)) = granted else { return check_batch(submission, None, earlier, algorithms) };
-    let mut batch = check_batch(submission, Some(&rights.conceal(snapshot)), earlier, algorithms)?;
-    for (line, verdict) in batch.jobs.iter().zip(&mut batch.verdicts) {
-        if let Err(refusal) = rights.check_job(line) {
-            *verdict = Err(refusal.message);
-        }
-    }
-    Ok(CheckedBatch { rights, ..batch })
-}
-
-/// Checks a batch. It is refused whole if it is too large, if its jobs cannot be told apart, or if some
-/// of them wait for each other.
-fn check_batch(
-    submission: Submission,
-    snapshot: Option<&Snapshot>,
-    earlier: &EarlierJobs,
-    algorithms: Registry,
-) -> Result<CheckedBatch> {
+    let (snapshot, rights) =
+        granted.map_or((None, Rights::ALL), |(it, rights)| (Some(rights.conceal(it)), rights));
     let Submission { key, graph, loaded_by, loaded_within, jobs, checkpoint_every, no_sharing, groups, user } =
         submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
@@ -95,21 +80,16 @@ fn check_batch(
     jobs.iter().try_for_each(check_size).map_err(invalid)?;
     let mut verdicts = Vec::new();
     let mut uses = Vec::new();
-    if let Some(snapshot) = snapshot {
+    if let Some(snapshot) = &snapshot {
         let vertices = snapshot.vertices();
         jobs.iter_mut().for_each(|line| line.limit_samples(vertices));
         let parsed: Vec<_> = jobs.iter().map(|line| read_job(line, algorithms)).collect();
         refuse_circles(&parsed).map_err(invalid)?;
         let resolver = Resolver::new(&jobs, &parsed, earlier, algorithms);
-        for job in parsed {
+        for (line, job) in jobs.iter().zip(parsed) {
             let planned = job.as_ref().map_err(String::clone).and_then(|job| resolver.resolve(job));
-            let columns =
-                |planned: &[PlannedUse]| Vec::from_iter(planned.iter().map(|it| it.in_batch_from(JobId(0))));
-            let verdict = match &planned {
-                Ok(planned) => job.and_then(|job| check_parsed(job, &columns(planned), snapshot, algorithms)),
-                Err(reason) => Err(reason.clone()),
-            };
-            verdicts.push(verdict.map_err(shorten));
+            let resolved = job.and_then(|job| Ok((job, planned.as_deref()?)));
+            verdicts.push(admit(line, resolved, snapshot, &rights, algorithms));
             uses.push(planned.unwrap_or_default());
         }
     }
@@ -120,7 +100,7 @@ fn check_batch(
         graph,
         loaded_by,
         loaded_within: loaded_within.map(Duration::from_millis),
-        rights: Rights::ALL,
+        rights,
         checkpoint_every,
         no_sharing,
         groups,
@@ -131,9 +111,34 @@ fn check_batch(
     })
 }
 
-/// Reads a line of a batch, and checks all that can be checked without running it.
-pub fn check_job(line: &JobLine, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
-    read_job(line, algorithms).and_then(|job| check_parsed(job, uses, snapshot, algorithms)).map_err(shorten)
+/// Checks a job that has been accepted before, and so already has its `uses`.
+pub fn check_again(
+    line: &JobLine,
+    uses: &[Use],
+    earlier: &EarlierJobs,
+    (snapshot, rights): (Arc<Snapshot>, &Rights),
+    algorithms: Registry,
+) -> Verdict {
+    let planned: Result<Vec<_>, _> =
+        uses.iter().map(|used| PlannedUse::again(used, earlier, algorithms)).collect();
+    let resolved = read_job(line, algorithms).and_then(|job| Ok((job, planned.as_deref()?)));
+    admit(line, resolved, &rights.conceal(snapshot), rights, algorithms)
+}
+
+/// Checks all that can be checked of a job without running it, given how its `line` was read and its `uses` were resolved.
+/// Every job that is queued has come through here. The snapshot must be [concealed](Rights::conceal).
+fn admit(
+    line: &JobLine,
+    resolved: Result<(Job, &[PlannedUse]), String>,
+    snapshot: &Snapshot,
+    rights: &Rights,
+    algorithms: Registry,
+) -> Verdict {
+    let allowed = rights.check_job(line).map_err(|refusal| refusal.message);
+    allowed
+        .and(resolved)
+        .and_then(|(job, uses)| check_parsed(job, uses, snapshot, algorithms))
+        .map_err(shorten)
 }
 
 /// Reads a line as a job that is safe to plan, though it may be wrong.
@@ -143,7 +148,7 @@ pub fn read_job(line: &JobLine, algorithms: Registry) -> Verdict {
     Ok(job)
 }
 
-fn check_parsed(mut job: Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
+fn check_parsed(mut job: Job, uses: &[PlannedUse], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
     algorithms.check(&job)?;
     job.reads_stored_rows = algorithms.needs_stored_rows(&job, !snapshot.edge_fields.is_empty());
     if uses.len() < job.uses.len() {

@@ -13,14 +13,12 @@ use crate::tables::records::Use;
 /// The jobs that a submission names by id, less any that do not exist or that its user may not read.
 pub type EarlierJobs = BTreeMap<JobId, JobLine>;
 
-/// The names of a result's columns beside `id`, unless its job is wrong.
-type Columns = Option<Arc<[String]>>;
-
 /// A [`Use`] in a batch whose jobs have no ids yet.
 pub struct PlannedUse {
-    alias: String,
+    pub(super) alias: String,
     job: UsedJob,
-    columns: Arc<[String]>,
+    /// The names of that result's columns beside `id`.
+    pub(super) columns: Arc<[String]>,
 }
 
 enum UsedJob {
@@ -30,13 +28,21 @@ enum UsedJob {
 }
 
 impl PlannedUse {
+    /// That of a job which is checked again.
+    pub(super) fn again(used: &Use, earlier: &EarlierJobs, algorithms: Registry) -> Result<Self, String> {
+        let id = used.job;
+        let line = earlier.get(&id).ok_or_else(|| format!("it uses job {id}, which has been removed"))?;
+        let columns = line.columns(algorithms).ok_or_else(|| format!("it uses job {id}, which failed"))?;
+        Ok(Self { alias: used.alias.clone(), job: UsedJob::Earlier(id), columns })
+    }
+
     /// What it is in a batch whose ids begin at `first`.
     pub fn in_batch_from(&self, first: JobId) -> Use {
         let job = match self.job {
             UsedJob::InBatch(position) => JobId(first.0 + position as u64),
             UsedJob::Earlier(id) => id,
         };
-        Use { alias: self.alias.clone(), job, columns: self.columns.to_vec() }
+        Use { alias: self.alias.clone(), job }
     }
 }
 
@@ -48,41 +54,40 @@ pub fn ids_used_by(submission: &Submission) -> BTreeSet<JobId> {
 
 /// Finds the jobs that `uses` names.
 pub struct Resolver<'a> {
-    /// The position and the columns of each job of the batch, by name.
-    in_batch: BTreeMap<&'a str, (usize, Columns)>,
-    earlier: BTreeMap<JobId, Columns>,
+    /// The position of each job of the batch by name, and its line unless that is no job.
+    in_batch: BTreeMap<&'a str, (usize, Option<&'a JobLine>)>,
+    earlier: &'a EarlierJobs,
+    algorithms: Registry,
 }
 
 impl<'a> Resolver<'a> {
     pub fn new(
         lines: &'a [JobLine],
         parsed: &[Result<Job, String>],
-        earlier: &EarlierJobs,
+        earlier: &'a EarlierJobs,
         algorithms: Registry,
     ) -> Self {
-        let columns = |job: &Result<Job, String>| algorithms.columns(job.as_ref().ok()?).ok().map(Arc::from);
         let names = lines.iter().map(|line| line.name.as_str());
-        Self {
-            in_batch: names.zip(parsed.iter().map(columns).enumerate()).collect(),
-            earlier: earlier.iter().map(|(&id, line)| (id, line.columns(algorithms))).collect(),
-        }
+        let sound = lines.iter().zip(parsed).map(|(line, job)| job.is_ok().then_some(line));
+        Self { in_batch: names.zip(sound.enumerate()).collect(), earlier, algorithms }
     }
 
     pub fn resolve(&self, job: &Job) -> Result<Vec<PlannedUse>, String> {
         let resolve = |(alias, target): (&String, &Target)| {
-            let (job, columns, name) = match target {
+            let (job, line, name) = match target {
                 Target::Name(name) => {
                     let missing = || format!("`uses`: this batch has no job named {name:?}");
-                    let (position, columns) = self.in_batch.get(name.as_str()).ok_or_else(missing)?;
-                    (UsedJob::InBatch(*position), columns, format!("{name:?}"))
+                    let &(position, line) = self.in_batch.get(name.as_str()).ok_or_else(missing)?;
+                    (UsedJob::InBatch(position), line, format!("{name:?}"))
                 }
                 &Target::Id(id) => {
                     let missing = || format!("`uses`: there is no job {id} whose result you may read");
-                    let columns = self.earlier.get(&JobId(id)).ok_or_else(missing)?;
-                    (UsedJob::Earlier(JobId(id)), columns, id.to_string())
+                    let line = self.earlier.get(&JobId(id)).ok_or_else(missing)?;
+                    (UsedJob::Earlier(JobId(id)), Some(line), id.to_string())
                 }
             };
-            let columns = columns.clone().ok_or_else(|| format!("it uses job {name}, which failed"))?;
+            let columns = line.and_then(|line| line.columns(self.algorithms));
+            let columns = columns.ok_or_else(|| format!("it uses job {name}, which failed"))?;
             Ok(PlannedUse { alias: alias.clone(), job, columns })
         };
         job.uses.iter().map(resolve).collect()

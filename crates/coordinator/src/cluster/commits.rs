@@ -8,8 +8,10 @@ use phantom_protocol::{Event, Fault, RunId};
 use tracing::info;
 
 use super::Cluster;
+use crate::definition::Definition;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Suspect;
+use crate::queries::presence::Presence;
 use crate::queries::snapshots;
 use crate::runs::{LoadProgress, Milestone, Progress, Work};
 use crate::view::View;
@@ -78,8 +80,15 @@ impl Cluster {
     fn commit_load(&mut self, run: RunId, key: &LoadKey) {
         // A snapshot of that name which seemed lost may have come back meanwhile, and is then not replaced.
         let load = &self.loads[key];
-        if let Err(error) = snapshots::check_name_is_free(self.view(), &load.name, load.user.as_deref()) {
-            return self.fail_load(key, ErrorKind::Conflict.because(error.message));
+        if let Ok(namesake) = self.tables.snapshots.named(&load.name) {
+            let made = Definition::of_load(load);
+            match snapshots::check_may_replace(self.view(), namesake, load.user.as_deref(), Some(&made)) {
+                Err(error) => return self.fail_load(key, ErrorKind::Conflict.because(error.message)),
+                Ok(()) if self.view().presence_of(namesake.id()) == Presence::Here => {
+                    return self.end_as_repeat(key, namesake.id());
+                }
+                Ok(()) => {}
+            }
         }
         let lost = self.tables.snapshots.named(&load.name).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);

@@ -100,7 +100,7 @@ impl Cluster {
         jobs.into_iter().for_each(|id| self.enqueue_again(id));
     }
 
-    fn drop_preview(&mut self, key: &LoadKey) {
+    pub(super) fn drop_preview(&mut self, key: &LoadKey) {
         let Some(Preview { snapshot, .. }) = self.loads.get_mut(key).preview.take() else { return };
         let passes = self.passes.iter().filter(|pass| pass.record.snapshot == snapshot);
         for id in passes.map(|pass| pass.record.id).collect::<Vec<_>>() {
@@ -200,7 +200,6 @@ impl Cluster {
     }
 
     pub(super) fn fail_early_jobs(&mut self, key: &LoadKey, error: &Error) {
-        self.drop_preview(key);
         for id in self.early_jobs(&self.loads[key]) {
             // Any other error may quote paths and cells of files that the job's user cannot read.
             let user = &self.tables.jobs[id].line.user;

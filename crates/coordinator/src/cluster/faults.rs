@@ -1,6 +1,6 @@
 //! What follows when an attempt meets a fault: it is tried again, rerouted or narrowed, or its work is failed.
 
-use phantom_api::{Error, ErrorKind};
+use phantom_api::ErrorKind;
 use phantom_protocol::{Fault, Order, RunId};
 use tracing::warn;
 
@@ -251,22 +251,6 @@ impl Cluster {
                 self.fail_build(snapshot, &format!("laying out the snapshot {what_it_did}"))
             }
         }
-    }
-
-    pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
-        self.runs.abandon(&Work::Load(key.clone()), self.members.roster(), &mut self.cx);
-        self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
-        self.forget_saved_work(key);
-        self.fail_early_jobs(key, &error);
-        self.loads[key]
-            .tickets()
-            .iter()
-            .for_each(|ticket| self.note_outcome(Some(ticket), Err(error.clone())));
-        self.release_splits_of_load(key);
-        // That finds the splits that were only begun.
-        self.replication.request_all_listings();
-        self.loads.fail(key, error, self.cx.now());
-        self.cx.announce_end();
     }
 
     /// Tells every node that a load has ended. Any of them may have been in one of its attempts.

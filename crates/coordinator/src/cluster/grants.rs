@@ -97,6 +97,10 @@ impl Cluster {
             if job.end.is_some() {
                 continue;
             }
+            if let Err(refusal) = rights::check_uses(self.view(), job.acting_user(), job) {
+                self.withdraw(id, End::Failed(refusal.message));
+                continue;
+            }
             let reason = match rights(self, job) {
                 None => "your grant of its snapshot has been revoked".to_owned(),
                 Some(rights) if rights.includes(&earlier) => continue,

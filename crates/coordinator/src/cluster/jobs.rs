@@ -12,8 +12,8 @@ use tracing::info;
 use super::Cluster;
 use super::early_jobs::EarlyBatch;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
-use crate::queries::jobs::{self, Rerun};
-use crate::queries::{snapshots, users};
+use crate::queries::reruns::{self, Rerun};
+use crate::queries::{jobs, results, snapshots, users};
 use crate::tables::no_room;
 use crate::tables::records::{BatchRecord, End, JobRecord, Options};
 
@@ -78,6 +78,7 @@ impl Cluster {
             options,
             submitted_at,
             activity: None,
+            predates_grants: false,
         };
         self.tables.jobs.insert_batch(record, &mut self.cx);
         self.stamp();
@@ -110,8 +111,8 @@ impl Cluster {
         checked: &Rerun,
         verdict: Verdict,
     ) -> Result<()> {
-        let Some(Rerun { line, uses, snapshot, needs_grant, rights }) =
-            jobs::prepare_rerun(self.view(), id, ended_at, caller)?
+        let Some(Rerun { snapshot, needs_grant, rights, .. }) =
+            reruns::prepare(self.view(), id, ended_at, caller)?
         else {
             return Ok(());
         };
@@ -121,9 +122,7 @@ impl Cluster {
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
-        let batch = self.delete_job(id);
-        let record = JobRecord { needs_grant, ..JobRecord::new(id, batch, snapshot.id, line, uses) };
-        self.tables.jobs.insert(record, &mut self.cx);
+        self.tables.jobs.reopen(id, snapshot.id, needs_grant, &self.tables.set_aside, &mut self.cx);
         self.parsed.keep(id, &verdict);
         self.enqueue(id, verdict);
         Ok(())
@@ -143,9 +142,15 @@ impl Cluster {
                 format!("job {dependant} uses the result of job {id}; wait for it, or cancel it first");
             return Err(ErrorKind::Conflict.because(reason));
         }
-        let batch = self.delete_job(id);
+        let is_lost = results::is_lost(self.view(), &self.tables.jobs[id]);
+        let job = self.tables.jobs.remove(id, &self.tables.set_aside, &mut self.cx);
+        self.release_result(&job);
         self.tables.receipts.forget_job(id, &mut self.cx);
-        self.tables.jobs.remove_batch_if_empty(batch, &self.tables.set_aside, &mut self.cx);
+        self.tables.jobs.remove_batch_if_empty(job.batch, &self.tables.set_aside, &mut self.cx);
+        match self.tables.jobs.batch(job.batch) {
+            Ok(_) => self.tables.removals.note(&job, job.output().is_some() && !is_lost, &mut self.cx),
+            Err(_) => self.tables.removals.forget_batch(job.batch, &mut self.cx),
+        }
         Ok(())
     }
 
@@ -240,7 +245,9 @@ impl Cluster {
             }
             other => other,
         };
-        self.tables.jobs.end(id, end, &mut self.cx);
+        if let Some(replaced) = self.tables.jobs.end(id, end, &self.tables.set_aside, &mut self.cx) {
+            self.release_result(&replaced);
+        }
         self.members.crashes_mut().forget_job(id);
         self.parsed.forget(id);
         self.dependants.remove(id);
@@ -250,14 +257,12 @@ impl Cluster {
         }
     }
 
-    /// Deletes a job that has ended, and whatever only it needed. Returns its batch.
-    fn delete_job(&mut self, id: JobId) -> BatchId {
-        let job = self.tables.jobs.remove(id, &self.tables.set_aside, &mut self.cx);
+    /// Deletes whatever only the result of a job needed, now that the catalogue no longer has it.
+    fn release_result(&mut self, job: &JobRecord) {
         if let Some((output, _)) = job.output() {
             self.release_output(output);
             self.release_ids(job.snapshot);
         }
-        job.batch
     }
 
     /// Deletes an output, unless some job still has it.

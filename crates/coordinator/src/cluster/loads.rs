@@ -1,12 +1,16 @@
 //! What clients ask of loads and snapshots. The checks are in [`queries`](crate::queries).
 
-use phantom_api::{ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Result};
 use phantom_layout::Mirroring;
 use phantom_protocol::{Awaited, RunId};
 
 use super::Cluster;
+use crate::definition::Definition;
+use crate::ids::LoadKey;
+use crate::membership::Suspect;
 use crate::queries::{snapshots, users};
 use crate::rights;
+use crate::runs::Work;
 use crate::source::{Planned, Request};
 use crate::tables::no_room;
 use crate::work::Load;
@@ -16,7 +20,9 @@ impl Cluster {
         if snapshots::load_status(self.view(), request)?.is_some() {
             return Ok(());
         }
-        snapshots::check_may_take_name(self.view(), &request.load.name, request.load.user.as_deref())?;
+        let user = request.load.user.as_deref();
+        let asked = Definition::of_plan(&planned, mirroring, user);
+        snapshots::check_may_take_name(self.view(), &request.load.name, user, Some(&asked))?;
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
@@ -75,6 +81,28 @@ impl Cluster {
         })?;
         self.fail_load(&key, ErrorKind::Conflict.because(format!("the load of {name} was cancelled")));
         Ok(())
+    }
+
+    pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
+        self.stop_load(key);
+        self.fail_early_jobs(key, &error);
+        self.loads[key]
+            .tickets()
+            .iter()
+            .for_each(|ticket| self.note_outcome(Some(ticket), Err(error.clone())));
+        self.loads.fail(key, error, self.cx.now());
+    }
+
+    /// Drops all that a load has made, since it is about to end without a snapshot of its own.
+    pub(super) fn stop_load(&mut self, key: &LoadKey) {
+        self.runs.abandon(&Work::Load(key.clone()), self.members.roster(), &mut self.cx);
+        self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
+        self.forget_saved_work(key);
+        self.drop_preview(key);
+        self.release_splits_of_load(key);
+        // That finds the splits that were only begun.
+        self.replication.request_all_listings();
+        self.cx.announce_end();
     }
 
     /// Removes a snapshot, or cancels its load if that has not ended.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{ErrorKind, JobId, Result};
+use phantom_api::{JobId, Result};
 use phantom_protocol::RunId;
 use tracing::{info, warn};
 
 use super::Cluster;
-use crate::queries::{jobs, losses, results};
+use crate::queries::{losses, reruns, results};
 
 impl Cluster {
     /// Forgets nodes that are down. The jobs that waited for them then fail like any whose input is lost. Nothing is
@@ -46,7 +46,6 @@ impl Cluster {
     }
 
     /// Reruns the jobs whose results went with a `lost` snapshot, if these jobs need them, directly or through others.
-    /// A rerun gives up an output that may yet come back, so none is made unless all that it reads is there or on its way.
     fn recompute_results_used_by(&mut self, mut dependants: Vec<JobId>, lost: RunId) {
         let mut needed = BTreeSet::new();
         while let Some(id) = dependants.pop() {
@@ -55,30 +54,16 @@ impl Cluster {
             let missing = used.filter(|job| job.snapshot == lost && results::is_missing(self.view(), job));
             dependants.extend(missing.map(|job| job.id).filter(|&id| needed.insert(id)));
         }
-        loop {
-            let ready = Vec::from_iter(needed.extract_if(.., |&id| self.will_have_inputs(id)));
-            if ready.is_empty() {
-                return;
-            }
-            for id in ready {
-                match self.rerun_unasked(id) {
-                    Ok(()) => info!(job = %id, "a lost result that other jobs wait for is computed again"),
-                    Err(error) => warn!(job = %id, %error, "a lost result cannot be computed again"),
-                }
+        for id in needed {
+            match self.rerun_unasked(id) {
+                Ok(()) => info!(job = %id, "a lost result that other jobs wait for is computed again"),
+                Err(error) => warn!(job = %id, %error, "a lost result cannot be computed again"),
             }
         }
     }
 
-    fn will_have_inputs(&self, id: JobId) -> bool {
-        self.tables.jobs[id].uses.iter().all(|used| {
-            let Ok(job) = self.tables.jobs.job(used.job) else { return false };
-            job.end.is_none() || (job.output().is_some() && !results::is_missing(self.view(), job))
-        })
-    }
-
     fn rerun_unasked(&mut self, id: JobId) -> Result<()> {
-        let Some(rerun) = jobs::prepare_rerun(self.view(), id, None, None)? else { return Ok(()) };
-        let job = rerun.verdict(self.algorithms).map_err(|reason| ErrorKind::Invalid.because(reason))?;
-        self.accept_rerun(id, None, None, &rerun, Ok(job))
+        let Some(rerun) = reruns::prepare(self.view(), id, None, None)? else { return Ok(()) };
+        self.accept_rerun(id, None, None, &rerun, rerun.verdict(self.algorithms))
     }
 }

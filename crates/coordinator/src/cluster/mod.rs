@@ -337,7 +337,7 @@ impl Cluster {
         self.tables.snapshots.iter().for_each(|snapshot| self.replication.add_snapshot(snapshot, &[]));
         let left_splits = self.loads.left_splits.iter().flat_map(|record| &record.splits);
         left_splits.for_each(|(_, split)| self.replication.hold(split));
-        for job in self.tables.jobs.all() {
+        for job in self.tables.jobs.all().flat_map(JobRecord::with_former) {
             job.stored_objects().for_each(|object| self.replication.add(object, job.snapshot, &[]));
         }
     }
@@ -347,6 +347,11 @@ impl Cluster {
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
         for job in self.tables.jobs.open().filter(|job| job.line.lists_sources()) {
             self.parsed.keep(job.id, &job.line.parse());
+        }
+        // The lines of the jobs that they use are parsed now too, before anybody waits for this leader.
+        let uses = self.tables.jobs.open().flat_map(|job| &job.uses);
+        for used in uses.filter_map(|used| self.tables.jobs.job(used.job).ok()) {
+            used.line.columns(self.algorithms);
         }
         let pieces = |job: &JobRecord| job.unfinished_shares().into_iter().zip(std::iter::repeat(job.id));
         let mut unplaced: BTreeSet<_> =

@@ -74,7 +74,11 @@ impl Cluster {
             let terms = self.tables.jobs[id].terms();
             let lost: Vec<_> =
                 terms.filter(|&term| !self.replication.is_reachable(term, self.members.roster())).collect();
-            if lost.is_empty() { self.start_sum(id) } else { self.compute_again(id, &lost) }
+            if lost.is_empty() {
+                self.start_sum(id);
+            } else if !lost.iter().all(|&term| self.view().is_on_restarting_nodes(term)) {
+                self.compute_again(id, &lost);
+            }
         }
     }
 
@@ -96,7 +100,7 @@ impl Cluster {
         info!(%run, job = %id, pieces = terms.len(), "a sum starts");
     }
 
-    /// Pieces can be computed again, so it is not worth waiting for the holders of their outputs.
+    /// Pieces can be computed again, so it is not worth waiting long for the holders of their outputs.
     fn compute_again(&mut self, id: JobId, lost: &[Object]) {
         warn!(job = %id, pieces = lost.len(), "the outputs of some pieces are out of reach, so they run again");
         self.runs.abandon(&Work::Sum(id), self.members.roster(), &mut self.cx);

@@ -3,20 +3,15 @@
 
 use phantom_api::{ErrorKind, Graph, Result};
 use phantom_layout::Mirroring;
+use phantom_protocol::RunId;
+use tracing::info;
 
 use super::Cluster;
-use crate::fingerprint::Fingerprint;
+use crate::definition::Definition;
+use crate::ids::LoadKey;
 use crate::queries::snapshots::{self, Holder};
 use crate::source::{Planned, Request};
 use crate::work::Follower;
-
-/// What tells one snapshot from another.
-#[derive(PartialEq)]
-struct Definition<'a> {
-    input: Option<&'a Fingerprint>,
-    flags: Option<&'a Fingerprint>,
-    mirroring: Mirroring,
-}
 
 impl Cluster {
     /// Begins a load, has it follow the same one under another key, or returns the snapshot that it would make.
@@ -32,21 +27,12 @@ impl Cluster {
         let name = &request.load.name;
         let user = request.load.user.as_deref();
         let check_is_same = |made: Definition, loader: Option<&str>| {
-            let input = planned.fingerprint.loaded_by(loader);
-            check_is_same(
-                &made,
-                &Definition { input: Some(&input), flags: Some(&planned.asked.flags), mirroring },
-            )
+            made.check_is_same(&Definition::of_plan(&planned, mirroring, loader))
         };
         match snapshots::repeatable(self.view(), name, user) {
             None => self.begin_load(request, planned, mirroring).map(|()| None),
             Some(Holder::Load(load)) => {
-                let made = Definition {
-                    input: Some(&load.input),
-                    flags: Some(&load.asked.flags),
-                    mirroring: load.mirroring,
-                };
-                check_is_same(made, user).map_err(|difference| {
+                check_is_same(Definition::of_load(load), user).map_err(|difference| {
                     ErrorKind::Conflict
                         .because(format!("snapshot {name} is already being loaded, {difference}"))
                 })?;
@@ -55,16 +41,8 @@ impl Cluster {
                 Ok(None)
             }
             Some(Holder::Snapshot(snapshot)) => {
-                let made = Definition {
-                    input: snapshot.input.as_ref(),
-                    flags: snapshot.origin.flags.as_ref(),
-                    mirroring: snapshot.shape.mirroring,
-                };
-                check_is_same(made, snapshot.graph.user.as_deref()).map_err(|difference| {
-                    let reason =
-                        format!("snapshot {name} exists, {difference}; remove it or choose another name");
-                    ErrorKind::Conflict.because(reason)
-                })?;
+                check_is_same(Definition::of_snapshot(snapshot), snapshot.graph.user.as_deref())
+                    .map_err(|difference| snapshots::name_is_taken(self.view(), snapshot, difference))?;
                 let id = snapshot.id();
                 self.check(super::Access::Write)?;
                 self.tables.snapshots.note_repeat(id, user, &mut self.cx);
@@ -74,16 +52,15 @@ impl Cluster {
             }
         }
     }
-}
 
-/// Fails with the clause that says how what was `made` differs from what is `asked`.
-fn check_is_same(made: &Definition, asked: &Definition) -> Result<(), &'static str> {
-    let has_same_files = made.input.map(Fingerprint::hash) == asked.input.map(Fingerprint::hash);
-    match made.flags {
-        _ if made == asked => Ok(()),
-        None => Err("and an earlier release loaded it"),
-        _ if made.flags != asked.flags || made.mirroring != asked.mirroring => Err("with other flags"),
-        _ if has_same_files => Err("and another release read its files, which may have given other rows"),
-        _ => Err("from other files, or from files that have changed since"),
+    /// Ends a load as a repeat of a `snapshot` that has come back meanwhile. That one stays, since results lie beside it.
+    pub(super) fn end_as_repeat(&mut self, key: &LoadKey, snapshot: RunId) {
+        self.stop_load(key);
+        let load = self.loads.remove(key);
+        info!(snapshot = load.name, "a snapshot has come back while the same was being loaded");
+        self.tables.snapshots.note_repeat(snapshot, load.user.as_deref(), &mut self.cx);
+        load.tickets().iter().for_each(|ticket| self.note_outcome(Some(ticket), Ok(snapshot.0.to_string())));
+        self.stamp();
+        self.release_early_jobs(load, snapshot);
     }
 }

@@ -21,11 +21,21 @@ impl Membership {
     /// The nodes that are down, and that jobs wait for if they may have what is missing.
     pub fn awaited_nodes(&self) -> Vec<NodeId> {
         let is_awaited = |&(id, node): &(NodeId, &Node)| {
-            let absence = self.now.saturating_sub(node.failed_at.unwrap_or(self.took_over_at));
-            let is_lately_down = node.session.is_none() && !node.is_spot() && absence < self.longest_absence;
-            is_lately_down || self.is_live_absentee(id, node)
+            self.went_down_within(node, self.longest_absence) || self.is_live_absentee(id, node)
         };
         self.roster.iter().filter(is_awaited).map(|(id, _)| id).collect()
+    }
+
+    /// The nodes that went down so lately that they may only be restarting.
+    pub fn restarting_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.roster.iter().filter(|(_, node)| self.went_down_within(node, self.failure_timeout));
+        nodes.map(|(id, _)| id).collect()
+    }
+
+    /// A spot node is never expected back.
+    fn went_down_within(&self, node: &Node, time: Duration) -> bool {
+        let absence = self.now.saturating_sub(node.failed_at.unwrap_or(self.took_over_at));
+        node.session.is_none() && !node.is_spot() && absence < time
     }
 
     pub fn longest_absence(&self) -> Duration {

@@ -3,7 +3,8 @@
 use phantom_api::{BatchPage, BatchSummary, JobId, JobState};
 
 use super::{jobs, results};
-use crate::tables::records::JobRecord;
+use crate::rights;
+use crate::tables::records::{BatchRecord, JobRecord};
 use crate::view::View;
 
 /// A page ends with the batch in which it has looked at so many jobs.
@@ -19,11 +20,11 @@ pub fn page(view: View, user: Option<&str>, after: JobId) -> BatchPage {
             return BatchPage { batches, next: Some(last.id) };
         }
         previous = Some(job);
-        if user.is_some() && job.line.user.as_deref() != user {
+        if !rights::owns(user, job) {
             continue;
         }
         if batches.last().is_none_or(|batch| batch.id != job.batch) {
-            batches.push(starting_at(view, job));
+            batches.push(starting_at(view, job, user));
         }
         let batch = batches.last_mut().expect("the job's batch has been added");
         let count = match jobs::state_of(job, &running) {
@@ -43,13 +44,46 @@ pub fn page(view: View, user: Option<&str>, after: JobId) -> BatchPage {
     BatchPage { batches, next: None }
 }
 
-fn starting_at(view: View, job: &JobRecord) -> BatchSummary {
+/// Those of a batch's jobs that are `user`'s, and have not been removed.
+pub fn share<'a>(
+    view: View<'a>,
+    batch: &'a BatchRecord,
+    user: Option<&'a str>,
+) -> impl Iterator<Item = &'a JobRecord> + Clone {
+    view.tables.jobs.of_batch(batch).filter(move |job| rights::owns(user, job))
+}
+
+/// What has been removed of a [`share`].
+pub struct Removed {
+    pub jobs: u32,
+    pub without_result: u32,
+}
+
+/// A job that is gone counts as `user`'s unless it is known to have been another's.
+pub fn removed(view: View, batch: &BatchRecord, user: Option<&str>) -> Removed {
+    let submitted = (batch.jobs.end.0 - batch.jobs.start.0) as u32;
+    let mut removed =
+        Removed { jobs: submitted - view.tables.jobs.of_batch(batch).count() as u32, without_result: 0 };
+    for record in view.tables.removals.of_batch(batch.id) {
+        if user.is_none() || record.user.as_deref() == user {
+            removed.without_result += record.without_result;
+        } else {
+            removed.jobs = removed.jobs.saturating_sub(record.with_result + record.without_result);
+        }
+    }
+    removed
+}
+
+fn starting_at(view: View, job: &JobRecord, user: Option<&str>) -> BatchSummary {
     let batch = view.tables.jobs.batch_of(job);
+    let removed = removed(view, batch, user);
     BatchSummary {
         id: batch.id,
         graph: batch.graph.clone(),
         loaded_at: view.tables.snapshots.get(job.snapshot).and_then(|snapshot| snapshot.graph.loaded_at),
         first_job: job.id,
+        removed: removed.jobs,
+        removed_without_result: removed.without_result,
         submitted_at: batch.submitted_at,
         ..BatchSummary::default()
     }

@@ -1,21 +1,19 @@
-//! How jobs and batches stand, and whether a submission or a rerun may go ahead.
+//! How jobs and batches stand, and whether a submission may go ahead.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use phantom_algorithms::Registry;
 use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus, Result, Submission};
 use phantom_protocol::Snapshot;
 
 use super::uses::{Lack, lack_of};
-use super::{results, users};
-use crate::admission::{CheckedBatch, EarlierJobs, Verdict, check_job};
-use crate::job_line::JobLine;
+use super::{batches, results};
+use crate::admission::{CheckedBatch, EarlierJobs};
 use crate::replication::Survey;
 use crate::rights::{self, Rights};
 use crate::runs::Work;
 use crate::scheduler::Scheduler;
-use crate::tables::records::{End, JobRecord, Use};
+use crate::tables::records::{End, JobRecord};
 use crate::view::View;
 
 /// How many jobs a listing looks at each time that it holds the leader's lock.
@@ -32,7 +30,7 @@ pub fn page(view: View, scheduler: &Scheduler, user: Option<&str>, after: JobId)
     let mut spec_bytes = 0;
     for job in rest.by_ref().take(JOBS_PER_PAGE) {
         last = Some(job.id);
-        if user.is_none() || job.line.user.as_deref() == user {
+        if rights::owns(user, job) {
             listed.push(job);
             spec_bytes += job.line.json().len();
         }
@@ -49,16 +47,24 @@ pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus>
     Ok(JobStatus { snapshot, ..statuses_with_specs(view, scheduler, &[job]).remove(0) })
 }
 
-pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId) -> Result<Batch> {
+/// A batch with only `user`'s share of it.
+pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId, user: Option<&str>) -> Result<Batch> {
     let batch = view.tables.jobs.batch(id)?;
-    let jobs = statuses(view, scheduler, view.tables.jobs.of_batch(batch));
-    let removed = (batch.jobs.end.0 - batch.jobs.start.0).saturating_sub(jobs.len() as u64);
-    Ok(Batch { id, graph: batch.graph.clone(), jobs, removed })
+    let jobs = statuses(view, scheduler, batches::share(view, batch, user));
+    if jobs.is_empty() && user.is_some() {
+        return Err(ErrorKind::Forbidden.because(format!("batch {id} is another user's")));
+    }
+    Ok(Batch {
+        id,
+        graph: batch.graph.clone(),
+        jobs,
+        removed: batches::removed(view, batch, user).jobs.into(),
+    })
 }
 
-/// Whether at least `count` of a batch's jobs have ended, or all have.
-pub fn has_ended(view: View, id: BatchId, count: usize) -> Result<bool> {
-    let jobs = view.tables.jobs.of_batch(view.tables.jobs.batch(id)?);
+/// Whether at least `count` of `user`'s jobs in a batch have ended, or all have.
+pub fn has_ended(view: View, id: BatchId, user: Option<&str>, count: usize) -> Result<bool> {
+    let jobs = batches::share(view, view.tables.jobs.batch(id)?, user);
     Ok(jobs.clone().filter(|job| job.end.is_some()).count() >= count.min(jobs.count()))
 }
 
@@ -78,7 +84,7 @@ pub fn snapshot_for(view: View, submission: &Submission) -> Option<(Arc<Snapshot
 /// Those of these jobs that exist, and whose results `user` may read. With no user it is the operator who asks.
 pub fn readable(view: View, ids: &BTreeSet<JobId>, user: Option<&str>) -> EarlierJobs {
     let jobs = ids.iter().filter_map(|&id| view.tables.jobs.job(id).ok());
-    let readable = jobs.filter(|job| user.is_none() || job.line.user.as_deref() == user);
+    let readable = jobs.filter(|job| rights::owns(user, job));
     readable.map(|job| (job.id, job.line.clone())).collect()
 }
 
@@ -128,87 +134,6 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     Ok(Some(batch.id))
 }
 
-/// A job that is to run again.
-pub struct Rerun {
-    pub line: JobLine,
-    pub uses: Vec<Use>,
-    pub snapshot: Arc<Snapshot>,
-    /// Whether it has its user's rights, as it has if they ask or once submitted it. Otherwise it has the operator's.
-    pub needs_grant: bool,
-    pub rights: Rights,
-}
-
-impl Rerun {
-    /// Takes time in proportion to the job.
-    pub fn verdict(&self, algorithms: Registry) -> Verdict {
-        self.rights.check_job(&self.line).map_err(|refusal| refusal.message)?;
-        check_job(&self.line, &self.uses, &self.rights.conceal(self.snapshot.clone()), algorithms)
-    }
-}
-
-/// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
-/// snapshot, or a later one with the same name, input and loader.
-///
-/// A request may be a repeat whose first answer was lost. So there is nothing to do, and no error, if the job has its
-/// result, or if it has ended again since `ended_at`.
-pub fn prepare_rerun(
-    view: View,
-    id: JobId,
-    ended_at: Option<u64>,
-    caller: Option<&str>,
-) -> Result<Option<Rerun>> {
-    let job = view.tables.jobs.job(id)?;
-    let Some((latest_end, _)) = job.end else { return Ok(None) };
-    let has_result = job.output().is_some() && !results::is_missing(view, job);
-    if has_result || ended_at.is_some_and(|seen| seen != latest_end) {
-        return Ok(None);
-    }
-    let batch = view.tables.jobs.batch_of(job);
-    let needs_grant = job.needs_grant || caller.is_some();
-    let user = job.line.user.as_deref().filter(|_| needs_grant);
-    let snapshot = view.tables.snapshots.meant_by(job.snapshot, &batch.graph).ok();
-    let granted = snapshot.and_then(|snapshot| Some((snapshot, rights::to_snapshot(view, user, snapshot)?)));
-    let is_of_use =
-        granted.as_ref().is_some_and(|(snapshot, _)| !view.replication.lacks_shards(snapshot.id()));
-    let may_be_loading = job.awaits_load && view.loads.may_return(job.snapshot);
-    let is_loading =
-        view.loads.named(&batch.graph).is_some() && rights::to_name(view, user, &batch.graph).is_ok();
-    if !is_of_use && (may_be_loading || is_loading) {
-        let reason =
-            format!("the snapshot {} is being loaded; rerun the job when that has ended", batch.graph);
-        return Err(ErrorKind::Busy.because(reason));
-    }
-    let (snapshot, rights) = granted.ok_or_else(|| match user {
-        Some(user) if caller.is_none() && snapshot.is_some() => ErrorKind::Forbidden
-            .because(format!("{user} submitted job {id}, and needs a grant of {} for it", batch.graph)),
-        _ => rights::no_snapshot(&batch.graph),
-    })?;
-    let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
-    if snapshot.id() != job.snapshot && !has_same_input {
-        let difference = snapshot
-            .input
-            .as_ref()
-            .map_or("whose input is not known", |input| input.difference_from(batch.input.as_ref()));
-        return Err(ErrorKind::Conflict.because(format!(
-            "job {id} belongs to an earlier snapshot named {}, {difference}; \
-             submit it again to run it on this one",
-            batch.graph
-        )));
-    }
-    // A job with no output to give up can wait for a holder to return, as a new one would.
-    let may_wait = job.output().is_none()
-        && (view.members.expects_nodes()
-            || view.replication.is_mending(snapshot.id())
-            || view.may_return(view.replication.objects_of(snapshot.id())));
-    if view.replication.lacks_shards(snapshot.id()) && !may_wait {
-        return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
-    }
-    view.tables.jobs.quotas().allow_rerun(&job.line)?;
-    users::allow_results(view, [&job.line])?;
-    let snapshot = snapshot.shape.clone();
-    Ok(Some(Rerun { line: job.line.clone(), uses: job.uses.clone(), snapshot, needs_grant, rights }))
-}
-
 fn statuses_with_specs(view: View, scheduler: &Scheduler, jobs: &[&JobRecord]) -> Vec<JobStatus> {
     let statuses = statuses(view, scheduler, jobs.iter().copied()).into_iter().zip(jobs);
     statuses.map(|(status, job)| JobStatus { spec: Some(job.line.spec()), ..status }).collect()
@@ -250,7 +175,10 @@ fn statuses<'a>(
         let state = state_of(job, &running);
         let error = match &job.end {
             None if state == JobState::Queued => scheduler.obstacle_to(view, job).cloned(),
-            Some((_, End::Done(..))) => results::is_lost(view, job).then(|| results::LOST.into()),
+            Some((_, End::Done(..))) => results::is_lost(view, job).then(|| match &job.failed_rerun {
+                Some(reason) => format!("{}. Its last rerun gave no result: {reason}", results::LOST),
+                None => results::LOST.into(),
+            }),
             Some((_, End::Failed(reason))) => Some(reason.clone()),
             _ => None,
         };

@@ -1,4 +1,4 @@
-//! Whether what is missing may return with nodes that are down, and what would be lost without them.
+//! What users are told of data that is missing, and what would be lost without the nodes that are down.
 
 use std::collections::BTreeSet;
 
@@ -8,18 +8,13 @@ use phantom_storage::Object;
 
 use super::results;
 use crate::ids::NodeId;
-use crate::replication::Survey;
+use crate::replication::{Evidence, Survey};
 use crate::view::View;
 
 /// A message names so many machines, and counts the rest.
 const MOST_NAMED: usize = 6;
 
 impl View<'_> {
-    /// Whether all that is missing of these objects may be on nodes that are down, and still waited for.
-    pub fn may_return(self, objects: impl IntoIterator<Item = Object>) -> bool {
-        Survey::default().may_return(self.replication, objects, &self.members.awaited_nodes())
-    }
-
     /// What to tell the user of a snapshot that lacks a shard.
     pub fn describe_loss(self, snapshot: RunId) -> String {
         let name = &self.tables.snapshots[snapshot].graph.name;
@@ -44,14 +39,34 @@ impl View<'_> {
 
     /// Whom the jobs that need these objects wait for, if all that is missing may return.
     pub fn describe_wait(self, objects: impl IntoIterator<Item = Object>) -> Option<String> {
-        let awaited = self.members.awaited_nodes();
-        let missing = objects.into_iter().filter(|&object| self.replication.is_missing(object));
-        let holders = missing.map(|object| self.replication.absent_holders(object, &awaited));
-        let machines = self.machines_of(holders.collect::<Option<Vec<_>>>()?.into_iter().flatten())?;
+        let machines = self.possible_holders(objects, &self.members.awaited_nodes())?;
         let limit = humantime::format_duration(self.members.longest_absence());
         Some(format!(
             "jobs wait up to {limit} for {machines}, which may have one; to end that, run `phantom give-up`"
         ))
+    }
+
+    /// The machines of those `absent` nodes that may have what is missing of these objects, if they may have all of it.
+    pub fn possible_holders(
+        self,
+        objects: impl IntoIterator<Item = Object>,
+        absent: &[NodeId],
+    ) -> Option<String> {
+        let holders = self.absent_holders(&mut Survey::default(), objects, absent)?;
+        self.machines_of(holders.into_iter())
+    }
+
+    fn absent_holders(
+        self,
+        survey: &mut Survey,
+        objects: impl IntoIterator<Item = Object>,
+        absent: &[NodeId],
+    ) -> Option<BTreeSet<NodeId>> {
+        let mut holders = BTreeSet::new();
+        for object in objects.into_iter().filter(|&object| self.replication.is_missing(object)) {
+            holders.extend(survey.absent_holders(self.replication, object, absent, Evidence::Possible)?);
+        }
+        Some(holders)
     }
 
     fn machines_of(self, nodes: impl Iterator<Item = NodeId>) -> Option<String> {
@@ -92,15 +107,20 @@ pub fn nodes_to_give_up(view: View, names: &[String]) -> Result<BTreeSet<NodeId>
     }
 }
 
-/// What is missing now, and cannot return once these nodes are given up.
+/// What is missing now, and is not known to be on any node that is still waited for once these are given up.
 pub fn losses(view: View, names: &[String]) -> Result<Losses> {
     let nodes = nodes_to_give_up(view, names)?;
     let others =
         Vec::from_iter(view.members.awaited_nodes().into_iter().filter(|node| !nodes.contains(node)));
     let mut survey = Survey::default();
+    let mut unless_on = BTreeSet::new();
     let mut is_lost = |objects: &mut dyn Iterator<Item = Object>| {
-        let beyond_repair = objects.filter(|&object| !view.replication.may_be_joined(object));
-        !survey.may_return(view.replication, beyond_repair, &others)
+        let beyond_repair = Vec::from_iter(objects.filter(|&object| !view.replication.may_be_joined(object)));
+        let is_lost = !survey.is_on(view.replication, beyond_repair.iter().copied(), &others, Evidence::Seen);
+        if is_lost {
+            unless_on.extend(view.absent_holders(&mut survey, beyond_repair, &others).into_iter().flatten());
+        }
+        is_lost
     };
     let listed = view.tables.snapshots.listed();
     let snapshots = Vec::from_iter(listed.filter(|it| is_lost(&mut view.replication.objects_of(it.id()))));
@@ -116,11 +136,13 @@ pub fn losses(view: View, names: &[String]) -> Result<Losses> {
         causes.extend(jobs.dependants(cause).filter(|&dependant| failing.insert(dependant)));
     }
     let batches = BTreeSet::from_iter(lost_results.iter().chain(&failing).map(|&id| jobs[id].batch));
+    let machines = unless_on.into_iter().map(|node| view.members.roster().process(node).machine.clone());
     Ok(Losses {
         nodes: nodes.iter().map(|&node| view.members.roster().process(node).id.clone()).collect(),
         snapshots: snapshots.iter().map(|snapshot| snapshot.graph.name.clone()).collect(),
         results: lost_results.len() as u64,
         jobs: failing.len() as u64,
         batches: batches.into_iter().rev().take(MAX_BATCHES_IN_LOSSES).collect(),
+        unless_on: BTreeSet::from_iter(machines).into_iter().collect(),
     })
 }

@@ -5,7 +5,9 @@
 pub mod batches;
 pub mod jobs;
 pub mod losses;
+pub mod presence;
 pub mod reports;
+pub mod reruns;
 pub mod results;
 pub mod snapshots;
 pub mod users;

@@ -13,6 +13,7 @@ use phantom_storage::{BlobId, Object};
 use crate::export_plan::{EndedJob, Subject};
 use crate::ids::NodeId;
 use crate::placement::ByShard;
+use crate::replication::Survey;
 use crate::rights::{self, Rights};
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
 use crate::view::View;
@@ -51,8 +52,8 @@ pub fn stored(
 ) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
     let (output, _) = output_of(job)?;
-    if is_missing(view, job) {
-        return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
+    if let Some(kind) = view.presence(&mut Survey::default(), objects(job)).refusal() {
+        return Err(kind.because(format!("job {id}: {LOST}")));
     }
     let mut names = BTreeSet::from_iter(["id"].into_iter().chain(columns.iter().map(String::as_str)));
     if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
@@ -253,11 +254,6 @@ pub(super) fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
     job.output().into_iter().flat_map(|(output, _)| [output, job.snapshot.ids()])
 }
 
-/// How to tell a client that something has no whole copy. It tries again after `Unavailable`.
-pub fn absence(is_lost: bool) -> ErrorKind {
-    if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
-}
-
 /// A user's results are theirs whatever they have been granted, but the rest of the snapshot is not.
 fn rights_beyond_results(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Result<Rights> {
     rights::to_snapshot(view, user, snapshot).ok_or_else(|| {
@@ -282,8 +278,8 @@ fn properties(
     if snapshot.removed {
         return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));
     }
-    if view.replication.lacks_shards(id) {
-        return Err(absence(view.is_lost(id)).because(view.describe_loss(id)));
+    if let Some(kind) = view.presence_of(id).refusal() {
+        return Err(kind.because(view.describe_loss(id)));
     }
     let fields = snapshot.shape.fields.iter().enumerate().filter(|(_, field)| field.is_visible());
     let positions: BTreeMap<_, _> = fields.map(|(position, field)| (&field.name, position)).collect();

@@ -9,7 +9,9 @@ use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{RunId, ShardSize};
 
+use super::presence::Presence;
 use crate::admission::CheckedBatch;
+use crate::definition::Definition;
 use crate::ids::LoadKey;
 use crate::placement;
 use crate::rights::{self, Rights};
@@ -121,7 +123,7 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
     }
     view.check_is_new(request.ticket.as_ref())?;
     if repeatable(view, name, user.as_deref()).is_none() {
-        check_may_take_name(view, name, user.as_deref())?;
+        check_may_take_name(view, name, user.as_deref(), None)?;
     }
     Ok(None)
 }
@@ -139,12 +141,17 @@ pub fn repeatable<'a>(view: View<'a>, name: &str, user: Option<&str>) -> Option<
     }
     let (snapshot, rights) = rights::named(view, user, name).ok()?;
     let is_taken_over = user.is_none() && snapshot.graph.user.is_some();
-    let is_whole = !view.replication.lacks_shards(snapshot.id());
+    let is_whole = view.presence_of(snapshot.id()) == Presence::Here;
     (rights.is_all() && is_whole && !is_taken_over).then_some(Holder::Snapshot(snapshot))
 }
 
-/// Refuses a new load whose name is taken.
-pub fn check_may_take_name(view: View, name: &str, user: Option<&str>) -> Result<()> {
+/// Refuses a new load whose name is taken. What it has `asked` for is known only once its input has been surveyed.
+pub fn check_may_take_name(
+    view: View,
+    name: &str,
+    user: Option<&str>,
+    asked: Option<&Definition>,
+) -> Result<()> {
     // The operator takes a name from any user.
     let is_in_the_way = |holder: &Option<String>| user.is_some() || holder.is_none();
     if view.loads.named(name).is_some_and(|load| is_in_the_way(&load.user)) {
@@ -152,7 +159,7 @@ pub fn check_may_take_name(view: View, name: &str, user: Option<&str>) -> Result
     }
     let mut namesakes = view.tables.snapshots.listed().filter(|snapshot| snapshot.graph.name == *name);
     if namesakes.any(|snapshot| is_in_the_way(&snapshot.graph.user)) {
-        check_name_is_free(view, name, user)?;
+        check_may_replace(view, view.tables.snapshots.named(name)?, user, asked)?;
     }
     Ok(())
 }
@@ -182,16 +189,40 @@ pub fn removed_again(name: &str) -> api::Error {
     ErrorKind::NotFound.because(format!("snapshot {name} has been removed again"))
 }
 
-/// A name is free if no snapshot has it, or if that one is lost and the user could remove it.
-pub fn check_name_is_free(view: View, name: &str, user: Option<&str>) -> Result<()> {
-    let Ok(snapshot) = view.tables.snapshots.named(name) else { return Ok(()) };
-    if !snapshot.may_be_removed_by(user) || !view.replication.lacks_shards(snapshot.id()) {
-        Err(ErrorKind::Conflict.because(format!("snapshot {name} exists; remove it or choose another name")))
-    } else if !view.is_lost(snapshot.id()) {
-        Err(ErrorKind::Unavailable.because(view.describe_loss(snapshot.id())))
-    } else {
-        Ok(())
+/// A load may take the place of a snapshot that its user could remove, if it makes the same or if that is gone for good.
+pub fn check_may_replace(
+    view: View,
+    snapshot: &SnapshotRecord,
+    user: Option<&str>,
+    asked: Option<&Definition>,
+) -> Result<()> {
+    let name = &snapshot.graph.name;
+    if !snapshot.may_be_removed_by(user) {
+        return Err(
+            ErrorKind::Conflict.because(format!("snapshot {name} exists; remove it or choose another name"))
+        );
     }
+    match (
+        asked.map(|asked| Definition::of_snapshot(snapshot).check_is_same(asked)),
+        view.presence_of(snapshot.id()),
+    ) {
+        (Some(Ok(())), _) | (_, Presence::Gone) => Ok(()),
+        (_, Presence::Imminent) => Err(ErrorKind::Unavailable.because(view.describe_loss(snapshot.id()))),
+        (Some(Err(difference)), _) => Err(name_is_taken(view, snapshot, difference)),
+        (None, _) => Ok(()),
+    }
+}
+
+/// The refusal of a load that would make another snapshot than the one that has its name.
+pub fn name_is_taken(view: View, snapshot: &SnapshotRecord, difference: &str) -> api::Error {
+    let down = Vec::from_iter(view.members.roster().down());
+    let holders = view.possible_holders(view.replication.objects_of(snapshot.id()), &down);
+    let absence = holders.map_or_else(String::new, |machines| {
+        format!(". It may come back with {machines}; if they are gone for good, run `phantom give-up`")
+    });
+    let name = &snapshot.graph.name;
+    ErrorKind::Conflict
+        .because(format!("snapshot {name} exists, {difference}; remove it or choose another name{absence}"))
 }
 
 /// Refuses a batch for a snapshot, or a load, that its submitter may not use or that is not of the user whom they expect.

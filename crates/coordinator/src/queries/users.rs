@@ -13,8 +13,6 @@ use crate::tables::records::SnapshotRecord;
 use crate::view::View;
 use crate::work::Load;
 
-/// What a row of a result counts as. Parts are packed and hold no ids, so most take less.
-const ROW_BYTES: u64 = 8;
 /// About what a record takes to list a column, apart from its name.
 const COLUMN_BYTES: u64 = 32;
 /// So much is kept of the names of any user's columns, however much their jobs take.
@@ -155,8 +153,7 @@ fn stored_bytes(view: View, user: &str) -> u64 {
         bytes_kept_of(snapshot) - shared.map(|split| split.bytes).sum::<u64>()
     });
     let loading = view.loads.of_user(user).map(|load| load.source.bytes());
-    let rows = view.tables.jobs.quotas().used(user, Resource::ResultRows);
-    loaded.chain(loading).fold(rows.saturating_mul(ROW_BYTES), u64::saturating_add)
+    loaded.chain(loading).fold(view.tables.jobs.quotas().result_bytes(user), u64::saturating_add)
 }
 
 /// A removed snapshot keeps its ids for as long as it has results. String ids may be nearly all that it stored.

@@ -3,6 +3,7 @@
 use phantom_format::jobs::UsedResult;
 use phantom_storage::Object;
 
+use super::presence::Presence;
 use super::results;
 use crate::replication::Survey;
 use crate::tables::records::{End, JobRecord, Use};
@@ -62,7 +63,8 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
     }
     let bind = |used: &Use| {
         let (output, _) = view.tables.jobs[used.job].output().expect("nothing is lacking");
-        let Use { alias, columns, .. } = used.clone();
+        let alias = used.alias.clone();
+        let columns = view.tables.jobs[used.job].line.columns(view.algorithms).unwrap_or_default();
         let snapshot =
             Some(view.tables.jobs[used.job].snapshot).filter(|&it| it != job.snapshot).map(|it| it.0);
         UsedResult { alias, run: output.run, lane: output.number, columns, snapshot }
@@ -83,13 +85,8 @@ fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use)
         Some((_, End::Failed(_))) => Err(Cause::Permanent("which failed")),
         Some((_, End::Cancelled)) => Err(Cause::Permanent("which was cancelled")),
         Some(_)
-            if results::is_lost(view, job)
-                && !view.members.awaits_nodes()
-                && !survey.may_return(
-                    view.replication,
-                    results::objects(job),
-                    &view.members.awaited_nodes(),
-                ) =>
+            if view.presence(survey, results::objects(job)) > Presence::Away
+                && !view.members.awaits_nodes() =>
         {
             Err(Cause::Permanent("whose result is lost; rerun that job, and then this one"))
         }

@@ -14,6 +14,7 @@ use phantom_protocol::RunId;
 use phantom_storage::{Object, ShardCopy, Stock, Want};
 
 use super::arrangement::{Arrangement, ArrangementId};
+use super::departure::{Departure, Evidence, family_of};
 use crate::ids::NodeId;
 
 /// A point in the order of commits. A node's listing says nothing of objects committed after it was asked for.
@@ -32,13 +33,6 @@ pub struct Inventory {
     /// For each node that is down, if this leader has heard it.
     departures: BTreeMap<NodeId, Departure>,
     commits: CommitCount,
-}
-
-/// What a node took with it.
-struct Departure {
-    at: CommitCount,
-    /// By snapshot, the shards of which it had a piece of any object.
-    shards: BTreeMap<RunId, BTreeSet<u32>>,
 }
 
 /// The copies of one object.
@@ -164,16 +158,11 @@ impl Inventory {
     /// Stops counting on a node whose session has ended.
     pub fn remove_node(&mut self, node: NodeId) {
         let held = self.entries.iter().filter(|(_, entry)| !entry.arrangement.copies_at(node).is_empty());
-        let mut shards = BTreeMap::<_, BTreeSet<_>>::new();
-        let mut seen = BTreeSet::new();
-        for (_, entry) in held.clone().filter(|(_, it)| seen.insert((it.snapshot, it.arrangement.id()))) {
-            let copies = entry.arrangement.copies_at(node).iter();
-            shards.entry(entry.snapshot).or_default().extend(copies.map(|copy| copy.shard));
-        }
+        let departure = Departure::new(node, &self.entries, self.commits);
         let held = held.map(|(&object, _)| object).collect();
         self.update(node, &Stock::default(), self.commits);
         self.departed.insert(node, held);
-        self.departures.insert(node, Departure { at: self.commits, shards });
+        self.departures.insert(node, departure);
     }
 
     /// Whether a node that is down may have some of an object, which it cannot if that was committed after it left.
@@ -181,11 +170,12 @@ impl Inventory {
         self.departures.get(&node).is_none_or(|departure| entry.committed <= departure.at)
     }
 
-    /// The same of one shard.
-    pub fn may_have_shard(&self, node: NodeId, entry: &Entry, shard: u32) -> bool {
-        let took_it =
-            |it: &Departure| it.shards.get(&entry.snapshot).is_some_and(|shards| shards.contains(&shard));
-        self.may_have(node, entry) && self.departures.get(&node).is_none_or(took_it)
+    /// Whether a node that [may have](Self::may_have) some of an object has one shard of it.
+    pub fn has_shard(&self, node: NodeId, object: Object, shard: u32, evidence: Evidence) -> bool {
+        match self.departures.get(&node) {
+            Some(departure) => departure.took(family_of(object, &self.entries[&object]), shard, evidence),
+            None => evidence == Evidence::Possible,
+        }
     }
 
     /// The nodes that had some of an object when they departed.

@@ -6,6 +6,7 @@
 //! serves failure, bit rot, an old or empty disk, a new node and a drain alike.
 
 mod arrangement;
+mod departure;
 mod inventory;
 mod repair;
 mod shared;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
+pub use self::departure::Evidence;
 use self::inventory::{CommitCount, Inventory};
 use self::repair::{PlannedTask, RepairPlan};
 use self::shared::NO_SNAPSHOT;

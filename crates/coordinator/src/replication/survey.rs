@@ -10,6 +10,7 @@ use phantom_storage::Object;
 
 use super::Replication;
 use super::arrangement::ArrangementId;
+use super::departure::{Evidence, family_of};
 use super::inventory::Entry;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
@@ -19,26 +20,49 @@ use crate::membership::{Membership, Roster};
 pub struct Survey {
     reachable: BTreeMap<ArrangementId, bool>,
     short_shards: BTreeMap<ArrangementId, usize>,
-    /// Also by snapshot, and by the absent nodes that left after the object was committed.
-    may_return: BTreeMap<(ArrangementId, RunId, Vec<NodeId>), bool>,
+    absent_holders: BTreeMap<Absence, Option<BTreeSet<NodeId>>>,
     waits: BTreeMap<RunId, Option<String>>,
 }
 
+/// An arrangement and a family, the absent nodes that left after such an object was committed, and the evidence wanted.
+type Absence = (ArrangementId, Object, Vec<NodeId>, Evidence);
+
 impl Survey {
-    /// Whether the `absent` nodes may have, between them, every shard that is missing of these objects.
-    pub fn may_return(
+    /// Whether the `absent` nodes have, between them, every shard that is missing of these objects.
+    pub fn is_on(
         &mut self,
         replication: &Replication,
         objects: impl IntoIterator<Item = Object>,
         absent: &[NodeId],
+        evidence: Evidence,
     ) -> bool {
+        let mut missing = objects.into_iter().filter(|&object| replication.is_missing(object));
+        missing.all(|object| self.absent_holders(replication, object, absent, evidence).is_some())
+    }
+
+    /// Those of the `absent` nodes that have a missing shard of an object, unless there is one that none has.
+    pub fn absent_holders(
+        &mut self,
+        replication: &Replication,
+        object: Object,
+        absent: &[NodeId],
+        evidence: Evidence,
+    ) -> Option<&BTreeSet<NodeId>> {
         let inventory = &replication.inventory;
-        objects.into_iter().filter(|&object| inventory.is_missing(object)).all(|object| {
-            let entry = inventory.get(object).expect("only what is listed is missing");
-            let later = absent.iter().copied().filter(|&node| inventory.may_have(node, entry)).collect();
-            let known = self.may_return.entry((entry.arrangement.id(), entry.snapshot, later));
-            *known.or_insert_with(|| replication.absent_holders(object, absent).is_some())
-        })
+        let entry = inventory.get(object)?;
+        let later = absent.iter().copied().filter(|&node| inventory.may_have(node, entry)).collect();
+        let find = |(_, _, later, _): &Absence| {
+            let mut holders = BTreeSet::new();
+            for (shard, _) in (0..).zip(entry.arrangement.whole()).filter(|(_, nodes)| nodes.is_empty()) {
+                let has_it = |&&node: &&NodeId| inventory.has_shard(node, object, shard, evidence);
+                let mut own = later.iter().filter(has_it).peekable();
+                own.peek()?;
+                holders.extend(own);
+            }
+            Some(holders)
+        };
+        let absence = (entry.arrangement.id(), family_of(object, entry), later, evidence);
+        self.absent_holders.entry(absence).or_insert_with_key(find).as_ref()
     }
 
     /// Whom the missing results on a snapshot are waited for from. They lie together, so the first speaks for all.
@@ -86,19 +110,6 @@ impl Survey {
 }
 
 impl Replication {
-    /// Those of the `absent` nodes that may have a missing shard of an object, unless there is one that none can have.
-    pub fn absent_holders(&self, object: Object, absent: &[NodeId]) -> Option<BTreeSet<NodeId>> {
-        let entry = self.inventory.get(object)?;
-        let mut holders = BTreeSet::new();
-        for (shard, _) in (0..).zip(entry.arrangement.whole()).filter(|(_, nodes)| nodes.is_empty()) {
-            let mut own =
-                absent.iter().filter(|&&node| self.inventory.may_have_shard(node, entry, shard)).peekable();
-            own.peek()?;
-            holders.extend(own);
-        }
-        Some(holders)
-    }
-
     /// The racks that have both copies of some shard of a snapshot, an output or a checkpoint.
     pub fn racks_with_both_copies(&self, members: &Membership) -> Vec<String> {
         let roster = members.roster();

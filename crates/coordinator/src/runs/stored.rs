@@ -89,6 +89,7 @@ fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
     match (&mut *merged, answer) {
         (Ok(merged), Ok(answer)) => {
             merged.rows += answer.rows;
+            merged.bytes += answer.bytes;
             merged.iterations = answer.iterations;
             merged.converged = answer.converged;
             merged.skipped.extend(answer.skipped);

@@ -12,6 +12,7 @@ use phantom_store::Outage;
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::layouts;
 use crate::ids::{ExportKey, NodeId};
+use crate::queries::presence::Presence;
 use crate::replication::Survey;
 use crate::runs::{Work, memory};
 use crate::view::View;
@@ -100,10 +101,10 @@ fn try_to_start(view: View, export: &Export) -> Step {
         );
     }
     let mut survey = Survey::default();
-    let mut is_reachable = |&object: &_| survey.is_reachable(view.replication, object, members.roster());
-    if let Some(&object) = objects.iter().find(|object| !is_reachable(object)) {
+    let is_reachable = |&object: &_| survey.is_reachable(view.replication, object, members.roster());
+    if !objects.iter().all(is_reachable) {
         let reason = "both copies of a part of a result or its snapshot are lost or down";
-        return match view.replication.is_lost(object, members) && !may_heal {
+        return match view.presence(&mut survey, objects) > Presence::Away && !may_heal {
             true => Step::Fail(ErrorKind::Lost.because(reason)),
             false => Step::Wait(reason.into(), None),
         };

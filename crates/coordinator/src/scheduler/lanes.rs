@@ -261,10 +261,11 @@ impl<'a> Lanes<'a> {
     }
 }
 
-/// About what a job's filters and sources add to an order.
+/// About what a job's filters, sources and used results add to an order.
 fn bytes_in_an_order(job: &Job) -> usize {
     job.filters()
         .chain(job.edge_where.as_deref())
+        .chain(job.used.iter().flat_map(|used| used.columns.iter().map(String::as_str)))
         .map(str::len)
         .chain(job.sources.as_ref().map(SourceList::bytes))
         .sum()

@@ -11,6 +11,7 @@ use phantom_protocol::memory::mebibytes;
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::measurements::{Measurements, Shape};
 use crate::ids::{LayoutId, NodeId};
+use crate::queries::presence::Presence;
 use crate::runs::{Layout, memory};
 use crate::view::View;
 use crate::{placement, sizing};
@@ -25,13 +26,12 @@ const MISSING_ONE_IN: usize = 8;
 /// Fails unless a snapshot can be read, and outputs can be stored.
 pub fn check_storage(view: View, snapshot: RunId) -> Result<(), Verdict> {
     let loss = || view.describe_loss(snapshot);
-    let may_return = || view.may_return(view.replication.objects_of(snapshot));
-    match (view.members.obstacle_to_storing(false), view.replication.lacks_shards(snapshot)) {
-        (Some(few), true) => Err(wait(format!("{few}; {}", loss()))),
-        (Some(few), false) => Err(wait(few)),
-        (None, true) if view.replication.is_mending(snapshot) || may_return() => Err(wait(loss())),
-        (None, true) => Err(fail_unless_nodes_return(view, snapshot, loss())),
-        (None, false) => Ok(()),
+    match (view.members.obstacle_to_storing(false), view.presence_of(snapshot)) {
+        (Some(few), Presence::Here) => Err(wait(few)),
+        (Some(few), _) => Err(wait(format!("{few}; {}", loss()))),
+        (None, Presence::Here) => Ok(()),
+        (None, Presence::Imminent | Presence::Away) => Err(wait(loss())),
+        (None, Presence::Overdue | Presence::Gone) => Err(fail_unless_nodes_return(view, snapshot, loss())),
     }
 }
 

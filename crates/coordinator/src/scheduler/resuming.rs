@@ -1,6 +1,6 @@
 //! Policy for an interrupted pass on one layout: whether it resumes as it is, narrower, in parts or afresh.
 
-use super::decision::{Decision, Grant, Obstacle, Verdict};
+use super::decision::{Decision, Grant, Obstacle, Verdict, Wait};
 use super::lanes::Room;
 use super::narrowing::{self, Narrower};
 use super::portions::Share;
@@ -73,6 +73,11 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
         // The silent machine will soon have spoken or failed, and only then is the pass worth taking apart.
         return Err(Obstacle::Imminent.into());
     }
+    if record.checkpoint.is_some_and(|checkpoint| view.is_on_restarting_nodes(checkpoint)) {
+        return Err(
+            Obstacle::Own(Wait::for_time("the holders of its checkpoint may only be restarting")).into()
+        );
+    }
     // Passes are never joined again, so one is not made much thinner for want of nodes that may be about to return.
     let is_mild = narrower.as_ref().is_some_and(|narrower| narrower.is_mild(record));
     if !fits && record.checkpoint.is_some() && view.members.expects_nodes() && (is_stranded || !is_mild) {
@@ -100,7 +105,7 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
     }
     wait_for_a_place(view, layout)?;
     if is_stranded {
-        // Progress can be made again, so it is not worth waiting for a checkpoint's holders. But they may return
+        // Progress can be made again, so it is not worth waiting longer for a checkpoint's holders. But they may return
         // before the pass could start afresh.
         let afresh = room.grant(&lanes);
         wait_for_memory(view, layout, if afresh.bytes <= room.bytes { afresh } else { grant })?;

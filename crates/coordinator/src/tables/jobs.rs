@@ -292,14 +292,60 @@ impl Jobs {
         self.insert(JobRecord { snapshot: snapshot.id, awaits_load, ..job }, cx);
     }
 
-    pub fn end(&mut self, id: JobId, end: End, cx: &mut Context) {
+    /// A rerun that gives no result leaves the job its former one. Returns that if it is replaced, for the caller to release.
+    pub fn end(
+        &mut self,
+        id: JobId,
+        end: End,
+        set_aside: &SetAside,
+        cx: &mut Context,
+    ) -> Option<Box<JobRecord>> {
         let now = cx.timestamp();
         let uptime = cx.uptime();
+        let mut replaced = None;
         self.change(id, cx, |job| {
-            job.end = Some((now, end));
+            let failure = match &end {
+                End::Done(..) => None,
+                End::Failed(reason) => Some(reason.as_str()),
+                End::Cancelled => Some("it was cancelled"),
+            };
+            match (job.former.take(), failure) {
+                (Some(former), Some(reason)) => {
+                    // By the new time a repeated request knows that it has been rerun.
+                    let end = former.end.map(|(_, done)| (now, done));
+                    let failed_rerun = Some(reason.to_owned());
+                    *job = JobRecord { end, failed_rerun, line: job.line.clone(), ..*former };
+                }
+                (former, _) => {
+                    job.end = Some((now, end));
+                    replaced = former;
+                }
+            }
             job.uptime_at_end = uptime;
+            // Nothing more is added up, and no quota counts the names of those results' columns.
+            job.split.iter_mut().for_each(|split| split.used = Vec::new());
         });
+        replaced.iter().for_each(|former| self.release_reports(former.runs(), set_aside, cx));
         cx.announce_end();
+        replaced
+    }
+
+    /// Queues a job that has ended afresh. If it has a result, it keeps that as its former one.
+    pub fn reopen(
+        &mut self,
+        id: JobId,
+        snapshot: RunId,
+        needs_grant: bool,
+        set_aside: &SetAside,
+        cx: &mut Context,
+    ) {
+        let runs = self.jobs[&id].runs();
+        self.change(id, cx, |job| {
+            let fresh = JobRecord::new(id, job.batch, snapshot, job.line.clone(), job.uses.clone());
+            let former = std::mem::replace(job, JobRecord { needs_grant, ..fresh });
+            job.former = former.output().is_some().then(|| former.into());
+        });
+        self.release_reports(runs, set_aside, cx);
     }
 
     /// Deletes a job, and the report of each pass whose last result that was.
@@ -363,10 +409,12 @@ impl Jobs {
         if job.end.is_none() && job.unfinished_shares().is_empty() {
             self.summable.insert(job.id);
         }
-        job.runs().into_iter().for_each(|run| self.answers_by_run.increment(run));
-        job.stored_objects().for_each(|object| self.results_by_output.increment(object));
-        if job.output().is_some() {
-            self.results_by_snapshot.increment((job.snapshot, job.line.user.clone()));
+        for job in job.with_former() {
+            job.runs().into_iter().for_each(|run| self.answers_by_run.increment(run));
+            job.stored_objects().for_each(|object| self.results_by_output.increment(object));
+            if job.output().is_some() {
+                self.results_by_snapshot.increment((job.snapshot, job.line.user.clone()));
+            }
         }
     }
 
@@ -378,17 +426,19 @@ impl Jobs {
             self.uses.remove(&(used.job, job.id));
         }
         self.summable.remove(&job.id);
-        job.runs().into_iter().for_each(|run| self.answers_by_run.decrement(run));
-        job.stored_objects().for_each(|object| self.results_by_output.decrement(object));
-        if job.output().is_some() {
-            self.results_by_snapshot.decrement((job.snapshot, job.line.user.clone()));
+        for job in job.with_former() {
+            job.runs().into_iter().for_each(|run| self.answers_by_run.decrement(run));
+            job.stored_objects().for_each(|object| self.results_by_output.decrement(object));
+            if job.output().is_some() {
+                self.results_by_snapshot.decrement((job.snapshot, job.line.user.clone()));
+            }
         }
     }
 }
 
 /// What the timelines are of that a job keeps.
 fn subjects_of(job: &JobRecord) -> impl Iterator<Item = Subject> {
-    job.runs().into_iter().map(Subject::Pass).chain([Subject::Batch(job.batch)])
+    job.with_former().flat_map(JobRecord::runs).map(Subject::Pass).chain([Subject::Batch(job.batch)])
 }
 
 fn split_of(job: &mut JobRecord) -> &mut Split {

@@ -3,12 +3,14 @@
 //! Each table records a write in the [`Context`] whenever it changes, so memory and the catalogue cannot drift
 //! apart. [`records`] has the stored form of every row, and [`set_aside`] deals with rows that cannot be read.
 
+mod before_grants;
 mod grants;
 mod jobs;
 mod quotas;
 mod receipts;
 mod receipts_gone;
 pub mod records;
+mod removals;
 mod root;
 mod set_aside;
 mod snapshots;
@@ -32,6 +34,7 @@ use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
     SplitsRecord, VotersRecord,
 };
+pub use self::removals::Removals;
 pub use self::root::{Root, has_forgotten, is_of_another_cluster, prepare_restore};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
@@ -45,6 +48,7 @@ pub struct Tables {
     pub root: Root,
     pub snapshots: Snapshots,
     pub jobs: Jobs,
+    pub removals: Removals,
     pub tokens: Tokens,
     pub grants: Grants,
     pub receipts: Receipts,
@@ -78,15 +82,16 @@ impl Tables {
         // The root has been read or replaced. This reports one that was unreadable, and keeps a copy.
         reader.table::<RootRecord>();
         let snapshots = reader.table::<SnapshotRecord>();
-        let batches = reader.table::<BatchRecord>();
+        let mut batches = reader.table::<BatchRecord>();
         let missing_snapshot = |id: RunId| (!snapshots.contains_key(&id)).then(|| format!("snapshot {id}"));
         let mut jobs = reader.table_where(|job: &JobRecord| {
             if !batches.contains_key(&job.batch) {
                 return Some(format!("batch {}", job.batch));
             }
             // A job that failed or was cancelled outlives its snapshot.
-            missing_snapshot(job.snapshot)
-                .filter(|_| !job.awaits_load && (job.end.is_none() || job.output().is_some()))
+            let needs_snapshot =
+                |job: &&JobRecord| !job.awaits_load && (job.end.is_none() || job.output().is_some());
+            job.with_former().filter(needs_snapshot).find_map(|job| missing_snapshot(job.snapshot))
         });
         for job in jobs.values_mut() {
             cx.inherit_uptime(job.uptime_at_end);
@@ -105,14 +110,18 @@ impl Tables {
             splits: reader.table().into_values().collect(),
             passes: passes.into_values().rev().collect(),
         };
+        let tokens = reader.table();
+        let receipts = reader.table();
+        before_grants::bind_jobs(&mut batches, &mut jobs, &tokens, &receipts, cx);
         let mut grants = Grants::new(reader.table());
         let tables = Self {
             root,
             snapshots: Snapshots::new(snapshots),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
-            tokens: Tokens::new(reader.table(), &mut grants, cx),
+            removals: Removals::new(reader.table()),
+            tokens: Tokens::new(tokens, &mut grants, cx),
             grants,
-            receipts: Receipts::new(reader.table(), cx),
+            receipts: Receipts::new(receipts, cx),
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,
         };

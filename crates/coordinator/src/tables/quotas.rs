@@ -24,6 +24,8 @@ const MOST_JOB_BYTES: u64 = 4 << 30;
 
 /// About what the catalogue keeps for a job besides its text.
 const RECORD_BYTES: u64 = 256;
+/// The least that a row of a result counts as. The size of a sum is not measured, and earlier releases measured none.
+const ROW_BYTES: u64 = 8;
 /// So many bytes of the reason why a job has failed are kept for any user.
 const SHORT_REASON: usize = 256;
 
@@ -42,6 +44,8 @@ pub struct Quotas {
     records: BTreeMap<String, QuotaRecord>,
     /// By user. It is kept up to date job by job, so that a submission does not have to count all jobs.
     usage: BTreeMap<String, Usage>,
+    /// What one copy of each user's results takes, for those who have a job.
+    result_bytes: BTreeMap<String, u64>,
     /// The users whose results have grown since that was last asked.
     grown: BTreeSet<String>,
     all_jobs: u64,
@@ -64,13 +68,30 @@ fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
         (Resource::QueuedJobs, job.end.is_none().into()),
         (Resource::KeptJobs, 1),
         (Resource::JobBytes, bytes_of(job)),
-        (Resource::ResultRows, job.output().map_or(0, |(_, answer)| answer.rows)),
+        (
+            Resource::ResultRows,
+            job.with_former().filter_map(JobRecord::output).map(|(_, answer)| answer.rows).sum(),
+        ),
     ]
 }
 
 fn bytes_of(job: &JobRecord) -> u64 {
-    let reason = if let Some((_, End::Failed(reason))) = &job.end { reason.len() as u64 } else { 0 };
-    job.line.bytes() + reason + job.answers().map(long_id_bytes).sum::<u64>()
+    let own = |job: &JobRecord| {
+        let reason = if let Some((_, End::Failed(reason))) = &job.end {
+            Some(reason)
+        } else {
+            job.failed_rerun.as_ref()
+        };
+        job.line.bytes()
+            + reason.map_or(0, String::len) as u64
+            + job.answers().map(long_id_bytes).sum::<u64>()
+    };
+    job.with_former().map(own).sum()
+}
+
+fn result_bytes_of(job: &JobRecord) -> u64 {
+    let answers = job.with_former().filter_map(JobRecord::output).map(|(_, answer)| answer);
+    answers.map(|answer| answer.bytes.max(answer.rows * ROW_BYTES)).sum()
 }
 
 /// What an answer's sampled ids take beyond what their job was charged for them when it was accepted.
@@ -81,7 +102,14 @@ fn long_id_bytes(answer: &Answer) -> u64 {
 impl Quotas {
     /// The stored limits, with no job counted yet.
     pub(super) fn new(records: BTreeMap<String, QuotaRecord>) -> Self {
-        Self { records, usage: BTreeMap::new(), grown: BTreeSet::new(), all_jobs: 0, all_job_bytes: 0 }
+        Self {
+            records,
+            usage: BTreeMap::new(),
+            result_bytes: BTreeMap::new(),
+            grown: BTreeSet::new(),
+            all_jobs: 0,
+            all_job_bytes: 0,
+        }
     }
 
     /// Counts a job. Before it changes or is removed, it must be [released](Self::release).
@@ -92,6 +120,7 @@ impl Quotas {
         if job.output().is_some() {
             self.grown.insert(user.clone());
         }
+        *self.result_bytes.entry(user.clone()).or_default() += result_bytes_of(job);
         let usage = self.usage.entry(user.clone()).or_default();
         for (resource, amount) in cost(job) {
             *usage.entry(resource).or_default() += amount;
@@ -107,7 +136,9 @@ impl Quotas {
         for (resource, amount) in cost(job) {
             usage.entry(resource).and_modify(|used| *used = used.saturating_sub(amount));
         }
+        self.result_bytes.entry(user.clone()).and_modify(|bytes| *bytes -= result_bytes_of(job));
         if usage[&Resource::KeptJobs] == 0 && usage[&Resource::JobBytes] == 0 {
+            self.result_bytes.remove(user);
             self.usage.remove(user);
         }
     }
@@ -261,6 +292,11 @@ impl Quotas {
             cx.write(record.put());
             self.records.insert(user.to_owned(), record);
         }
+    }
+
+    /// What a user's results count against their limit on what they store.
+    pub fn result_bytes(&self, user: &str) -> u64 {
+        self.result_bytes.get(user).copied().unwrap_or(0)
     }
 
     /// How much of a resource a user's jobs take.

@@ -86,6 +86,7 @@ impl Split {
         for (_, answer) in self.pieces.iter_mut().filter_map(|piece| piece.output.as_mut()) {
             // Every piece has the same rows, which the nodes check as they add them up.
             whole.rows = answer.rows;
+            whole.bytes = whole.bytes.max(answer.bytes);
             whole.iterations = whole.iterations.max(answer.iterations);
             whole.converged = whole.converged.into_iter().chain(answer.converged).min();
             whole.skipped.append(&mut answer.skipped);

@@ -4,6 +4,7 @@
 //! to their stored outputs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
@@ -34,8 +35,8 @@ pub struct UsedResult {
     pub run: u64,
     /// Which of that run's outputs it is.
     pub lane: u64,
-    /// The names of its columns beside `id`.
-    pub columns: Vec<String>,
+    /// The names of its columns beside `id`, which all the jobs that use it share.
+    pub columns: Arc<[String]>,
     /// The snapshot that it is of, if that is not the job's own. It is then joined by the users' ids.
     #[serde(default)]
     pub snapshot: Option<u64>,

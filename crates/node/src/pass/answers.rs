@@ -123,7 +123,8 @@ impl Writer {
                     Ok(phantom_engine::Answer { parts, rows, sampled, skipped, iterations, converged }) => {
                         match self.ids_of(sampled).await? {
                             Ok(sampled) => {
-                                (Ok(Answer { rows, sampled, skipped, iterations, converged }), parts)
+                                let bytes = parts.iter().map(|part| part.len() as u64).sum();
+                                (Ok(Answer { rows, bytes, sampled, skipped, iterations, converged }), parts)
                             }
                             Err(reason) => (Err(reason), Vec::new()),
                         }

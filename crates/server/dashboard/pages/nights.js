@@ -9,7 +9,8 @@ import { card, choices, empty, h, legend, shares } from "../view.js";
 const MOST_COLUMNS = 60;
 const MOST_LABELS = 21;
 
-const toneOf = (batch) => (isOpen(batch) ? "running" : batch.done === batch.jobs ? "done" : "failed");
+const isGood = (batch) => batch.done === batch.jobs && !batch.removed_without_result;
+const toneOf = (batch) => (isOpen(batch) ? "running" : isGood(batch) ? "done" : "failed");
 
 export function nightsPage(session) {
   const { known: { at, batches, graphs }, visit: { listed = "nights", picked = [] } } = session;

@@ -1,9 +1,11 @@
 //! Who may use which snapshots.
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use phantom_api::ErrorKind::Invalid;
 use phantom_api::{Grant, Result, Revocation};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::{Reply, Shared, check_name};
 use crate::access::Caller;
@@ -19,13 +21,21 @@ pub async fn grants(State(server): Shared, caller: Extension<Caller>) -> Reply<V
     Ok(Json(server.service.grants(caller.user()).await?))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Leniency {
+    /// Lets `except` name columns that no matching snapshot has yet.
+    allow_unknown_columns: Option<bool>,
+}
+
 /// Lets a user run jobs on the snapshots whose names match, now or later. A user grants only those that they loaded.
 ///
 /// It replaces the caller's grant with the same user and pattern.
-#[utoipa::path(post, path = "/v1/grants", params(Once), request_body = Grant, responses((status = OK, body = Grant)))]
+#[utoipa::path(post, path = "/v1/grants", params(Leniency, Once), request_body = Grant, responses((status = OK, body = Grant)))]
 pub async fn grant(
     Once(service): Once,
     caller: Extension<Caller>,
+    Query(leniency): Query<Leniency>,
     StrictJson(mut grant): StrictJson<Grant>,
 ) -> Reply<Grant> {
     check_name("user", &grant.user)?;
@@ -34,7 +44,7 @@ pub async fn grant(
     grant.except.sort();
     grant.except.dedup();
     grant.granted_by = caller.user().map(str::to_owned);
-    service.grant(grant.clone()).await?;
+    service.grant(grant.clone(), leniency.allow_unknown_columns.unwrap_or(false)).await?;
     Ok(Json(grant))
 }
 

@@ -4,7 +4,6 @@
 //! cannot be read the connection is broken off, and the client sees an unfinished answer and asks again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
@@ -68,10 +67,7 @@ pub async fn jobs(
     if let Some(batch) = only.batch {
         // A batch's jobs have consecutive ids.
         let _turn = server.limits.listing(&caller).await;
-        let jobs = server.service.batch(batch, 0, Duration::ZERO).await?.jobs;
-        if let Some(job) = jobs.iter().find(|job| caller.owns(job)).or(jobs.first()) {
-            caller.must_own(job)?;
-        }
+        let jobs = server.service.share_of_batch(batch, caller.user()).await?.jobs;
         after = jobs.first().map_or(after, |first| JobId(first.id.0 - 1));
         last = jobs.last().map_or(after, |last| last.id);
     }

@@ -1,7 +1,6 @@
 //! Batches and jobs. A user sees and touches only their own.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
@@ -82,11 +81,11 @@ fn assign_to_user(job: &mut Value, user: &str) -> Result<()> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Until {
-    /// Stop waiting once this many of the batch's jobs have ended; by default, all.
+    /// Stop waiting once this many of those jobs have ended; by default, all.
     ended: Option<usize>,
 }
 
-/// A batch and its jobs, now or after a wait.
+/// A batch and the caller's jobs in it, now or after a wait.
 #[utoipa::path(get, path = "/v1/batches/{id}", params(("id" = BatchId, Path), Until, Wait),
     responses((status = OK, body = Batch)))]
 pub async fn batch(
@@ -103,7 +102,7 @@ pub async fn batch(
     }
     // The wait may be long, so it holds no list meanwhile.
     drop(batch);
-    server.service.wait_for_batch(id, ended, wait.duration()).await?;
+    server.service.wait_for_batch(id, caller.user(), ended, wait.duration()).await?;
     Ok(Json(own_batch(&server, &caller, id).await?))
 }
 
@@ -115,16 +114,15 @@ pub async fn batch_report(
     caller: Extension<Caller>,
     Path(id): Path<BatchId>,
 ) -> Reply<BatchReport> {
-    own_batch(&server, &caller, id).await?;
+    let _turn = server.limits.listing(&caller).await;
+    server.service.share_of_batch(id, None).await?.jobs.iter().try_for_each(|job| caller.must_own(job))?;
     Ok(Json(server.service.batch_report(id).await?))
 }
 
-/// A batch as it is now, if all its jobs are the caller's.
+/// The caller's share of a batch, as it is now.
 async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
     let _turn = server.limits.listing(caller).await;
-    let batch = server.service.batch(id, 0, Duration::ZERO).await?;
-    batch.jobs.iter().try_for_each(|job| caller.must_own(job))?;
-    Ok(batch)
+    server.service.share_of_batch(id, caller.user()).await
 }
 
 /// One job.
@@ -231,7 +229,7 @@ pub async fn trace(
         };
         match advance().await? {
             Trace::Searching { batch, .. } if !wait.duration().is_zero() => {
-                server.service.wait_for_batch(batch, 1, wait.duration()).await?;
+                server.service.wait_for_batch(batch, None, 1, wait.duration()).await?;
                 advance().await
             }
             trace => Ok(trace),

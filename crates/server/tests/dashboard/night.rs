@@ -304,7 +304,11 @@ impl Service for Night {
         unused()
     }
 
-    async fn batch(&self, id: BatchId, _: usize, _: Duration) -> Result<Batch> {
+    async fn wait_for_batch(&self, _: BatchId, _: Option<&str>, _: usize, _: Duration) -> Result<()> {
+        Ok(())
+    }
+
+    async fn share_of_batch(&self, id: BatchId, _: Option<&str>) -> Result<Batch> {
         Ok(Batch { id, graph: "night".into(), jobs: self.jobs.lock().unwrap().clone(), removed: 0 })
     }
 
@@ -367,7 +371,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn grant(&self, _: phantom_api::Grant) -> Result<()> {
+    async fn grant(&self, _: phantom_api::Grant, _: bool) -> Result<()> {
         unused()
     }
 

@@ -7,7 +7,7 @@ use phantom_api::{
 
 use crate::admission;
 use crate::cluster::Cluster;
-use crate::queries::{jobs, reports, results, snapshots, users};
+use crate::queries::{jobs, reports, reruns, results, snapshots, users};
 use crate::source::Request;
 
 impl Cluster {
@@ -27,7 +27,7 @@ impl Cluster {
     }
 
     pub fn rerun_as(&mut self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<()> {
-        let Some(rerun) = jobs::prepare_rerun(self.view(), id, ended_at, user)? else { return Ok(()) };
+        let Some(rerun) = reruns::prepare(self.view(), id, ended_at, user)? else { return Ok(()) };
         self.accept_rerun(id, ended_at, user, &rerun, rerun.verdict(self.algorithms))
     }
 

@@ -16,7 +16,7 @@ impl Rig {
         self.act(|cluster| cluster.grant(grant(None, pattern, user, except))).unwrap();
     }
 
-    fn revoke(&mut self, caller: Option<&str>, pattern: &str, user: &str) -> api::Result<()> {
+    pub(super) fn revoke(&mut self, caller: Option<&str>, pattern: &str, user: &str) -> api::Result<()> {
         let revocation = api::Revocation { pattern: pattern.into(), user: user.into() };
         self.act(|cluster| cluster.revoke(&revocation, caller))
     }
@@ -31,7 +31,7 @@ impl Rig {
         rights::to_name(self.cluster.view(), Some(user), graph).is_ok()
     }
 
-    fn failed(&self) -> Vec<u64> {
+    pub(super) fn failed(&self) -> Vec<u64> {
         let jobs = self.cluster.job_statuses().into_iter();
         jobs.filter(|job| job.state == JobState::Failed).map(|job| job.id.0).collect()
     }

@@ -3,7 +3,9 @@
 
 mod absences;
 mod activity;
+mod admission;
 mod answers;
+mod away;
 mod backfill;
 mod bounds;
 mod calls;

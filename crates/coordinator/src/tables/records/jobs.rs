@@ -33,6 +33,18 @@ pub struct BatchRecord {
     /// It is written when the last of its jobs ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub activity: Option<ActivityRecord>,
+    /// Whether a release without grants took it from its user, so that each job needs one whatever its own record says.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub predates_grants: bool,
+}
+
+/// How those of one user's jobs in a batch had ended that have been removed. It goes with the batch.
+#[derive(Serialize, Deserialize)]
+pub struct RemovalsRecord {
+    pub batch: BatchId,
+    pub user: Option<String>,
+    pub with_result: u32,
+    pub without_result: u32,
 }
 
 /// Where a batch's time went.
@@ -71,7 +83,7 @@ pub struct JobRecord {
     /// batch's `graph` and `input` say which load it waits for.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_load: bool,
-    /// Whether it runs with its user's rights. Otherwise the operator submitted it, or a release without grants took it.
+    /// Whether it runs with its user's rights. Otherwise the operator submitted it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_grant: bool,
     /// As it was submitted, so that even a bad job has a name and a user.
@@ -102,6 +114,12 @@ pub struct JobRecord {
     /// The cluster's [uptime](crate::context::Context::uptime) then, from which its result's age is counted.
     #[serde(default)]
     pub uptime_at_end: u64,
+    /// What it was before it was rerun, if it was done. That result may come back, so it is kept until there is another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former: Option<Box<JobRecord>>,
+    /// Why its last rerun gave no result, so that it has its former one again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_rerun: Option<String>,
 }
 
 /// Another job whose result a job reads. Its user was allowed to when the job was submitted.
@@ -110,8 +128,6 @@ pub struct Use {
     /// What the job's filters call it.
     pub alias: String,
     pub job: JobId,
-    /// The names of its columns beside `id`.
-    pub columns: Vec<String>,
 }
 
 impl JobRecord {
@@ -136,7 +152,19 @@ impl JobRecord {
             resumed_from: Vec::new(),
             end: None,
             uptime_at_end: 0,
+            former: None,
+            failed_rerun: None,
         }
+    }
+
+    /// Itself and its [former](Self::former) self, each of which keeps data and counts in quotas.
+    pub fn with_former(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.former.as_deref())
+    }
+
+    /// The user with whose rights it runs, unless it has the operator's.
+    pub fn acting_user(&self) -> Option<&str> {
+        self.line.user.as_deref().filter(|_| self.needs_grant)
     }
 
     /// The shares of its sources that have yet to be computed, if it has not ended.

@@ -89,6 +89,7 @@ tables! {
     SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
     SplitsRecord => "splits", RunId, |record| record.id;
     BatchRecord => "batch", BatchId, |batch| batch.id;
+    RemovalsRecord => "removals", String, |record| format!("{}-{:.32}", record.batch, Fingerprint::of(&record.user).as_str());
     JobRecord => "job", JobId, |job| job.id;
     PassRecord => "pass", PassId, |pass| pass.id;
     CheckpointRecord => "checkpoint", PassId, |checkpoint| checkpoint.pass;

@@ -1,0 +1,183 @@
+//! Away is not gone: what may return is deleted only on request, or by the write that commits its equal.
+
+use api::ErrorKind::Conflict;
+
+use super::*;
+
+const PARTNERS: [usize; 2] = [0, 3];
+const OTHERS: [usize; 4] = [1, 2, 4, 5];
+
+/// Job 2 has used the result of job 1, and both are done.
+fn two_results() -> Rig {
+    let mut rig = Rig::new(6, None);
+    rig.submit(vec![json!({"name": "cores", "algorithm": "kcore"})]);
+    rig.finish();
+    rig.submit(vec![json!({"name": "inner", "algorithm": "cc", "uses": {"c": 1}, "where": "c.core > 1"})]);
+    rig.finish();
+    rig
+}
+
+impl Rig {
+    fn switch_partners_off(&mut self) {
+        PARTNERS.into_iter().for_each(|node| self.kill(node));
+        self.wait(10);
+    }
+
+    fn switch_partners_on(&mut self) {
+        PARTNERS.into_iter().for_each(|node| self.start(node));
+        self.wait(30);
+    }
+
+    fn is_on_a_disk(&self, object: Object) -> bool {
+        self.disks.iter().flat_map(Disk::keys).any(|&(stored, _)| stored == object)
+    }
+
+    fn id_of_g(&self) -> RunId {
+        self.cluster.tables.snapshots.named("g").unwrap().id()
+    }
+}
+
+#[test]
+fn a_rerun_that_gives_no_result_leaves_the_job_its_former_one() {
+    let mishaps: [fn(&mut Rig); 4] = [
+        |rig| rig.act(|cluster| cluster.cancel(JobId(1))).unwrap(),
+        |rig| rig.fail(1, Fault::Input("it is bad".into())),
+        |rig| {
+            rig.change_leader();
+            OTHERS.into_iter().for_each(|node| rig.start(node));
+            rig.switch_partners_on();
+            rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+        },
+        |rig| {
+            rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap();
+            rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+        },
+    ];
+    for mishap in mishaps {
+        let mut rig = two_results();
+        rig.act(|cluster| cluster.remove_job(JobId(2))).unwrap();
+        rig.switch_partners_off();
+        rig.load("second");
+        let first_end = rig.job(1).ended_at;
+        rig.act(|cluster| cluster.rerun_if(JobId(1), first_end)).unwrap();
+        assert_eq!(rig.running(), [1]);
+        mishap(&mut rig);
+        rig.act(|cluster| cluster.rerun_if(JobId(1), first_end)).unwrap();
+        assert_eq!(rig.job(1).state, JobState::Done);
+
+        rig.hand_over();
+        rig.wait(30);
+        assert_eq!(rig.job(1).error, None);
+        rig.cluster.manifest(JobId(1), &["core"], &[]).unwrap();
+        rig.cluster.job_report(JobId(1)).unwrap();
+    }
+}
+
+#[test]
+fn a_rerun_whose_input_was_removed_says_so_and_loses_nothing() {
+    let mut rig = two_results();
+    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    rig.switch_partners_off();
+    rig.load("second");
+    rig.act(|cluster| cluster.rerun(JobId(2))).unwrap();
+    assert!(rig.job(2).error.unwrap().contains("job 1, which has been removed"));
+    rig.switch_partners_on();
+    rig.cluster.manifest(JobId(2), &["component"], &[]).unwrap();
+}
+
+#[test]
+fn a_former_result_is_deleted_by_the_commit_of_the_new_one_and_no_sooner() {
+    let mut rig = two_results();
+    rig.act(|cluster| cluster.remove_job(JobId(2))).unwrap();
+    let former = [rig.cluster.tables.jobs[JobId(1)].output().unwrap().0, rig.id_of_g().ids()];
+    rig.switch_partners_off();
+    rig.load("second");
+    rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
+    rig.switch_partners_on();
+    assert_eq!(former.map(|object| rig.is_on_a_disk(object)), [true; 2]);
+    rig.finish();
+    assert_eq!(former.map(|object| rig.is_on_a_disk(object)), [false; 2]);
+    assert_eq!(rig.catalogue.keys().filter(|name| name.starts_with("report/")).count(), 1);
+}
+
+#[test]
+fn other_input_takes_the_name_of_a_snapshot_only_once_that_cannot_return() {
+    let endings: [fn(&mut Rig); 3] = [
+        |rig| rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap(),
+        |rig| rig.act(|cluster| cluster.remove_graph("g", None)).unwrap(),
+        |rig| {
+            for node in PARTNERS {
+                rig.disks[node].clear();
+                rig.stamps[node] = None;
+            }
+            rig.switch_partners_on();
+        },
+    ];
+    for ending in endings {
+        let mut rig = Rig::new(6, None);
+        let other = load_request("second", "g", 2000, None);
+        rig.switch_partners_off();
+        for pause in [Duration::ZERO, 2 * crate::LONGEST_ABSENCE] {
+            rig.tick_after(pause);
+            let refusal = rig.ask_for_load(&other).unwrap_err();
+            assert!(refusal.kind == Conflict && refusal.message.contains("give-up"), "{refusal}");
+        }
+        ending(&mut rig);
+        rig.ask_for_load(&other).unwrap();
+        assert!(matches!(rig.cluster.load_status(&other), Ok(Some(api::Load::Done { .. }))));
+    }
+}
+
+#[test]
+fn a_snapshot_that_returns_while_the_same_is_loaded_fails_neither_that_load_nor_its_batch() {
+    let mut rig = two_results();
+    let first = rig.id_of_g();
+    let request = load_request("second", "g", 1000, None);
+    rig.switch_partners_off();
+    rig.loads_hang = true;
+    rig.ask_for_load(&request).unwrap();
+    rig.submit(vec![lone(0, "a")]);
+    rig.switch_partners_on();
+    rig.loads_hang = false;
+    rig.kill(5);
+    rig.start(5);
+    rig.wait(30);
+    assert_eq!(rig.ask_for_load(&request).unwrap().unwrap().name, "g");
+    assert_eq!(rig.running(), [3]);
+    assert_eq!(rig.id_of_g(), first, "its results keep their columns");
+    let runs = rig.disks.iter().flat_map(Disk::keys).filter(|(object, _)| object.kind != Kind::Output);
+    assert!(runs.into_iter().all(|(object, _)| object.run == first.0), "the second copy is swept away");
+}
+
+#[test]
+fn giving_up_counts_on_no_machine_that_only_may_have_a_copy() {
+    let mut rig = two_results();
+    rig.kill(5);
+    rig.wait(30);
+    let (output, _) = rig.cluster.tables.jobs[JobId(1)].output().unwrap();
+    let holders = rig.cluster.replication.holders(output).unwrap().remove(0);
+    rig.change_leader();
+    (0..5).filter(|&node| holders.iter().all(|holder| holder.0 != node)).for_each(|node| rig.start(node));
+    rig.wait(100);
+    let names = Vec::from_iter(holders.iter().map(|holder| format!("m{}", holder.0)));
+    let losses = crate::queries::losses::losses(rig.cluster.view(), &names).unwrap();
+    assert_eq!((&losses.snapshots[..], losses.results), (&["g".to_owned()][..], 2));
+    assert_eq!(json!(losses)["unless_on"], json!(["m5"]));
+}
+
+#[test]
+fn a_checkpoint_is_waited_for_while_its_holders_may_only_be_restarting() {
+    for (absence, resumed_from) in [(2, 7), (10, 0)] {
+        let mut rig = Rig::new(4, None);
+        rig.submit_to("g", vec![lone(0, "a")], 1);
+        rig.checkpoint(7, 0..4);
+        rig.kill(0);
+        rig.disks[0].retain(|(object, _), _| object.kind != Kind::Checkpoint);
+        rig.start(0);
+        rig.kill(2);
+        rig.wait(absence);
+        rig.start(2);
+        rig.wait(2);
+        assert_eq!(rig.job(1).resumed_from, [resumed_from]);
+    }
+}

@@ -1,0 +1,71 @@
+//! Whether stored data is here, away or gone. Every decision to wait, to fail or to delete for want of a copy asks this.
+
+use phantom_api::ErrorKind;
+use phantom_protocol::RunId;
+use phantom_storage::Object;
+
+use crate::replication::{Evidence, Survey};
+use crate::view::View;
+
+/// How far off the furthest shard of some objects is, from the nearest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    /// A node that is up has a whole copy.
+    Here,
+    /// Repair or a node that is reconnecting may be about to bring one, so clients are told to try again.
+    Imminent,
+    /// It may be on a node that is down. Clients are told that it is lost for now, and jobs wait.
+    Away,
+    /// It may be on a node that is no longer waited for, or on a disk that fails to read it. Jobs fail, and nothing is deleted.
+    Overdue,
+    /// Each node that may have had it has been given up, or is back without it.
+    Gone,
+}
+
+impl Presence {
+    /// How to tell a client that something cannot be read, if it cannot.
+    pub fn refusal(self) -> Option<ErrorKind> {
+        match self {
+            Self::Here => None,
+            Self::Imminent => Some(ErrorKind::Unavailable),
+            _ => Some(ErrorKind::Lost),
+        }
+    }
+}
+
+impl View<'_> {
+    pub fn presence_of(self, snapshot: RunId) -> Presence {
+        self.presence(&mut Survey::default(), self.replication.objects_of(snapshot))
+    }
+
+    pub fn presence(self, survey: &mut Survey, objects: impl IntoIterator<Item = Object>) -> Presence {
+        let Self { replication, members, .. } = self;
+        let of_missing = |object| {
+            let mut may_be_on =
+                |nodes: Vec<_>| survey.is_on(replication, [object], &nodes, Evidence::Possible);
+            if !replication.is_lost(object, members) {
+                Presence::Imminent
+            } else if may_be_on(members.awaited_nodes()) {
+                Presence::Away
+            } else if may_be_on(members.roster().down().collect()) || members.withholding_node().is_some() {
+                Presence::Overdue
+            } else {
+                Presence::Gone
+            }
+        };
+        let missing = objects.into_iter().filter(|&object| replication.is_missing(object));
+        missing.map(of_missing).max().unwrap_or(Presence::Here)
+    }
+
+    /// Whether an object is missing, and may be on nodes that went down within the failure timeout. What can be computed
+    /// again is waited for no longer.
+    pub fn is_on_restarting_nodes(self, object: Object) -> bool {
+        self.replication.is_missing(object)
+            && Survey::default().is_on(
+                self.replication,
+                [object],
+                &self.members.restarting_nodes(),
+                Evidence::Possible,
+            )
+    }
+}
