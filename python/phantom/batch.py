@@ -84,7 +84,9 @@ class Batch(Mapping[str, Job]):
         if properties := listed(with_columns):
             # Often the largest result has every vertex, and then no other is fetched again.
             found: list[pa.Table] = []
-            for name in sorted(results, key=lambda name: -results[name].num_rows):
+            # A job that has a column of such a name cannot be fetched with the property, so it comes last.
+            clashes = {name for name, it in results.items() if set(it.column_names) & set(properties)}
+            for name in sorted(results, key=lambda name: (name in clashes, -results[name].num_rows)):
                 found.append(self[name].to_arrow(with_columns=properties).select(["id", *properties]))
                 if len(_tables.all_ids(found)) == len(ids):
                     break
@@ -96,32 +98,43 @@ class Batch(Mapping[str, Job]):
         self, names: str | Iterable[str] | None = None, *, with_columns: str | Sequence[str] = ()
     ) -> pandas.DataFrame:
         """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
-        import pandas
+        return self.to_arrow(names, with_columns=with_columns).to_pandas()
 
-        table = self.to_arrow(names, with_columns=with_columns)
-        exact = {pa.int64(): pandas.Int64Dtype(), pa.bool_(): pandas.BooleanDtype()}
-        frame = table.to_pandas(types_mapper=exact.get)
-        frame["id"] = table["id"].to_pandas()
-        return frame
+    def save(self, out: StrPath, *, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
+        """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none.
 
-    def save(self, out: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
-        """Waits, then downloads each result to `out/<name>/`. After that it raises if a job has none."""
+        An earlier table there refuses it, unless that is to be deleted with `replace`.
+        """
         with contextlib.suppress(JobFailed):
             self.wait()
         try:
-            self._command("result", batch=self.id, out=out, **{"with": listed(with_columns)})
+            self._command("result", batch=self.id, out=out, replace=replace, **{"with": listed(with_columns)})
         except Conflict:
             # This says which job has no result, and why.
             self.wait()
             raise
 
-    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
+    def export(
+        self,
+        to: StrPath,
+        *,
+        join: bool = False,
+        with_columns: str | Sequence[str] = (),
+        replace: bool = False,
+    ) -> None:
         """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
 
         With `join` they write one table into `to`, with a row for every vertex and every job's columns.
-        `_SUCCESS` is written last in each folder, and calling this again is safe.
+        `_SUCCESS` is written last in each folder, and calling this again is safe. `replace` is as for `save`.
         """
-        self._command("export", batch=self._checked_id(), to=to, join=join, **{"with": listed(with_columns)})
+        self._command(
+            "export",
+            batch=self._checked_id(),
+            to=to,
+            join=join,
+            replace=replace,
+            **{"with": listed(with_columns)},
+        )
 
     def cancel(self) -> None:
         """Cancels the jobs that have not ended."""

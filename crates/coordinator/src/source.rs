@@ -32,12 +32,10 @@ impl Request {
 #[derive(Clone)]
 pub struct Planned {
     pub source: Arc<Source>,
-    /// Two plans with the same fingerprint read the same rows.
+    /// Two plans with the same fingerprint and matching proofs read the same rows.
     pub fingerprint: Fingerprint,
     /// The hash of the whole plan, which earlier releases stored. It matches if theirs was the same in every detail.
     pub former_fingerprint: Fingerprint,
-    /// That of its files' stamps, which both fingerprints leave out.
-    pub stamps: Option<Identity>,
     pub asked: Asked,
     /// By split of the vertex table.
     pub identities: Arc<[Option<Identity>]>,
@@ -61,8 +59,9 @@ impl Planned {
         };
         let identities = source.vertex_identities().into();
         let origins = source.origins().into();
-        let stamps = if let Source::Files(plan) = &source { Some(plan.identity_of_stamps()) } else { None };
-        Self { source: Arc::new(source), fingerprint, former_fingerprint, stamps, asked, identities, origins }
+        let proof = if let Source::Files(plan) = &source { Some(plan.proof()) } else { None };
+        let asked = Asked { proof, ..asked };
+        Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities, origins }
     }
 }
 

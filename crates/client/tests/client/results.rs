@@ -67,7 +67,16 @@ fn result(
         });
     }
     let rows = (0..VERTICES).filter(|&key| has_row(key)).count() as u64;
-    (Manifest { columns: column.into_iter().map(Into::into).collect(), rows, parts }, blobs)
+    (
+        Manifest {
+            columns: column.into_iter().map(Into::into).collect(),
+            has_chosen_columns: false,
+            decimals: Default::default(),
+            rows,
+            parts,
+        },
+        blobs,
+    )
 }
 
 fn with() -> [String; 1] {
@@ -75,7 +84,7 @@ fn with() -> [String; 1] {
 }
 
 fn to(folder: &Path) -> phantom_client::results::Destination<'_> {
-    phantom_client::results::Destination { folder, label: "a test" }
+    phantom_client::results::Destination { folder, label: "a test", replace: false }
 }
 
 fn counts(keys: &[i64]) -> Values {

@@ -70,8 +70,18 @@ pub fn check_granted_batch(
 ) -> Result<CheckedBatch> {
     let (snapshot, rights) =
         granted.map_or((None, Rights::ALL), |(it, rights)| (Some(rights.conceal(it)), rights));
-    let Submission { key, graph, loaded_by, loaded_within, jobs, checkpoint_every, no_sharing, groups, user } =
-        submission;
+    let Submission {
+        key,
+        graph,
+        loaded_by,
+        loaded_within,
+        jobs,
+        checkpoint_every,
+        no_sharing,
+        groups,
+        user,
+        ..
+    } = submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.

@@ -13,7 +13,7 @@ pub fn type_of(declared: &spec::Type) -> Type {
     Type::Plain(match declared.as_primitive_type() {
         Some(Boolean) => Kind::Bool,
         Some(Int | Long | Decimal { scale: 0, .. }) => Kind::Int,
-        Some(Decimal { .. }) => return Type::Decimal,
+        Some(Decimal { precision, scale }) => return Type::Decimal([*precision as u8, *scale as u8]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,
         Some(String) => Kind::Text,
@@ -23,6 +23,17 @@ pub fn type_of(declared: &spec::Type) -> Type {
         Some(Timestamp | Timestamptz | TimestampNs | TimestamptzNs) => Kind::Timestamp,
         Some(Time) | None => return Type::Unsupported,
     })
+}
+
+/// What is equal for one value of a partition, before and after its column was widened. Floats are compared by their bits.
+pub fn promoted(value: &Literal) -> Literal {
+    let bits = |float: f64| Literal::long(if float.is_nan() { f64::NAN } else { float }.to_bits() as i64);
+    match value.as_primitive_literal() {
+        Some(PrimitiveLiteral::Int(number)) => Literal::long(number),
+        Some(PrimitiveLiteral::Float(number)) => bits(number.0.into()),
+        Some(PrimitiveLiteral::Double(number)) => bits(number.0),
+        _ => value.clone(),
+    }
 }
 
 /// A value as a text file would have it. Bytes have no such form.

@@ -42,6 +42,7 @@ mod outages;
 mod pieces;
 mod precautions;
 mod pretended;
+mod proofs;
 mod quotas;
 mod racks;
 mod real_nights;
@@ -363,6 +364,7 @@ impl Rig {
             jobs,
             checkpoint_every: None,
             no_sharing: false,
+            repeat_only: false,
             groups: None,
             user: None,
         }
