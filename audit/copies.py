@@ -33,7 +33,7 @@ class CopyFinder:
         self._nodes = {id: node for id, node in known.items() if node["url"] not in self.retired}
 
     def find_latest(self, jobs: list[dict], random: Random):
-        """Looks for one part of the output that was acknowledged last."""
+        """Looks for one part of the result that was acknowledged last: its output, and its ids."""
         done = [job for job in jobs if job["state"] == "done"]
         if not done:
             return
@@ -41,7 +41,9 @@ class CopyFinder:
         job = max(done, key=lambda job: job["ended_at"])
         self.record.write("acknowledged", job=job["name"])
         if manifest := self._manifest(job):
-            self._search(job, random.choice(manifest["parts"])["output"], start)
+            part = random.choice(manifest["parts"])
+            for blob in (part["output"], part["keys"]):
+                self._search(job, blob, start)
 
     def find_in_snapshot(self, job: dict, columns: list[str], random: Random):
         """Looks for a few pieces of the snapshot that a job is done on."""
@@ -58,8 +60,15 @@ class CopyFinder:
 
     def find_every_part(self, job: dict, without: list[str]):
         """Looks for all parts of an output, on every node but those at these URLs."""
+        self._find_all(job, self.parts(job), without)
+
+    def find_all_ids(self, job: dict, without: list[str]) -> None:
+        """The same for the ids that the output is read with."""
+        self._find_all(job, self.blobs_of_snapshot(job, []), without)
+
+    def _find_all(self, job: dict, blobs: list[dict], without: list[str]) -> None:
         with ThreadPoolExecutor(SEARCHES_AT_ONCE) as pool:
-            list(pool.map(lambda part: self._search(job, part, time.time(), without), self.parts(job)))
+            list(pool.map(lambda blob: self._search(job, blob, time.time(), without), blobs))
 
     def parts(self, job: dict) -> list[dict]:
         manifest = until(f"the manifest of {job['name']}", lambda: self._manifest(job))

@@ -15,6 +15,7 @@ use phantom_api::{
 use phantom_delegate::Task;
 use phantom_delegate::tasks::Survey;
 use phantom_protocol::PickRows;
+use phantom_tables::Proof;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
@@ -25,8 +26,6 @@ use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
 
-/// How long one try of a revocation waits for the nodes to write it down, if the store is embedded.
-const WITNESSING: Duration = Duration::from_secs(10);
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
@@ -80,25 +79,43 @@ impl Coordinator {
         key: &str,
         user: Option<&str>,
         input: Source,
+        earlier: Option<Proof>,
     ) -> Result<Result<source::Planned, String>, String> {
         let mounts = match (self.plans.place_of(key), &input) {
             (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
             (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let survey = self.clone().survey(input, mounts.clone());
+        let survey = self.clone().survey(input, mounts.clone(), earlier);
         // It goes on between the requests that wait for it.
         let work = async move { JoinSet::from_iter([survey]).join_all().await.remove(0) };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
         planned.ok_or_else(|| format!("the coordinator waits for {mounts}, to survey the input"))
     }
 
-    /// Plans an `input`. If it is files, whoever can reach their `mounts` surveys them.
-    async fn survey(self, input: Source, mounts: String) -> Result<source::Planned, String> {
+    /// Plans an `input`. If it is files, whoever can reach their `mounts` surveys them. They are hashed too, if only
+    /// that could show them to be those of which the snapshot of that name has an `earlier` proof.
+    async fn survey(
+        self,
+        input: Source,
+        mounts: String,
+        earlier: Option<Proof>,
+    ) -> Result<source::Planned, String> {
         let mut surveyed = None;
         if let Source::Files(files) = &input {
             let here =
                 |task: Survey| async { self.survey_turns.turn_at(&mounts).await.call(|| task.run()).await };
-            surveyed = Some(self.delegates.run(&Survey(source::input(files.clone())?), here).await);
+            let mut task = Survey(source::input(files.clone())?);
+            let mut outcome = self.delegates.run(&task, here).await;
+            if outcome
+                .as_ref()
+                .ok()
+                .zip(earlier)
+                .is_some_and(|((plan, _), earlier)| earlier.needs_contents_of(plan))
+            {
+                task.0.wants_contents = true;
+                outcome = self.delegates.run(&task, here).await;
+            }
+            surveyed = Some(outcome);
         }
         let survey = |_: &_| surveyed.expect("files have been surveyed").map(|(plan, _)| plan);
         self.workers.blocking(move || source::plan_by(input, survey)).await
@@ -111,10 +128,13 @@ impl Coordinator {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
             let LoadRequest { source, mirroring, user, .. } = request.load.clone();
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let planned = match self.plan(request.fingerprint.as_str(), user.as_deref(), source).await {
-                Ok(planned) => planned.map_err(invalid)?,
-                Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
-            };
+            let earlier =
+                leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
+            let planned =
+                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier).await {
+                    Ok(planned) => planned.map_err(invalid)?,
+                    Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
+                };
             let take =
                 |cluster: &mut Cluster| cluster.take_load(&request, planned, mirroring.unwrap_or_default());
             if let Some(graph) = leadership.ask(take).await? {
@@ -146,8 +166,7 @@ impl Coordinator {
     async fn read_tokens<T>(&self, read: impl FnOnce(&Tokens) -> T) -> Result<T> {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
-        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss())
-            && leadership.check(Access::Read).is_err()
+        if leadership.peek(|view| view.tables.root.is_stamp_due()) && leadership.check(Access::Read).is_err()
         {
             leadership.ask(|_| Ok(())).await?;
         }
@@ -156,17 +175,9 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
-    /// A revocation must outlast the loss of any store, so this always waits for the nodes to write it down.
     async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<String>) -> Result<String> {
-        let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());
-        let answer = leadership.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await?;
-        let revocation = leadership.peek(|view| view.tables.root.latest_revocation());
-        let reason =
-            "too few nodes have noted the last revocation of a token, which a restore could therefore undo";
-        let noted = tokio::time::timeout(WITNESSING, leadership.await_acknowledgement(revocation)).await;
-        noted.map_err(|_| ErrorKind::Unavailable.because(reason))??;
-        Ok(answer)
+        self.leadership()?.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await
     }
 }
 
@@ -189,6 +200,7 @@ impl Service for Coordinator {
     }
 
     async fn give_up(&self, names: &[String]) -> Result<()> {
+        self.leadership()?.answer(Access::Status, |cluster| cluster.stop_awaiting(names)).await?;
         self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
     }
 
@@ -462,8 +474,9 @@ impl Service for Coordinator {
     }
 
     async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
+        // The nodes may yet give back a token that the catalogue lacks, and to call it wrong would end a command that has only to wait.
         // This is asked first, since the node that ends the doubt may be the one that shows a loss.
-        let is_list_whole = self.leadership()?.check_no_token_is_forgotten();
+        let is_list_whole = self.leadership()?.check(Access::Read);
         match self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await? {
             Some(user) => Ok(Some(user)),
             None => is_list_whole.map(|()| None),

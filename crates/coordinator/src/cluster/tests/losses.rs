@@ -100,6 +100,11 @@ fn no_job_waits_for_holders_that_came_back_blank_or_for_a_machine_that_never_had
 fn waiting_jobs_go_on_with_a_snapshot_that_is_loaded_again_only_if_its_input_is_the_same() {
     for (edges, state) in [(1000, JobState::Running), (2000, JobState::Failed)] {
         let mut rig = partners_away();
+        if state == JobState::Failed {
+            assert!(rig.begin(&load_request("second", "g", edges, None)).is_err());
+            assert_eq!(rig.job(2).state, JobState::Queued);
+            rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap();
+        }
         rig.begin(&load_request("second", "g", edges, None)).unwrap();
         assert_eq!(rig.job(2).state, state);
         rig.change_leader();

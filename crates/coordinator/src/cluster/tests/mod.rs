@@ -18,8 +18,10 @@ mod crashes;
 mod crowd;
 mod cut_off;
 mod dealing;
+mod departures;
 mod dividing;
 mod doubt;
+mod durability;
 mod early_jobs;
 mod errands;
 mod estimates;
@@ -34,6 +36,7 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod losses;
+mod lost_catalogue;
 mod modelled;
 mod moves;
 mod narrowing;
@@ -52,6 +55,7 @@ mod runs;
 mod set_aside;
 mod setbacks;
 mod silence;
+mod sitting_out;
 mod slow;
 mod sources;
 mod splits;
@@ -153,6 +157,7 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
+    milestones: BTreeMap<usize, phantom_protocol::Milestones>,
     leases: BTreeMap<usize, Duration>,
     /// Changes what a node says of itself.
     describe: fn(usize, &mut Process),
@@ -197,6 +202,8 @@ struct Rig {
     rotten_packs: BTreeMap<usize, Vec<u64>>,
     /// The nodes that say that they have more than they can read.
     withholding: Range<usize>,
+    /// The nodes that say that a restart would cost them copies.
+    endangered: Range<usize>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -221,6 +228,7 @@ impl Rig {
             sessions,
             disks,
             stamps,
+            milestones: BTreeMap::new(),
             leases: BTreeMap::new(),
             describe: |_, _| {},
             tasks: Vec::new(),
@@ -243,6 +251,7 @@ impl Rig {
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),
             withholding: 0..0,
+            endangered: 0..0,
             versions: BTreeMap::new(),
             passes,
         };
