@@ -115,6 +115,8 @@ async fn save_batch(
     console: &Console,
 ) -> Result<()> {
     let jobs = client.jobs_of(batch).await?;
+    // Asked for afterwards, this counts every job that the list lacks.
+    let removed = client.batch(batch).await?.removed;
     JobFolders { parent: out, replace }.prepare_for(&jobs, request).await?;
     let save_job = async |job: JobStatus| {
         // An earlier release took names that are no folder's.
@@ -126,6 +128,12 @@ async fn save_batch(
     };
     let outcomes: Vec<_> = stream::iter(jobs).map(save_job).buffered(FOLDERS_AT_ONCE).collect().await;
     let rows = outcomes.into_iter().sum::<Result<u64>>()?;
+    if removed > 0 {
+        bail!(ErrorKind::NotFound.because(format!(
+            "{removed} jobs of batch {batch} have been removed, so any table under their names is not from this \
+             download, though the others were written"
+        )));
+    }
     let text = format!("Wrote {} rows to the jobs' folders in {}.", count(rows), out.display());
     console.answer(&json!({ "batch": batch, "rows": rows, "out": out }), text);
     Ok(())

@@ -93,3 +93,13 @@ fn an_earlier_batch_leaves_a_later_table_even_with_the_flag() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_batch_that_has_lost_a_job_is_not_downloaded_as_if_it_were_whole() -> Result<()> {
+    let fixture = start()?;
+    night(&fixture, 1)?.succeed()?;
+    fixture.command("rm 1").succeed()?;
+    into(&fixture, fixture.command("result --batch 1 --out"), "").fail(&["have been removed"])?;
+    ensure!(fixture.path("out/near/_SUCCESS").exists());
+    Ok(())
+}
