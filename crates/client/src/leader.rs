@@ -132,6 +132,7 @@ impl Coordinators {
         is_slow: bool,
     ) -> Result<Bytes> {
         let start = Instant::now();
+        let removes_a_job = method == Method::DELETE && path.starts_with("/v1/jobs/");
         let mut may_have_taken_effect = false;
         loop {
             let failure = match self.leader(tries.is_some()).await {
@@ -152,10 +153,8 @@ impl Coordinators {
                             may_have_taken_effect = true;
                             failure
                         }
-                        // An earlier try deleted it, and the answer to that try was lost.
-                        Err(gone)
-                            if gone.kind == NotFound && method == Method::DELETE && may_have_taken_effect =>
-                        {
+                        // An earlier try removed the job, and its receipts with it. Any other removal is answered from its receipt.
+                        Err(gone) if gone.kind == NotFound && removes_a_job && may_have_taken_effect => {
                             return Ok(Bytes::from_static(b"null"));
                         }
                         answer => return answer,

@@ -175,8 +175,12 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
-    async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<String>) -> Result<String> {
-        let ticket = self.ticket(Subject::Administration, &());
+    async fn change_tokens(
+        &self,
+        body: &(impl Serialize + Sync),
+        change: impl FnOnce(&mut Cluster) -> Result<String>,
+    ) -> Result<String> {
+        let ticket = self.ticket(Subject::Administration, body);
         self.leadership()?.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await
     }
 }
@@ -201,7 +205,10 @@ impl Service for Coordinator {
 
     async fn give_up(&self, names: &[String]) -> Result<()> {
         self.leadership()?.answer(Access::Status, |cluster| cluster.stop_awaiting(names)).await?;
-        self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
+        let ticket = self.ticket(Subject::Administration, &names);
+        self.leadership()?
+            .change(|cluster| cluster.once(ticket.as_ref(), |cluster| cluster.give_up_nodes(names)))
+            .await
     }
 
     async fn accept_loss(&self) -> Result<()> {
@@ -484,7 +491,7 @@ impl Service for Coordinator {
     }
 
     async fn put_token(&self, token: Token, salt: String) -> Result<String> {
-        self.change_tokens(|cluster| {
+        self.change_tokens(&(), |cluster| {
             cluster.put_token(token);
             Ok(salt)
         })
@@ -492,7 +499,7 @@ impl Service for Coordinator {
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.change_tokens(|cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
+        self.change_tokens(&(), |cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
     }
 
     async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>> {
@@ -502,13 +509,13 @@ impl Service for Coordinator {
     async fn grant(&self, grant: Grant, allows_unknown_columns: bool) -> Result<()> {
         let give = |cluster: &mut Cluster| {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
-            cluster.grant(grant).map(|()| String::new())
+            cluster.grant(grant.clone()).map(|()| String::new())
         };
-        self.change_tokens(give).await.map(drop)
+        self.change_tokens(&grant, give).await.map(drop)
     }
 
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {
-        self.change_tokens(|cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
+        self.change_tokens(&revocation, |cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
             .await
             .map(drop)
     }

@@ -11,7 +11,6 @@ use super::Cluster;
 use crate::definition::Definition;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Suspect;
-use crate::queries::presence::Presence;
 use crate::queries::snapshots;
 use crate::runs::{LoadProgress, Milestone, Progress, Work};
 use crate::view::View;
@@ -83,9 +82,13 @@ impl Cluster {
         let load = &self.loads[key];
         if let Ok(namesake) = self.tables.snapshots.named(&load.name) {
             let made = Definition::of_load(load);
+            let is_durable = |object| {
+                !self.replication.lists(object) || self.replication.is_durable(object, &self.members)
+            };
+            let is_back = self.replication.objects_of(namesake.id()).all(is_durable);
             match snapshots::check_may_replace(self.view(), namesake, load.user.as_deref(), Some(&made)) {
                 Err(error) => return self.fail_load(key, ErrorKind::Conflict.because(error.message)),
-                Ok(()) if self.view().presence_of(namesake.id()) == Presence::Here => {
+                Ok(()) if is_back => {
                     return self.end_as_repeat(key, namesake.id());
                 }
                 Ok(()) => {}

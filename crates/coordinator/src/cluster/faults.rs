@@ -72,8 +72,9 @@ impl Cluster {
             (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_slow_nodes(&group) => {
                 self.retry_with_slow_nodes(run);
             }
-            (Work::Load(_), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
+            (Work::Load(key), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
                 warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
+                self.loads.get_mut(key).outgrown_ring = Some(group.ring_size());
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
             // Repair keeps the table of another snapshot in memory, however wide that is.
@@ -150,9 +151,11 @@ impl Cluster {
         self.members.note_setbacks(node, times, reason)
     }
 
-    /// Whether the ring has grown since a group was chosen from it, or will if a silent machine speaks.
+    /// Whether the ring has grown since a group was chosen from it, or will if a machine speaks or comes back.
     fn may_outgrow(&self, group: &Group) -> bool {
-        group.ring_size() < self.members.ring().nodes().len() || !self.members.bypassed().is_empty()
+        group.ring_size() < self.members.ring().nodes().len()
+            || !self.members.bypassed().is_empty()
+            || self.members.expects_nodes()
     }
 
     /// A node outside a pass's group has failed to store for it, or to answer it.

@@ -55,6 +55,10 @@ pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verd
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
     }
+    if load.outgrown_ring >= Some(members.ring().nodes().len()) && members.expects_nodes() {
+        let reason = "it does not fit on the machines that are up, and waits for the others";
+        return Err(Obstacle::Own(Wait::for_time(reason)).into());
+    }
     // One that has other readers may well get through, so a stream of later loads must not put it off.
     let delaying = view.loads.iter().filter(|other| !load.has_other_readers || other.key == load.key);
     let mut hangs = delaying.filter_map(|other| other.hung_on.as_ref());

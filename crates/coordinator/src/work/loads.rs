@@ -93,6 +93,8 @@ pub struct Load {
     pub needs_all_memory: bool,
     /// Whether one has not fitted in what is ample for its number of rows, as with long ids.
     pub has_outgrown_estimate: bool,
+    /// The size of a ring on which one has not fitted, while more nodes were expected.
+    pub outgrown_ring: Option<usize>,
 }
 
 /// The snapshot of an attempt that has stored its topology, while jobs run on it ahead of its commit.
@@ -160,6 +162,7 @@ impl Load {
             changes_of_readers: 0,
             needs_all_memory: false,
             has_outgrown_estimate: false,
+            outgrown_ring: None,
         }
     }
 

@@ -181,3 +181,31 @@ fn a_checkpoint_is_waited_for_while_its_holders_may_only_be_restarting() {
         assert_eq!(rig.job(1).resumed_from, [resumed_from]);
     }
 }
+
+#[test]
+fn a_load_that_does_not_fit_without_a_machine_waits_a_while_for_it() {
+    for returns in [true, false] {
+        let mut rig = Rig::new(4, None);
+        let request = load_request("second", "h", 1000, None);
+        let run_short = |rig: &mut Rig| {
+            let run = rig.cluster.runs.attempts().next().unwrap().run;
+            rig.tell(0, Report::Run(run, Event::Failed(Fault::NoRoom("add nodes".into()))));
+        };
+        rig.kill(3);
+        rig.loads_hang = true;
+        rig.begin(&request).unwrap();
+        run_short(&mut rig);
+        rig.wait(30);
+        assert!(rig.cluster.load_statuses()[0].waiting.as_ref().unwrap().contains("waits for the others"));
+        if returns {
+            rig.loads_hang = false;
+            rig.start(3);
+            rig.wait(2);
+            assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Done { .. }))));
+        } else {
+            rig.wait(40);
+            run_short(&mut rig);
+            assert!(rig.cluster.load_status(&request).unwrap_err().message.contains("add nodes"));
+        }
+    }
+}

@@ -85,6 +85,25 @@ fn a_column_is_open_if_any_matching_grant_opens_it() {
 }
 
 #[test]
+fn a_grant_is_refused_if_it_would_not_close_a_column_that_it_names() {
+    let mut rig = Rig::new(2, None);
+    rig.begin(&payments("h")).unwrap();
+    rig.loads_hang = true;
+    rig.begin(&payments("loading")).unwrap();
+    let is_taken = |giver, pattern, column, allows_unknown| {
+        rights::check_exceptions(rig.cluster.view(), &grant(giver, pattern, "ann", &[column]), allows_unknown)
+            .is_ok()
+    };
+    assert!(is_taken(None, "*", "RISK", false) && is_taken(None, "loading", "risk", false));
+    for (giver, pattern, column) in
+        [(None, "*", "rsk"), (None, "g", "risk"), (None, "later", "risk"), (Some("bob"), "*", "risk")]
+    {
+        assert!(!is_taken(giver, pattern, column, false) && is_taken(giver, pattern, column, true));
+    }
+    assert!(!is_taken(None, "*", "src", true));
+}
+
+#[test]
 fn a_user_grants_and_revokes_only_what_is_their_own() {
     let mut rig = Rig::new(2, None);
     rig.begin(&load_request("k", "bobs", 1000, Some("bob"))).unwrap();

@@ -54,6 +54,7 @@ mod repeated_loads;
 mod runs;
 mod set_aside;
 mod setbacks;
+mod shares;
 mod silence;
 mod sitting_out;
 mod slow;
