@@ -9,6 +9,7 @@ mod nights;
 mod operations;
 mod repeats;
 mod round_trip;
+mod shares;
 mod site;
 mod tls;
 mod traces;

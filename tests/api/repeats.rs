@@ -300,3 +300,17 @@ fn no_proxy_may_keep_a_moment_since_later_leaders_refuse_it() -> Result<()> {
     ensure!(answer.contains("phantom-moment: ") && answer.contains("cache-control: no-store"), "{answer}");
     Ok(())
 }
+
+#[test]
+fn a_key_that_is_reused_for_another_grant_or_revocation_hides_neither() -> Result<()> {
+    let site = Site::start("")?;
+    let tap = Tap::start(&site)?;
+    for (command, is_granted) in [("grant", true), ("revoke", false)] {
+        tap.command(&site, &format!("{command} g --user joe")).succeed()?;
+        let other = tap.take("POST /v1/grants")?.replace(r#""joe""#, r#""sue""#);
+        ensure!(exchange(&site.url, &other)?.status == 200);
+        let grants: Vec<Value> = site.cluster.command("grants").json()?;
+        ensure!(grants.iter().any(|grant| grant["user"] == "sue") == is_granted, "{grants:?}");
+    }
+    Ok(())
+}

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_algorithms::Registry;
-use phantom_api::{Error, ErrorKind, JobId, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
+use phantom_api::{Error, ErrorKind, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
 use phantom_format::jobs::{Id, Job, check_name};
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;

@@ -181,7 +181,7 @@ fn what_is_listed_of_a_job_is_short_whatever_it_said() {
     rig.submit(vec![lone(0, "ann")]);
     let view = rig.cluster.view();
     let scheduler = rig.cluster.scheduler();
-    let batch = crate::queries::jobs::batch_status(view, scheduler, rig.job(1).batch).unwrap();
+    let batch = crate::queries::jobs::batch_status(view, scheduler, rig.job(1).batch, None).unwrap();
     assert!(serde_json::to_string(&batch).unwrap().len() < 4096);
     let page = crate::queries::jobs::page(view, scheduler, None, JobId(0));
     assert_eq!((page.jobs.len(), page.next), (1, Some(JobId(1))));
