@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use phantom_api::{BatchId, JobId, JobStatus};
+use phantom_api::{BatchId, ErrorKind, JobId, JobStatus};
 use phantom_client::Client;
 use serde_json::json;
 
