@@ -74,7 +74,9 @@ impl Cluster {
             }
             (Work::Load(key), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
                 warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
-                self.loads.get_mut(key).outgrown_ring = Some(group.ring_size());
+                // A silent machine will soon have spoken or failed, so only the others are waited for.
+                self.loads.get_mut(key).outgrown_ring =
+                    self.members.bypassed().is_empty().then(|| group.ring_size());
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
             // Repair keeps the table of another snapshot in memory, however wide that is.

@@ -175,6 +175,7 @@ impl<'a> Lanes<'a> {
         let most = if taken > most { taken.next_multiple_of(alone.width) } else { most };
         let most_order_bytes = (MOST_ORDERS_BYTES / room.members).max(SHORT_ORDER_BYTES);
         let mut order_bytes = bytes_in_an_order(&first.job);
+        let mut name_bytes = bytes_of_used_names(&first.job);
         for &queued in companions {
             let is_same = |other: &&Queued| {
                 other.question == queued.question && have_one_answer(&other.job, &queued.job)
@@ -184,7 +185,9 @@ impl<'a> Lanes<'a> {
             } else if taken + queued.demand.lanes <= most
                 && pass.firsts.len() < MOST_JOBS
                 && order_bytes + bytes_in_an_order(&queued.job) <= most_order_bytes
+                && name_bytes + bytes_of_used_names(&queued.job) <= SHORT_ORDER_BYTES
             {
+                name_bytes += bytes_of_used_names(&queued.job);
                 order_bytes += bytes_in_an_order(&queued.job);
                 taken += queued.demand.lanes;
                 pass.firsts.push(queued);
@@ -261,11 +264,15 @@ impl<'a> Lanes<'a> {
     }
 }
 
-/// About what a job's filters, sources and used results add to an order.
+/// What the names of the columns that a job uses add to an order, and to its pass's record. No quota counts them.
+fn bytes_of_used_names(job: &Job) -> usize {
+    job.used.iter().flat_map(|used| used.columns.iter()).map(String::len).sum()
+}
+
+/// About what a job's filters and sources add to an order.
 fn bytes_in_an_order(job: &Job) -> usize {
     job.filters()
         .chain(job.edge_where.as_deref())
-        .chain(job.used.iter().flat_map(|used| used.columns.iter().map(String::as_str)))
         .map(str::len)
         .chain(job.sources.as_ref().map(SourceList::bytes))
         .sum()

@@ -282,6 +282,9 @@ fn a_short_pause_does_not_fail_a_load_that_needs_the_memory_of_every_machine() {
     let mut rig = refused_while_silent();
     assert_eq!(rig.hush(3..4, 7), 3);
     refuse(&mut rig);
+    assert_eq!(rig.job(1).state, JobState::Queued, "the machine may only be restarting");
+    rig.hush(3..4, 66);
+    refuse(&mut rig);
     assert_eq!(rig.job(1).state, JobState::Failed);
 }
 

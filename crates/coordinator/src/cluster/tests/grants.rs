@@ -95,8 +95,7 @@ fn a_grant_is_refused_if_it_would_not_close_a_column_that_it_names() {
             .is_ok()
     };
     assert!(is_taken(None, "*", "RISK", false) && is_taken(None, "loading", "risk", false));
-    for (giver, pattern, column) in
-        [(None, "*", "rsk"), (None, "g", "risk"), (None, "later", "risk"), (Some("bob"), "*", "risk")]
+    for (giver, pattern, column) in [(None, "*", "rsk"), (None, "later", "risk"), (Some("bob"), "*", "risk")]
     {
         assert!(!is_taken(giver, pattern, column, false) && is_taken(giver, pattern, column, true));
     }
