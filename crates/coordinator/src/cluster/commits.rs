@@ -8,6 +8,7 @@ use phantom_protocol::{Event, Fault, RunId};
 use tracing::info;
 
 use super::Cluster;
+use crate::definition::Definition;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Suspect;
 use crate::queries::snapshots;
@@ -79,8 +80,19 @@ impl Cluster {
     pub(super) fn commit_load(&mut self, run: RunId, key: &LoadKey) {
         // A snapshot of that name which seemed lost may have come back meanwhile, and is then not replaced.
         let load = &self.loads[key];
-        if let Err(error) = snapshots::check_name_is_free(self.view(), &load.name, load.user.as_deref()) {
-            return self.fail_load(key, ErrorKind::Conflict.because(error.message));
+        if let Ok(namesake) = self.tables.snapshots.named(&load.name) {
+            let made = Definition::of_load(load);
+            let is_durable = |object| {
+                !self.replication.lists(object) || self.replication.is_durable(object, &self.members)
+            };
+            let is_back = self.replication.objects_of(namesake.id()).all(is_durable);
+            match snapshots::check_may_replace(self.view(), namesake, load.user.as_deref(), Some(&made)) {
+                Err(error) => return self.fail_load(key, ErrorKind::Conflict.because(error.message)),
+                Ok(()) if is_back => {
+                    return self.end_as_repeat(key, namesake.id());
+                }
+                Ok(()) => {}
+            }
         }
         let lost = self.tables.snapshots.named(&load.name).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
