@@ -2,6 +2,7 @@
 
 mod copies;
 mod embedded;
+mod copies;
 mod greetings;
 mod links;
 mod racks;
