@@ -102,8 +102,8 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
             is_one_well |= trouble.is_none() && !*may_lack_base;
         }
         let loses_leader = world.random.random() && able_to_join >= 2;
-        // A living leader needs half of the machines, and a new one most. Otherwise it takes the operator's word to go on.
-        world.operator.set_on_duty(2 * able_to_join < nodes + usize::from(loses_leader));
+        // A living leader needs half of the machines, or three of four, and a new one most. Otherwise it takes the operator's word to go on.
+        world.operator.set_on_duty(2 * able_to_join < nodes + usize::from(loses_leader || nodes == 4));
         if loses_leader {
             world.kill(client.preferred);
             world.start(client.preferred);
