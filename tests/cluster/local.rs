@@ -62,3 +62,15 @@ fn no_command_for_a_copy_of_a_folder_reaches_the_original() -> Result<()> {
     assert_ne!(url(&Cluster::start(env!("CARGO_BIN_EXE_phantom"), &dir, "")?)?, original);
     Ok(())
 }
+
+#[test]
+fn nodes_call_the_standbys_that_up_adds() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let etcd = Etcd::start(folder.path())?;
+    let fixture = Fixture::start(&format!("--nodes 2 --threads 1 --etcd {}", etcd.urls().join(",")))?;
+    fixture.command("up --coordinators 2").path("--dir", fixture.cluster.dir()).succeed()?;
+    for node in fixture.cluster.status()?.nodes {
+        assert_eq!(node.command.iter().filter(|word| word.starts_with("--join")).count(), 2);
+    }
+    Ok(())
+}

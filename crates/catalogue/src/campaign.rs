@@ -50,6 +50,8 @@ pub struct Catalogue {
     spent_term: u64,
     /// It is held for as long as the store may need it written back.
     kept: Arc<Mutex<Option<Kept>>>,
+    /// The last term in which a head with this process's name is its own, or an earlier process's. Later ones are a living namesake's.
+    last_own_term: Arc<AtomicU64>,
     /// Where a coordinator's calls to the store run, if not on the caller's runtime.
     runtime: Option<Handle>,
     seed: u64,
@@ -65,6 +67,7 @@ impl Catalogue {
             high_water: Arc::default(),
             spent_term: 0,
             kept: Arc::default(),
+            last_own_term: Arc::new(u64::MAX.into()),
             runtime: None,
             seed: 0,
             rescue: Arc::new(drop),
@@ -107,7 +110,7 @@ impl Catalogue {
     }
 
     /// Stands by until the leader has been silent for `patience`, then takes over and returns all that
-    /// earlier leaders committed. No two running coordinators may have the same `name`.
+    /// earlier leaders committed. A leader of the same `name` is not waited for, unless it has deposed this process.
     pub async fn campaign(&self, name: &str, patience: Duration) -> (Leader, Contents) {
         let catalogue = self.clone();
         let name = name.to_owned();
@@ -210,8 +213,11 @@ impl Catalogue {
         *self.kept.lock() = None;
         info!(term = log.term(), "leading");
         let kept = self.kept.clone();
+        let last_own_term = self.last_own_term.clone();
+        last_own_term.store(u64::MAX, Relaxed);
         let bequeath = move |log: Log| {
             let (last, contents) = log.into_parts();
+            last_own_term.store(last.term, Relaxed);
             *kept.lock() = Some(Kept {
                 last,
                 contents: contents.into(),
@@ -271,8 +277,10 @@ impl Catalogue {
             match self.head().await {
                 Ok(None) => return None,
                 Ok(Some(head)) => {
+                    let is_own =
+                        |head: &Head| head.leader == name && head.term <= self.last_own_term.load(Relaxed);
                     let is_ours_to_take = Head::decode(&head)
-                        .is_ok_and(|head| head.leader == name || self.forgotten_by(&head).is_some());
+                        .is_ok_and(|head| is_own(&head) || self.forgotten_by(&head).is_some());
                     watched.take_if(|(seen, _)| *seen != head);
                     let (_, since) = watched.get_or_insert_with(|| (head.clone(), Instant::now()));
                     if is_ours_to_take || !self.store.is_shared() || since.elapsed() >= patience {

@@ -382,3 +382,15 @@ fn the_embedded_store_survives_a_restart_and_admits_one_coordinator() {
         });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_a_namesake_has_deposed_stands_by_while_that_one_lives() {
+    let store = Memory::default();
+    let first = Catalogue::new(store.clone());
+    let (deposed, _) = first.campaign("twin", PATIENCE).await;
+    let (namesake, _) = Catalogue::new(store).campaign("twin", PATIENCE).await;
+    deposed.deposed().await;
+    assert!(timeout(10 * PATIENCE, first.campaign("twin", PATIENCE)).await.is_err());
+    drop(namesake);
+    assert!(timeout(2 * PATIENCE, first.campaign("twin", PATIENCE)).await.is_ok());
+}
