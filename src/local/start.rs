@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,18 +26,25 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the same ports are tried again when a coordinator could not listen on one.
 const MOST_LOST_RACES: u32 = 3;
 
-/// The ids of the processes that have been started, and have exited with 0.
-type Exited = RefCell<BTreeSet<String>>;
+/// The processes that have been started and have exited, by id.
+type Exited = RefCell<BTreeMap<String, ExitStatus>>;
 
 impl Cluster {
     /// Creates the cluster if it is new, starts whichever of its processes are not running, and returns when
-    /// all are ready. On failure it stops those that it started.
+    /// all are ready. On failure it stops those that it started, unless only some nodes of an existing cluster have failed.
     pub async fn start(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
+        let is_new = Plan::read(dir)?.is_none();
         let mut cluster = Self::prepare(dir, shape, console)?;
         cluster.refuse_shared_catalogue().await?;
         cluster.note_home();
         let mut lost_races = 0;
-        while let Err(error) = cluster.launch(console).await {
+        let dispensable = if is_new { 0 } else { cluster.plan.nodes.len().saturating_sub(1) };
+        loop {
+            let error = match cluster.launch(dispensable, console).await {
+                Ok(None) => return Ok(cluster),
+                Ok(Some(failure)) => bail!("the rest of the cluster is running, but {failure}"),
+                Err(error) => error,
+            };
             // Another program may take a port between its being chosen and the coordinator's listening on it, and may
             // have let it go again by now.
             let tried = cluster.plan.coordinators.clone();
@@ -49,7 +56,6 @@ impl Cluster {
                 }
             }
         }
-        Ok(cluster)
     }
 
     /// If the catalogue cannot be read, it is left to the coordinators to say why.
@@ -63,13 +69,14 @@ impl Cluster {
             .map_or(Ok(()), |contents| self.refuse_catalogue_of_original(&contents))
     }
 
-    /// Starts the missing processes and waits for all. If that fails, it kills those that it started.
-    async fn launch(&self, console: &Console) -> Result<()> {
+    /// Starts the missing processes and waits for all. If that fails, it kills those that it started. So many nodes are
+    /// `dispensable`, and the failure of one is only described.
+    async fn launch(&self, dispensable: usize, console: &Console) -> Result<Option<String>> {
         let mut started = BTreeMap::new();
         let exited = Exited::default();
         let outcome = tokio::select! {
             biased;
-            exited = self.start_missing(&mut started, &exited) => exited,
+            exited = self.start_missing(&mut started, &exited, dispensable) => exited.map(|()| None),
             ready = self.wait_until_ready(&exited, console) => ready,
         };
         if outcome.is_err() {
@@ -177,7 +184,7 @@ impl Cluster {
         flags
     }
 
-    async fn wait_until_ready(&self, exited: &Exited, console: &Console) -> Result<()> {
+    async fn wait_until_ready(&self, exited: &Exited, console: &Console) -> Result<Option<String>> {
         let client = self.connect()?;
         let total = self.plan.ids().count();
         let bar = console.progress("Starting", total as u64);
@@ -186,8 +193,13 @@ impl Cluster {
         loop {
             // On a busy host the coordinator can take longer to listen than a client waits.
             let status = timeout(START_TIMEOUT / 4, client.status()).await.ok().and_then(Result::ok);
-            let waiting = self.not_serving(&status.unwrap_or_default(), exited);
-            let Some(first) = waiting.first() else { return Ok(()) };
+            let status = status.unwrap_or_default();
+            let waiting = self.not_serving(&status, exited);
+            let Some(first) = waiting.first() else {
+                let exited = exited.borrow();
+                let missed = exited.iter().find(|(id, _)| !status.drained.contains(id));
+                return Ok(missed.map(|(id, &exit)| self.describe_exit(id, exit)));
+            };
             if waiting.len() < fewest_waiting {
                 fewest_waiting = waiting.len();
                 last_progress = Instant::now();
@@ -220,19 +232,32 @@ impl Cluster {
             holder.is_some_and(|holder| serving.get(id) == Some(&(holder.as_raw_pid() as u32)))
         };
         // A drained node exits at once, unless its folder has been emptied.
-        let is_drained = |id: &String| status.drained.contains(id) && exited.borrow().contains(id);
-        self.plan.ids().filter(|id| !is_serving(id) && !is_drained(id)).collect()
+        let is_out = |id: &String| {
+            exited.borrow().get(id).is_some_and(|exit| !exit.success() || status.drained.contains(id))
+        };
+        self.plan.ids().filter(|id| !is_serving(id) && !is_out(id)).collect()
     }
 
-    /// Starts each process that is not running, and returns only if one of those fails. It keeps looking, because
-    /// a process that was killed a moment ago holds its pid file until its last thread has gone.
-    async fn start_missing(&self, children: &mut BTreeMap<String, Child>, exited: &Exited) -> Result<()> {
+    fn describe_exit(&self, id: &str, status: ExitStatus) -> String {
+        format!("{id} ended at once ({status}): {}", self.end_of_log(id))
+    }
+
+    /// Starts each process that is not running, and returns only if one fails that is not among so many `dispensable` nodes.
+    /// It keeps looking, because a process that was killed a moment ago holds its pid file until its last thread has gone.
+    async fn start_missing(
+        &self,
+        children: &mut BTreeMap<String, Child>,
+        exited: &Exited,
+        dispensable: usize,
+    ) -> Result<()> {
         loop {
             for (index, id) in self.plan.ids().enumerate() {
                 if let Some(child) = children.get_mut(&id) {
                     if let Some(status) = child.try_wait()? {
-                        ensure!(status.success(), "{id} ended at once ({status}): {}", self.end_of_log(&id));
-                        exited.borrow_mut().insert(id);
+                        exited.borrow_mut().insert(id.clone(), status);
+                        let failures = exited.borrow().values().filter(|exit| !exit.success()).count();
+                        let is_dispensable = index >= self.plan.coordinators.len() && failures <= dispensable;
+                        ensure!(status.success() || is_dispensable, self.describe_exit(&id, status));
                     }
                 } else if pid_file::holder(&self.pid_file(&id)).is_none() {
                     let child = self.spawn(index, &id).with_context(|| format!("cannot start {id}"))?;

@@ -74,3 +74,15 @@ fn nodes_call_the_standbys_that_up_adds() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn up_leaves_the_cluster_running_when_one_node_cannot_start() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    fixture.cluster.down()?;
+    let data = fixture.cluster.dir().join("node-2/data");
+    std::fs::remove_dir_all(&data)?;
+    std::fs::write(data, "no folder")?;
+    fixture.command("up").path("--dir", fixture.cluster.dir()).fail(&["node-2 ended at once"])?;
+    fixture.check("g", &sample().reference(), &[job("ranks")], "")
+}
