@@ -6,7 +6,7 @@
 
 **Cause.** A copy has the original's place in etcd, its ports and its token. Who listens was checked once.
 
-**Fix.** `up` and `restore` refuse a catalogue in etcd whose nodes last ran in another folder that still holds this cluster. A command sends nothing until one of its folder's own processes runs. A copy gets other ports when it is first started. A copy on another host cannot see the original, and passes for a move.
+**Fix.** `up` and `restore` refuse a catalogue in etcd whose nodes last ran in another folder that still holds this cluster. A command sends nothing until one of its folder's own processes runs. A copy gets other ports when it is first started. A copy passes for a move if it cannot see the original, which is on another host or has been renamed since it last ran.
 
 **Test.** `tests/cluster/local.rs`, the two tests of copies.
 

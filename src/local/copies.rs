@@ -30,10 +30,8 @@ impl Cluster {
 
     /// Fails if the catalogue in etcd, which has these contents, is that of another folder's processes.
     pub fn refuse_catalogue_of_original(&self, contents: &Contents) -> Result<()> {
-        let shares_etcd = |twin: &Self| twin.plan.etcd.iter().any(|url| self.plan.etcd.contains(url));
-        let folders = phantom_coordinator::folders_of_nodes(contents);
-        let original =
-            folders.filter_map(|folder| self.twin_in(Path::new(&folder).parent()?)).find(shares_etcd);
+        let mut folders = phantom_coordinator::folders_of_nodes(contents);
+        let original = folders.find_map(|folder| self.twin_in(Path::new(&folder).parent()?));
         if let Some(original) = original {
             bail!(
                 "{} is a copy of {}, and would share its catalogue in etcd; use that folder, or remove it if this one takes \

@@ -25,7 +25,7 @@ use crate::tables::records::Voter;
 const KEEPERS: usize = 3;
 /// How long a keeper may take to answer before it is excused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
-/// When a keeper whose disk has failed it may be tried again, while another is sound.
+/// When a keeper whose disk has failed it may be tried again, while enough others are sound.
 const RETRY: Duration = Duration::from_secs(60);
 /// When a keeper that has given up a base is sent the next. Each takes the whole catalogue over its link.
 const BASE_RETRY: Duration = Duration::from_secs(600);
@@ -101,6 +101,8 @@ struct Keeper {
     /// When it was appointed, last answered, or was given work while it had none.
     since: Duration,
     standing: Standing,
+    /// The latest stamp when it failed.
+    failed_at: Option<RunId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -129,6 +131,7 @@ impl Keeper {
             allowance: 0,
             since: now,
             standing: Standing::Active,
+            failed_at: None,
         }
     }
 
@@ -223,11 +226,29 @@ impl Keepers {
             }
         }
         self.appoint(candidates.clone(), now);
+        if self.forgive_the_indispensable() {
+            self.appoint(candidates.clone(), now);
+        }
         if self.sound().next().is_none() && self.forgiven_at < self.stamp {
             self.given_up = std::mem::replace(&mut self.forgiven_at, self.stamp);
             self.keepers.retain(|_, keeper| !keeper.may_be_forgiven());
             self.appoint(candidates, now);
         }
+    }
+
+    /// Lets a keeper that has failed be tried again for each write that would otherwise be on one machine or in one rack. Says
+    /// whether there is one.
+    fn forgive_the_indispensable(&mut self) -> bool {
+        let Some(first) = self.sound().next() else { return false };
+        let is_on_one_machine = self.sound().all(|keeper| keeper.machine == first.machine);
+        let is_in_one_rack = self.sound().all(|keeper| keeper.rack == first.rack);
+        let rack = first.rack.clone();
+        let before = self.keepers.len();
+        self.keepers.retain(|_, keeper| {
+            let is_indispensable = is_on_one_machine || (is_in_one_rack && keeper.rack != rack);
+            !(is_indispensable && keeper.may_be_forgiven() && keeper.failed_at < self.stamp)
+        });
+        self.keepers.len() < before
     }
 
     /// Racks that have no keeper come first.
@@ -293,6 +314,7 @@ impl Keepers {
                 }
             } else {
                 keeper.standing = Standing::Failed;
+                keeper.failed_at = self.stamp;
                 keeper.base = None;
             }
             if is_kept && keeper.unanswered.is_empty() && !keeper.is_midway {

@@ -232,7 +232,7 @@ impl History {
 
 /// What nodes say.
 impl History {
-    /// A catalogue that lists no voters, as those of earlier formats do, has all its `nodes` for them.
+    /// A catalogue that has been used and lists no voters, as those of earlier formats do, has all its `nodes` for them.
     pub fn new<'a>(
         listed: Option<VotersRecord>,
         nodes: impl Iterator<Item = &'a Process>,
@@ -241,8 +241,9 @@ impl History {
         setting: Setting,
         cx: &mut Context,
     ) -> Self {
+        let is_used = root.milestones().first_use.is_some();
         let listed = listed.unwrap_or_else(|| {
-            let everyone = nodes.filter(|process| !process.spot).map(Voter::of);
+            let everyone = nodes.filter(|process| is_used && !process.spot).map(Voter::of);
             let record = VotersRecord { sets: vec![everyone.collect()], ..Default::default() };
             if !record.sets[0].is_empty() {
                 cx.write(record.put());

@@ -94,6 +94,8 @@ impl History {
             _ if hello.cluster.is_none() => Testimony::Blank,
             _ if hello.stamp.is_none() && root.latest_stamp().is_some() => Testimony::Blank,
             None => Testimony::Restarted,
+            // A lease proves something only if taking over has deposed the last leader, which may live on with its own store.
+            Some(_) if self.is_recovering => Testimony::Current,
             Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
             Some(_) => Testimony::Current,
         };

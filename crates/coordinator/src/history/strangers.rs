@@ -26,6 +26,8 @@ struct Stranger {
     cluster: ClusterId,
     first_use: Option<u64>,
     stamp: Option<RunId>,
+    /// Whether its process has had a leader, and so was started with this address for its own cluster's.
+    has_been_led: bool,
     calls_since: Duration,
     called_at: Duration,
 }
@@ -42,6 +44,7 @@ impl Strangers {
             cluster,
             first_use: hello.milestones.first_use,
             stamp: hello.stamp,
+            has_been_led: hello.leased_at.is_some(),
             calls_since: search.map_or(now, |it| it.calls_since),
             called_at: now,
         };
@@ -61,10 +64,12 @@ impl Strangers {
         self.0.len()
     }
 
-    /// Whether several machines are of one cluster that was in use before this one's `first_use`.
+    /// Whether several machines are of one cluster that was in use before this one's `first_use`. If there has been none, one
+    /// machine will do that has outlived its leader.
     pub fn are_older_than(&self, first_use: Option<u64>) -> bool {
         let is_older = |it: &Stranger| it.first_use.is_some_and(|its| first_use.is_none_or(|own| its < own));
         self.largest_cluster(is_older).is_some_and(|(_, machines)| machines > 1)
+            || (first_use.is_none() && self.0.values().any(|it| it.has_been_led && is_older(it)))
     }
 
     /// The cluster of most machines and its latest stamp, if it has lost its leader.

@@ -146,7 +146,10 @@ fn on_blank_catalogue(machines: usize) -> Rig {
 
 impl Rig {
     fn start_as_stranger(&mut self, node: usize) {
-        self.greet(node, NodeHello { cluster: Some(phantom_protocol::ClusterId(77)), ..self.hello(node) });
+        self.greet(
+            node,
+            NodeHello { cluster: Some(phantom_protocol::ClusterId(77)), leased_at: None, ..self.hello(node) },
+        );
     }
 }
 

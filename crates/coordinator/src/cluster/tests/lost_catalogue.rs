@@ -42,8 +42,38 @@ fn begun_anew(machines: usize) -> Rig {
 
 #[test]
 fn a_node_that_was_lost_with_the_catalogue_does_not_make_a_new_cluster() {
-    let rig = begun_anew(1);
+    let mut rig = begun_anew(1);
     assert!(rig.cluster.check(Access::Read).is_err());
+    rig.change_leader();
+    rig.rejoin(0..1);
+    rig.wait(10);
+    assert!(rig.cluster.check(Access::Read).is_err(), "after a restart");
+}
+
+#[test]
+fn one_machine_that_has_outlived_its_leader_is_no_stray_to_an_unused_catalogue() {
+    for has_restarted in [false, true] {
+        let mut rig = begun_anew(2);
+        rig.leases.extend((!has_restarted).then_some((4, Duration::ZERO)));
+        rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+        assert_eq!(rig.cluster.check(Access::Read).is_ok(), has_restarted);
+    }
+}
+
+#[test]
+fn half_with_a_lease_cannot_vouch_for_an_embedded_catalogue_that_they_have_given_back() {
+    for was_given_back in [false, true] {
+        let mut rig = Rig::new(2, None);
+        rig.wait(3);
+        if was_given_back && let Some(Change::Put(name, value)) = rig.cluster.history().mark_as_recovering() {
+            rig.catalogue.insert(name, value);
+        }
+        rig.sessions.fill(SessionId(0));
+        rig.change_leader();
+        rig.rejoin(0..1);
+        rig.wait(60);
+        assert_eq!(rig.cluster.check(Access::Read).is_err(), was_given_back);
+    }
 }
 
 #[test]

@@ -161,3 +161,17 @@ fn a_keeper_beside_the_embedded_store_is_not_enough_however_slow_the_others_are(
     keepers.hear(SessionId(2), true, 9 * PATIENCE);
     assert!(keepers.have_apart_from(&host, RunId(1)));
 }
+
+#[test]
+fn the_second_of_two_machines_is_tried_again_for_each_write_after_it_has_failed() {
+    let machines = ["a", "b"].map(on_machine);
+    let mut keepers = Keepers::default();
+    for (stamp, is_tried) in [(1, true), (1, false), (2, true)] {
+        keepers.note_commit(RunId(stamp));
+        keepers.review(Duration::ZERO, |_| true, (0..).map(SessionId).zip(&machines));
+        let supplies = keepers.supply(&Tail::default(), false, Duration::ZERO);
+        assert_eq!(supplies.iter().any(|(session, _)| *session == SessionId(1)), is_tried);
+        keepers.hear(SessionId(0), true, Duration::ZERO);
+        keepers.hear(SessionId(1), false, Duration::ZERO);
+    }
+}
