@@ -262,6 +262,11 @@ def replace_snapshot(target: Target):
     def seems_lost() -> bool:
         return any(each["name"] == graph and each["lost"] for each in workload.client.ask("/v1/graphs") or [])
 
+    def hides_snapshots() -> bool:
+        """Another user's change to one may have been under way, and no listing is given while that waits."""
+        status = workload.client.ask("/v1/status")
+        return bool(status and status.get("waiting")) and workload.client.ask("/v1/graphs") is None
+
     def has_no_vote(machine: Machine) -> bool:
         status = workload.client.ask("/v1/status")
         return bool(status) and all(node.name not in status["voters"] for node in machine.nodes)
@@ -270,7 +275,7 @@ def replace_snapshot(target: Target):
     with attacker(target) as user:
         # If most machines go together, the leader need not decide a load, but it must not accept this one.
         with killed([node for machine in victims for node in machine.nodes]):
-            until(f"{graph} to seem lost", seems_lost)
+            until(f"{graph} to seem lost", lambda: seems_lost() or hides_snapshots())
             early = user.client.try_leader("POST", "/v1/graphs?wait=5", load_request("b", graph, 10))
             what = "a load over a snapshot whose machines went at once"
             user.record.write("trespass", what=what, status=early and early.status)
