@@ -239,7 +239,8 @@ impl Keepers {
     /// Lets a keeper that has failed be tried again for each write that would otherwise be on one machine or in one rack. Says
     /// whether there is one.
     fn forgive_the_indispensable(&mut self) -> bool {
-        let Some(first) = self.sound().next() else { return false };
+        // If none has kept anything, they must all be allowed to fail, or no write would ever go without one.
+        let Some(first) = self.sound().find(|keeper| keeper.kept.stamp.is_some()) else { return false };
         let is_on_one_machine = self.sound().all(|keeper| keeper.machine == first.machine);
         let is_in_one_rack = self.sound().all(|keeper| keeper.rack == first.rack);
         let rack = first.rack.clone();
