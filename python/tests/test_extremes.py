@@ -21,7 +21,7 @@ def decimals(kind, *texts):
 
 COLUMNS = {
     "n": pa.array([2**63 - 1, None, -(2**63), 2**60 + 1]),
-    "balance": decimals(pa.decimal128(18, 2), "900719925474099.31", "-900719925474099.27", None, "12.30"),
+    "balance": decimals(pa.decimal128(18, 2), "900719925474099.31", "-243797898468734.13", None, "12.30"),
     "tokens": decimals(pa.decimal128(38, 18), "1.000000000000000001", "1e-18", "9" * 20, None),
     "vast": decimals(pa.decimal256(60, 5), "9" * 55 + ".00001", "0", None, "-1e54"),
     "ratio": pa.array([5e-324, float("inf"), None, 0.1 + 0.2]),
@@ -74,6 +74,8 @@ def test_the_least_and_the_greatest_of_integers_are_those_integers(graph):
 def test_the_greatest_decimal_is_not_rounded_unless_floats_are_asked_for(graph):
     with pytest.raises(phantom.JobFailed, match="more digits"):
         graph.summary("ring", {"most": "max(balance)"}).wait()
+    with pytest.raises(phantom.JobFailed, match="more digits"):
+        graph.aggregate({"most": "max(other.balance - self.ring)"}).wait()
     graph.summary("ring", {"most": "max(balance * 1e0)"}).wait()
 
 
@@ -117,8 +119,15 @@ def test_nanoseconds_are_refused_however_they_come(cluster, name):
     frame = pd.DataFrame({"src": [1, 2], "dst": [2, 3], "ts": pd.to_datetime([0, 500])})
     for edges in [
         frame,
+        frame.astype({"ts": object}),
         frame.to_dict("list"),
         nx.from_pandas_edgelist(frame, "src", "dst", "ts", nx.DiGraph),
     ]:
         with pytest.raises(phantom.InvalidInput, match="second"):
             cluster.load(name, edges, edge_columns="ts")
+
+
+def test_a_distance_beyond_any_float_fails_its_job(cluster, name):
+    chain = cluster.load(name, {"src": [1, 2], "dst": [2, 3], "w": [1e308, 1e308]}, edge_columns="w")
+    with pytest.raises(phantom.JobFailed, match="more than a float holds"):
+        chain.sssp(1, weight="w").wait()
