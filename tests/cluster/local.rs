@@ -62,3 +62,27 @@ fn no_command_for_a_copy_of_a_folder_reaches_the_original() -> Result<()> {
     assert_ne!(url(&Cluster::start(env!("CARGO_BIN_EXE_phantom"), &dir, "")?)?, original);
     Ok(())
 }
+
+#[test]
+fn nodes_call_the_standbys_that_up_adds() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let etcd = Etcd::start(folder.path())?;
+    let fixture = Fixture::start(&format!("--nodes 2 --threads 1 --etcd {}", etcd.urls().join(",")))?;
+    fixture.command("up --coordinators 2").path("--dir", fixture.cluster.dir()).succeed()?;
+    for node in fixture.cluster.status()?.nodes {
+        assert_eq!(node.command.iter().filter(|word| word.starts_with("--join")).count(), 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn up_leaves_the_cluster_running_when_one_node_cannot_start() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    fixture.cluster.down()?;
+    let data = fixture.cluster.dir().join("node-2/data");
+    std::fs::remove_dir_all(&data)?;
+    std::fs::write(data, "no folder")?;
+    fixture.command("up").path("--dir", fixture.cluster.dir()).fail(&["node-2 ended at once"])?;
+    fixture.check("g", &sample().reference(), &[job("ranks")], "")
+}
