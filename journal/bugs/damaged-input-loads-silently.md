@@ -1,6 +1,6 @@
 # Damaged input loaded in silence
 
-**State:** mended.
+**State:** mended, apart from a failed append in S3, or [only to new partitions](spark-dynamic-overwrite-refused.md).
 
 **Found by** an independent check of the known issues.
 
@@ -9,10 +9,9 @@ and cleaned up.
 
 **Cause.** Each left a sign that nothing looked at.
 
-**Fix.** Four zeros before a letter or a digit are refused. So are an empty part whose `.crc` has checksums, and on a disk a job
-whose parts are all later than the `_SUCCESS` of another.
+**Fix.** Four zeros before a letter or a digit are refused. So are an empty part whose `.crc` has checksums, and on a disk a
+folder with one job's parts from before `_SUCCESS` and only later ones of another.
 
 **Test.** `crates/tables/tests/tables/damage.rs`.
 
-**Cost.** A folder whose `_SUCCESS` is not renewed, as under Spark's dynamic overwrite, is refused until that file is touched or
-removed.
+**Cost.** A slow copy of such a folder may be refused until that file is touched.

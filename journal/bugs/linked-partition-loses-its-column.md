@@ -9,7 +9,7 @@ load was right.
 
 **Cause.** The server replaced a user's paths with the places that they led to.
 
-**Fix.** Paths are judged by where they lead, and planned as they are spelled. Each file is still bound to its root when it is
+**Fix.** A path stays as it is spelled if it would lose a partition's name. Each file is still bound to its root when it is
 opened.
 
 **Test.** `tests/api/access.rs`, `a_users_partition_keeps_its_column_though_it_is_a_link`.

@@ -21,6 +21,9 @@ pub fn refuse_properties(
     columns: Vec<(&File, &Found)>,
     properties: &[Field],
 ) -> Result<(), Error> {
+    let has_decimal_commas = columns
+        .iter()
+        .any(|(_, found)| matches!(&found.kind, Evidence::Sampled(it) if it.floats.has_decimal_comma));
     let read = BTreeMap::from_iter(properties.iter().map(|field| (&field.name, field.kind)));
     for forms in survey::by_name(columns.iter().copied().filter(|(_, found)| read.contains_key(&found.name)))
     {
@@ -31,7 +34,10 @@ pub fn refuse_properties(
         let doubt = match read[name] {
             _ if input.types.contains_key(name) => None,
             Kind::Text if forms.iter().all(is_sampled) => stray_words(name, survey::sampled(&forms)),
-            Kind::Float => survey::sampled(&forms).floats.doubt(name),
+            Kind::Float => {
+                let sample = survey::sampled(&forms);
+                sample.floats.doubt(name, has_decimal_commas, sample.has_integer)
+            }
             _ => None,
         };
         doubt.map_or(Ok(()), |reason| Err(Error::at(file, reason)))?;

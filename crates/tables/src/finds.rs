@@ -1,12 +1,13 @@
 //! Asks a store what a path names, and asks only once, however many of an input's tables name it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use phantom_store::file::File;
 use phantom_store::{Error, Walk};
 
 use crate::globs::{self, Match};
+use crate::unfinished::is_partition;
 
 /// Some files that a path names, hidden ones included.
 #[derive(Clone)]
@@ -91,6 +92,17 @@ fn find(path: &str, walk: &mut Walk) -> Result<Vec<Find>, Error> {
         }
     }
     Ok(finds)
+}
+
+/// Puts the partition in the place of a `path` that is a link to one, such as `current`, so that its rows have their value.
+pub fn follow_to_partition(path: &mut String) {
+    let link = Path::new(path.trim_end_matches('/'));
+    if !is_partition(link)
+        && let Ok(target) = link.read_link()
+        && is_partition(&target)
+    {
+        *path = link.with_file_name(target).display().to_string();
+    }
 }
 
 /// Something that is equal for all spellings of one path.

@@ -21,8 +21,8 @@ const NULL: &str = "NULL";
 /// The most columns that one table's folders may give.
 const MOST_KEYS: usize = 64;
 /// Numbers of these are padded so that their folders sort. Elsewhere a leading zero is part of a code.
-const PARTS_OF_TIME: [&str; 10] =
-    ["year", "month", "week", "day", "hour", "minute", "second", "mm", "dd", "hh"];
+const PARTS_OF_TIME: [&str; 7] = ["year", "month", "week", "day", "hour", "minute", "second"];
+const SHORT_PARTS_OF_TIME: &str = "y yy yr m mm mo mon w wk d dd h hh hr mi min sec";
 
 /// What a reader must know of one table's folders.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -147,7 +147,9 @@ impl Folders {
 
 /// What the value `text` of a `key` would lose as one of `kind`.
 fn loss(key: &str, text: &str, kind: Kind) -> Option<&'static str> {
-    let is_time = PARTS_OF_TIME.iter().any(|part| key.to_ascii_lowercase().ends_with(part));
+    let key = key.to_ascii_lowercase();
+    let is_time = PARTS_OF_TIME.iter().any(|part| key.ends_with(part))
+        || SHORT_PARTS_OF_TIME.split(' ').any(|part| key.rsplit('_').next() == Some(part));
     let is_padded_time = is_time && text.len() <= 3 && text.bytes().all(|byte| byte.is_ascii_digit());
     value::loss(text.as_bytes(), kind).filter(|_| !is_padded_time)
 }

@@ -29,7 +29,11 @@ impl Input {
     }
 
     fn plan_tables(&self) -> Result<Plan, Error> {
-        let tables = self.tables()?;
+        let mut tables = self.tables()?;
+        // A user's links have been followed already, within the roots.
+        if self.roots.is_none() {
+            tables.iter_mut().flat_map(|table| &mut table.paths).for_each(crate::finds::follow_to_partition);
+        }
         let mut warnings = Vec::new();
         let all = Findings::gather(self, &tables, &mut warnings)?;
         if let Some(name) = self.types.keys().find(|name| !all.iter().any(|it| it.has(name))) {

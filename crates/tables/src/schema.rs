@@ -73,6 +73,14 @@ pub fn of_edges(
     for ((table, own), ids) in tables.iter().zip(&offers).zip(ids) {
         let mut kept = among(&whole, own);
         kept.retain(|field| !table.overrides(&field.name));
+        // Its filter goes by its own types, though another table's doubles widen the rows that it keeps.
+        for field in own {
+            match kept.iter_mut().find(|it| it.name == field.name) {
+                Some(widened) => widened.is_float32 |= field.is_float32,
+                None if !field.is_visible() => kept.push(field.clone()),
+                None => {}
+            }
+        }
         properties.push(Properties { only_filtered: only_filtered(input, table, ids, &kept)?, kept });
     }
     Ok((whole, properties))
@@ -114,6 +122,10 @@ fn judge_together(input: &Input, tables: &[Findings], offers: &[Vec<Field>]) -> 
         }
         let names = BTreeSet::from_iter(own.iter().map(|field| &field.name));
         columns.extend(findings.offered().filter(|(_, found)| names.contains(&found.name)));
+        if tables.len() > 1 {
+            // Another writer's table can raise a doubt, but cannot settle one.
+            ambiguities::refuse_properties(input, findings.offered().collect(), own)?;
+        }
     }
     let (whole, _) = fields(input, columns.into_iter())?;
     ambiguities::refuse_properties(input, tables.iter().flat_map(Findings::offered).collect(), &whole)?;

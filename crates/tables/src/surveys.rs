@@ -12,6 +12,7 @@ use crate::folders::Folders;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight, found};
 use crate::{Error, MissingHeader, csv, parquet};
+use phantom_format::columns::Kind;
 use phantom_store::at_once;
 use phantom_store::file::File;
 
@@ -82,6 +83,12 @@ pub fn survey_table(
                     reading.ids.iter().filter(|id| needs.folders.text_of(&file.path, id.name).is_none());
                 check_names(file, survey.columns.iter().map(|column| &column.name), ids)?;
                 check_needed(&survey, survey.columns.iter().map(|column| &column.name), needs, &mut lacking);
+            }
+            if survey.rows == 0 && files.len() > 1 {
+                // pandas calls any column without values one of doubles.
+                let doubles =
+                    survey.columns.iter_mut().filter(|it| matches!(it.kind, Evidence::Declared(Kind::Float)));
+                doubles.for_each(|column| column.kind = Evidence::Sampled(Default::default()));
             }
             *room = room.checked_sub(folded.add(survey)).ok_or_else(|| {
                 let advice = "give them the same header, or fewer columns or shorter names";

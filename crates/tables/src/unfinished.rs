@@ -65,24 +65,24 @@ pub fn refuse(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Err
     refuse_unfinished_partition(path, files, drafts)
 }
 
-/// Fails if a `_SUCCESS` among the sorted `files` follows the parts of one of Spark's jobs, and all parts of another came later.
+/// Fails if a folder has parts of one of Spark's jobs from before its table's `_SUCCESS`, and only later ones of another.
+///
+/// A late job that has a partition to itself shows nothing, since a dynamic overwrite leaves just that when it succeeds.
 fn refuse_failed_appends(files: &[File]) -> Result<(), Error> {
-    let is_listed = |path: &str| files.binary_search_by(|file| file.path.as_str().cmp(path)).is_ok();
-    // By the nearest marker and by job, when its first part was written, and which that is.
-    let mut markers = BTreeMap::<String, BTreeMap<&str, (SystemTime, &File)>>::new();
+    // By folder and by job, when its first part was written, and which that is.
+    let mut folders = BTreeMap::<&Path, BTreeMap<&str, (SystemTime, &File)>>::new();
     for file in files.iter().filter(|file| file.stamp.is_some()) {
-        let Some(job) = job_of(file) else { continue };
-        let mut above =
-            file.path.rmatch_indices('/').map(|(end, _)| format!("{}/{SUCCESS}", &file.path[..end]));
-        if let Some(marker) = above.find(|marker| is_listed(marker))
+        if let Some((job, folder)) = job_of(file).zip(Path::new(&file.path).parent())
             && let Some(written) = modified(file.path.as_ref())
         {
-            let first = markers.entry(marker).or_default().entry(job).or_insert((written, file));
+            let first = folders.entry(folder).or_default().entry(job).or_insert((written, file));
             *first = (written, file).min(*first);
         }
     }
-    for (marker, jobs) in markers {
-        let Some(success) = modified(marker.as_ref()) else { continue };
+    for (folder, jobs) in folders {
+        let marker = folder.ancestors().find(|it| !is_partition(it)).unwrap_or(folder).join(SUCCESS);
+        let Some(success) = modified(&marker) else { continue };
+        let marker = marker.display();
         if let Some((_, file)) =
             jobs.values().find(|(written, _)| written.duration_since(success).is_ok_and(|lag| lag > COPYING))
             && jobs.values().any(|&(written, _)| written <= success)
@@ -112,6 +112,10 @@ pub fn has_checksums(file: &File, files: &[File]) -> bool {
     let len =
         |number: usize| fs::symlink_metadata(&path).map_or(files[number].len, |metadata| metadata.len());
     files.binary_search_by(|file| file.path.cmp(&path)).is_ok_and(|number| len(number) > HEADER_BYTES)
+}
+
+pub fn is_partition(folder: &Path) -> bool {
+    folder.file_name().is_some_and(|name| name.to_string_lossy().contains('='))
 }
 
 fn is_partial(name: &str) -> bool {
@@ -168,12 +172,11 @@ pub fn refuse_replaced(files: &[File], walk: &Walk) -> Result<(), Error> {
 
 /// The drafts of a partition such as `table/day=1` are at the root of its table.
 pub fn refuse_unfinished_partition(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Error> {
-    let is_partition =
-        |folder: &&Path| folder.file_name().is_some_and(|name| name.to_string_lossy().contains('='));
     // A link such as `latest` may lead to a partition, and so may a partition to another disk.
     let target = fs::canonicalize(path).ok().filter(|target| target != Path::new(path));
     let spellings = [Some(Path::new(path)), target.as_deref()].into_iter().flatten();
-    for root in spellings.flat_map(|path| path.ancestors().take_while(is_partition).filter_map(Path::parent))
+    for root in
+        spellings.flat_map(|path| path.ancestors().take_while(|it| is_partition(it)).filter_map(Path::parent))
     {
         // A write to other partitions does no harm to one that was whole before it began.
         if let Some(name) = drafts.at(root)?

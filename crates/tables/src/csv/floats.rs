@@ -12,6 +12,10 @@ pub struct Floats {
     has_last_zero: bool,
     /// Whether a number has a point that cannot part thousands.
     has_decimal_point: bool,
+    /// Whether a file has another delimiter than a comma.
+    has_other_delimiter: bool,
+    /// The first such number that one file, taken by itself, leaves in doubt.
+    doubted: Option<Box<str>>,
     /// Whether a field is a number as much of Europe writes it, such as `0,5` or `1.200.000`.
     pub has_decimal_comma: bool,
     /// The first number that has an exponent, and neither a point nor a sign.
@@ -50,14 +54,18 @@ impl Floats {
         }
     }
 
-    /// Ends one file's column. Its points are doubted only if something suggests a writer for whom they part thousands. One
-    /// sign is `1.200` beside `7`, since a program prints floats with a fixed number of places or with no last zero.
+    /// Ends one file's column.
     pub fn conclude(&mut self, delimiter: u8, file_has_decimal_commas: bool, has_integer: bool) {
-        let is_unlike_floats = delimiter != b',' && self.has_last_zero && has_integer;
-        if delimiter != b';' && !file_has_decimal_commas && !is_unlike_floats {
-            self.thousands = None;
-            self.has_decimal_point = false;
-        }
+        self.has_other_delimiter = delimiter != b',';
+        self.doubted =
+            self.in_doubt(delimiter == b';' || file_has_decimal_commas, has_integer).map(Into::into);
+    }
+
+    /// A number whose point may part thousands, if something suggests a writer who does that. One sign, beside any that is
+    /// known, is `1.200` beside `7`, since a program prints floats with a fixed number of places or with no last zero.
+    fn in_doubt(&self, is_sign_known: bool, has_integer: bool) -> Option<&str> {
+        let is_unlike_floats = self.has_other_delimiter && self.has_last_zero && has_integer;
+        self.thousands.as_deref().filter(|_| !self.has_decimal_point && (is_sign_known || is_unlike_floats))
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -65,11 +73,16 @@ impl Floats {
         self.code = self.code.take().or_else(|| other.code.clone());
         self.has_decimal_point |= other.has_decimal_point;
         self.has_other |= other.has_other;
+        self.has_last_zero |= other.has_last_zero;
+        self.has_other_delimiter |= other.has_other_delimiter;
+        self.has_decimal_comma |= other.has_decimal_comma;
+        self.doubted = self.doubted.take().or_else(|| other.doubted.clone());
     }
 
     /// Why the column `name` may not be one of floats.
-    pub fn doubt(&self, name: &str) -> Option<String> {
-        if let Some(number) = self.thousands.as_ref().filter(|_| !self.has_decimal_point) {
+    pub fn doubt(&self, name: &str, table_has_decimal_commas: bool, has_integer: bool) -> Option<String> {
+        if let Some(number) = self.doubted.as_deref().or(self.in_doubt(table_has_decimal_commas, has_integer))
+        {
             return Some(format!(
                 "`{name:.200}` has {number:?}, whose point may part thousands; if it does, write the numbers without separators, \
                  and if it is a decimal point, pass --type {name:.200}=float"

@@ -87,3 +87,24 @@ fn text_beside_decimals_loses_nothing() {
         assert_refused(&Input { edge_columns: vec!["amount".into()], ..files.input() }, "would lose");
     }
 }
+
+#[test]
+fn a_filter_is_not_widened_by_another_table_or_by_an_empty_part() {
+    let [narrow, _, double, decimal] = parquet_files("x", 1);
+    let none: ArrayRef = Arc::new(Float64Array::from(Vec::<f64>::new()));
+    let empty = write(vec![("src", none.clone()), ("dst", none.clone()), ("x", none)]);
+    for (own, filter) in [(narrow, "x >= 0.7"), (decimal, "x + 0.2 <= 0.3")] {
+        let files = Files::new(&[("e/own", &own), ("e/empty", &empty), ("other", &double)]);
+        let table = |name, filter: Option<&str>| SpecTable {
+            paths: vec![files.path(name)],
+            ids: vec![(None, None); 2],
+            edge_type: None,
+            filter: filter.map(Into::into),
+        };
+        let spec = vec![table("e", Some(filter)), table("other", None)];
+        assert_eq!(
+            rows(&Input { spec, edge_columns: vec!["x".into()], ..Input::default() }).unwrap().len(),
+            2
+        );
+    }
+}

@@ -39,3 +39,20 @@ fn the_parts_of_a_job_that_made_no_marker_are_refused() {
         assert_eq!(rows(&files.input()).unwrap(), ["1 2", "2 3"]);
     }
 }
+
+#[test]
+fn a_late_job_is_doubted_in_a_partition_only_if_it_shares_that() {
+    let part = |day: u8, job: u8| {
+        format!("e/day={day}/part-00000-{job}0000000-0000-4000-8000-000000000000.c000.csv")
+    };
+    for day in [1, 2] {
+        let files = Files::new(&[(&part(1, 1), b"1,2"), (&part(day, 2), b"2,3"), ("e/_SUCCESS", b"")]);
+        for old in [&part(1, 1), "e/_SUCCESS"] {
+            fs::File::open(files.path(old)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        }
+        for path in ["e", "e/day=*", "e/**/*.csv"] {
+            let input = phantom_tables::Input { edges: vec![files.path(path)], ..files.input() };
+            assert_eq!(rows(&input).is_ok(), day == 2, "{path}");
+        }
+    }
+}

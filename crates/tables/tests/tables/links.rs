@@ -39,3 +39,8 @@ fn a_file_in_two_partitions_is_refused_only_if_both_count() {
     }
     assert_eq!(rows(&files.input()).unwrap(), ["10 0", "20 0"]);
 }
+
+#[test]
+fn a_link_that_is_named_has_the_value_of_its_partition() {
+    assert_eq!(rows(&with_day(&linked("current"), "e/current", None)).unwrap(), ["20 0 2"]);
+}

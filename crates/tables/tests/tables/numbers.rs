@@ -43,3 +43,10 @@ fn an_amount_loses_no_cent() {
     );
     assert_eq!(rows(&vertices("id,x\n1,90071992547409.94").input()).unwrap(), ["1 90071992547409.94"]);
 }
+
+#[test]
+fn a_decimal_comma_in_one_part_puts_the_points_of_another_in_doubt() {
+    let files =
+        Files::new(&[("e", b"src,dst\n"), ("v/a", b"id\tx\tfee\n1\t7\t0,5"), ("v/b", b"id\tx\n2\t3.125")]);
+    assert_settled(files.input(), "--type=x=float", &["1 7.0 '0,5'", "2 3.125 NULL"]);
+}

@@ -155,3 +155,9 @@ fn a_partition_is_not_hidden_by_an_underscore() {
     let files = Files::new(&[("e/a.csv", b"1,0"), ("e/_batch=7/a.csv", b"2,0"), ("e/_old/a.csv", b"3,0")]);
     assert_eq!(rows(&files.input()).unwrap(), ["2 0", "1 0"]);
 }
+
+#[test]
+fn a_short_name_for_a_part_of_time_may_be_padded_too() {
+    let files = Files::new(&[("e/hr=08/a.csv", b"1,0"), ("e/hr=09/a.csv", b"2,0")]);
+    assert_eq!(rows(&filtered(&files, "hr >= 9")).unwrap(), ["2 0"]);
+}
