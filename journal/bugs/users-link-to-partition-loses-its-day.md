@@ -10,7 +10,6 @@
 
 **Fix.** A link to a partition is followed for everyone.
 
-**Test.** `crates/tables/tests/tables/links.rs`, and `a_link_is_followed_unless_it_names_a_partition` in
-`crates/delegate/src/roots.rs`.
+**Test.** `crates/tables/tests/tables/links.rs`.
 
 **Cost.** None.

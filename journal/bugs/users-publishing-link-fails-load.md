@@ -10,6 +10,6 @@
 
 **Fix.** They are followed unless that would lose a partition's name.
 
-**Test.** `a_link_is_followed_unless_it_names_a_partition` in `crates/delegate/src/roots.rs`.
+**Test.** `crates/tables/tests/tables/links.rs`.
 
 **Cost.** None.

@@ -15,11 +15,11 @@ use serde::{Deserialize, Serialize};
 pub struct Roots(pub Vec<String>);
 
 impl Roots {
-    /// The paths to read, if these and everything in them lie under a root. Blocks on the disk, and
+    /// Fails unless the paths and everything in them lie under a root, wherever links lead. Blocks on the disk, and
     /// reads no folder twice.
     ///
     /// A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
-    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<Vec<String>, Error> {
+    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<(), Error> {
         let mut folders = BTreeSet::new();
         let roots = LazyRoots::existing(&self.0);
         let mut is_admitted = |path: &str| match path.starts_with("s3://") {
@@ -27,28 +27,11 @@ impl Roots {
             false => Self::admits_on_disk(path, &roots, &mut folders),
         };
         match paths.iter().find(|path| !is_admitted(path)) {
-            None => Ok(paths.iter().map(|path| Self::follow(path, &roots)).collect()),
+            None => Ok(()),
             Some(path) => {
                 Err(Error::at(path, Cause::Store("it is missing or outside the roots".into(), None)))
             }
         }
-    }
-
-    /// An admitted `path` with its links resolved, so that a link may move during the load. It stays as it is spelled if it would
-    /// lose a partition's name, or gain a wildcard.
-    fn follow(path: &str, roots: &LazyRoots) -> String {
-        let table = split_version(path).map(|(table, _)| table);
-        let exists = |part: &&str| !part.starts_with("s3://") && fs::symlink_metadata(part).is_ok();
-        let followed =
-            [path].into_iter().chain(table).chain([fixed_part(path)]).find(exists).and_then(|part| {
-                let part = part.trim_end_matches('/');
-                let place = fs::canonicalize(part).ok()?;
-                roots.holding(&place)?;
-                let place = place.to_str().filter(|&place| fixed_part(place) == place)?;
-                let is_kept = |name: &str| !name.contains('=') || place.split('/').any(|own| own == name);
-                part.split('/').all(is_kept).then(|| format!("{place}{}", &path[part.len()..]))
-            });
-        followed.unwrap_or_else(|| path.to_owned())
     }
 
     /// Of a glob only the folder that it starts in is judged here. Its listing keeps to the roots, as every listing does.
@@ -141,7 +124,7 @@ mod tests {
     use super::*;
 
     impl Roots {
-        fn admit(&self, path: &str) -> Result<Vec<String>, Error> {
+        fn admit(&self, path: &str) -> Result<(), Error> {
             self.admit_all(&[path.to_owned()])
         }
     }
@@ -152,24 +135,6 @@ mod tests {
         (0..2000).for_each(|number| fs::write(dir.path().join(number.to_string()), "").unwrap());
         let path = dir.path().display().to_string();
         assert!(Roots(vec![path.clone()]).admit_all(&vec![path; 100_000]).is_ok());
-    }
-
-    #[test]
-    fn a_link_is_followed_unless_it_names_a_partition() {
-        let dir = tempfile::tempdir().unwrap();
-        let at = |path: &str| dir.path().canonicalize().unwrap().join(path).display().to_string();
-        fs::create_dir(at("day=2")).unwrap();
-        for link in ["current", "day=3"] {
-            std::os::unix::fs::symlink("day=2", at(link)).unwrap();
-        }
-        for (given, read) in [
-            ("current", "day=2"),
-            ("current/*.csv", "day=2/*.csv"),
-            ("current@1", "day=2@1"),
-            ("day=3", "day=3"),
-        ] {
-            assert_eq!(Roots(vec![at("")]).admit(&at(given)).unwrap(), [at(read)]);
-        }
     }
 
     #[test]

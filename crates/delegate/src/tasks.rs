@@ -29,19 +29,19 @@ pub trait Task: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     fn run(self) -> Result<Self::Output, Error>;
 }
 
-/// Follows the links in the paths that a user would load, and fails for the first that is missing or outside the roots.
+/// Fails for the first of the paths that a user would load that is missing or outside the roots.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Admit(pub Vec<String>, pub Roots);
 
 impl Task for Admit {
     const NAME: &str = "admit";
-    type Output = Vec<String>;
+    type Output = ();
 
     fn paths(&self) -> Vec<String> {
         self.1.if_spelled_within(&self.0)
     }
 
-    fn run(self) -> Result<Vec<String>, Error> {
+    fn run(self) -> Result<(), Error> {
         self.1.admit_all(&self.0)
     }
 }

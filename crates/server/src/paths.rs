@@ -18,14 +18,13 @@ pub enum Halt {
 }
 
 impl Server {
-    /// Refuses paths outside the roots that users may load from. Links in the others are resolved, unless they
-    /// name partitions.
+    /// Refuses paths outside the roots that users may load from. The others stay as they are spelled, since the names of
+    /// their folders give columns.
     ///
     /// A link may be planted later, so the roots go with the load, and each file is checked again whenever it is opened.
     pub(crate) async fn confine(&self, caller: &Caller, files: &mut Files) -> Result<(), Halt> {
         let paths = files.paths();
-        let admitted = self.resolve(caller, &paths, Admit(paths.clone(), self.roots.clone())).await?;
-        files.paths_mut().zip(admitted).for_each(|(path, admitted)| *path = admitted);
+        self.resolve(caller, &paths, Admit(paths.clone(), self.roots.clone())).await?;
         files.roots = Some(self.roots.0.clone());
         Ok(())
     }

@@ -1,12 +1,15 @@
 //! Asks a store what a path names, and asks only once, however many of an input's tables name it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 
+use phantom_lake::split_version;
+use phantom_runtime::mounts::LazyRoots;
 use phantom_store::file::File;
 use phantom_store::{Error, Walk};
 
-use crate::globs::{self, Match};
+use crate::globs::{self, Match, fixed_part};
 use crate::unfinished::is_partition;
 
 /// Some files that a path names, hidden ones included.
@@ -94,15 +97,36 @@ fn find(path: &str, walk: &mut Walk) -> Result<Vec<Find>, Error> {
     Ok(finds)
 }
 
-/// Puts the partition in the place of a `path` that is a link to one, such as `current`, so that its rows have their value.
-pub fn follow_to_partition(path: &mut String) {
-    let link = Path::new(path.trim_end_matches('/'));
-    if !is_partition(link)
-        && let Ok(target) = link.read_link()
-        && is_partition(&target)
-    {
-        *path = link.with_file_name(target).display().to_string();
+/// Follows the links in some `paths` that must not be read as they are spelled.
+///
+/// A link to a partition, such as `current`, is followed so that its rows have their value. Within a user's `roots`, which all
+/// machines see alike, any other is too, so that it may move during the load.
+pub fn follow_links<'a>(paths: impl Iterator<Item = &'a mut String>, roots: Option<&[String]>) {
+    let roots = roots.map(LazyRoots::existing);
+    for path in paths.filter(|path| !path.starts_with("s3://")) {
+        let followed =
+            roots.as_ref().map_or_else(|| partition_behind(path), |roots| place_within(path, roots));
+        if let Some(followed) = followed {
+            *path = followed;
+        }
     }
+}
+
+fn partition_behind(path: &str) -> Option<String> {
+    let link = Some(Path::new(path.trim_end_matches('/'))).filter(|link| !is_partition(link))?;
+    let target = link.read_link().ok().filter(|target| is_partition(target))?;
+    Some(link.with_file_name(target).to_str()?.to_owned())
+}
+
+/// `path` with its links resolved, unless it would lose a partition's name, gain a wildcard or leave the `roots`.
+fn place_within(path: &str, roots: &LazyRoots) -> Option<String> {
+    let mut parts =
+        [path].into_iter().chain(split_version(path).map(|(table, _)| table)).chain([fixed_part(path)]);
+    let part = parts.find(|part| fs::symlink_metadata(part).is_ok())?.trim_end_matches('/');
+    let place = fs::canonicalize(part).ok().filter(|place| roots.holding(place).is_some())?;
+    let place = place.to_str().filter(|&place| fixed_part(place) == place)?;
+    let is_kept = |name: &str| !name.contains('=') || place.split('/').any(|own| own == name);
+    part.split('/').all(is_kept).then(|| format!("{place}{}", &path[part.len()..]))
 }
 
 /// Something that is equal for all spellings of one path.

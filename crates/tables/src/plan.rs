@@ -14,7 +14,7 @@ use crate::schema::{self, Properties};
 use crate::spec::Shape;
 use crate::split::{Format, Table};
 use crate::survey::Survey;
-use crate::{Checks, Error, Input, Join, Plan, Split};
+use crate::{Checks, Error, Input, Join, Plan, Split, finds};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -30,10 +30,7 @@ impl Input {
 
     fn plan_tables(&self) -> Result<Plan, Error> {
         let mut tables = self.tables()?;
-        // A user's links have been followed already, within the roots.
-        if self.roots.is_none() {
-            tables.iter_mut().flat_map(|table| &mut table.paths).for_each(crate::finds::follow_to_partition);
-        }
+        finds::follow_links(tables.iter_mut().flat_map(|table| &mut table.paths), self.roots.as_deref());
         let mut warnings = Vec::new();
         let all = Findings::gather(self, &tables, &mut warnings)?;
         if let Some(name) = self.types.keys().find(|name| !all.iter().any(|it| it.has(name))) {

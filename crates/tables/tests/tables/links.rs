@@ -4,7 +4,7 @@ use std::os::unix::fs::symlink;
 
 use phantom_tables::Input;
 
-use crate::{Files, assert_refused, rows};
+use crate::{Files, assert_refused, rows, rows_of};
 
 const WAYS: [&str; 4] = ["e", "e/*", "e/*/*.csv", "e/**/*.csv"];
 
@@ -43,4 +43,14 @@ fn a_file_in_two_partitions_is_refused_only_if_both_count() {
 #[test]
 fn a_link_that_is_named_has_the_value_of_its_partition() {
     assert_eq!(rows(&with_day(&linked("current"), "e/current", None)).unwrap(), ["20 0 2"]);
+}
+
+#[test]
+fn a_users_link_may_move_once_it_is_planned() {
+    let files = Files::new(&[("monday/a.csv", b"1,2"), ("tuesday/a.csv", b"3,4")]);
+    symlink("monday", files.path("e")).unwrap();
+    let plan = Input { roots: Some(vec![files.path("")]), ..files.input() }.plan().unwrap();
+    std::fs::remove_file(files.path("e")).unwrap();
+    symlink("tuesday", files.path("e")).unwrap();
+    assert_eq!(rows_of(&plan).unwrap(), ["1 2"]);
 }
