@@ -21,11 +21,21 @@ impl Membership {
     /// The nodes that are down, and that jobs wait for if they may have what is missing.
     pub fn awaited_nodes(&self) -> Vec<NodeId> {
         let is_awaited = |&(id, node): &(NodeId, &Node)| {
-            let absence = self.now.saturating_sub(node.failed_at.unwrap_or(self.took_over_at));
-            let is_lately_down = node.session.is_none() && !node.is_spot() && absence < self.longest_absence;
-            is_lately_down || self.is_live_absentee(id, node)
+            self.went_down_within(node, self.longest_absence) || self.is_live_absentee(id, node)
         };
         self.roster.iter().filter(is_awaited).map(|(id, _)| id).collect()
+    }
+
+    /// The nodes that went down so lately that they may only be restarting.
+    pub fn restarting_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.roster.iter().filter(|(_, node)| self.went_down_within(node, self.failure_timeout));
+        nodes.map(|(id, _)| id).collect()
+    }
+
+    /// A spot node is never expected back.
+    fn went_down_within(&self, node: &Node, time: Duration) -> bool {
+        let absence = self.now.saturating_sub(node.failed_at.unwrap_or(self.took_over_at));
+        node.session.is_none() && !node.is_spot() && absence < time
     }
 
     pub fn longest_absence(&self) -> Duration {
@@ -96,7 +106,11 @@ impl Membership {
 
     /// Quarantines a node, so that what it would have stored goes elsewhere.
     pub fn note_disk_fault(&mut self, node: NodeId, reason: &str) {
-        self.roster.node_mut(node).quarantine(Some(format!("it cannot store data: {reason}")), self.now);
+        let node = self.roster.node_mut(node);
+        node.quarantine(Some(format!("it cannot store data: {reason}")), self.now);
+        if let Some(session) = &mut node.session {
+            session.has_failing_disk |= !Fault::Disk(session.address.clone(), reason.into()).is_full_disk();
+        }
     }
 
     /// Notes that a disk has failed some work, which then leaves it alone for a while even if it is in the ring.
