@@ -131,3 +131,11 @@ def test_a_distance_beyond_any_float_fails_its_job(cluster, name):
     chain = cluster.load(name, {"src": [1, 2], "dst": [2, 3], "w": [1e308, 1e308]}, edge_columns="w")
     with pytest.raises(phantom.JobFailed, match="more than a float holds"):
         chain.sssp(1, weight="w").wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="long-decimals-round-across-an-edge")
+def test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart(cluster):
+    balances = decimals(pa.decimal128(18, 2), "900719925474099.31", "900719925474099.29")
+    graph = cluster.load("two-cents-apart", {"src": [1], "dst": [2]}, pa.table({"id": [1, 2], "x": balances}))
+    job = graph.aggregate({"same": "sum(other.x = self.x)"})
+    assert job.to_arrow(ids=[1])["same"].to_pylist() == [0]
