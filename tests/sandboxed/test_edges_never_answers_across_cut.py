@@ -1,4 +1,4 @@
-"""Two machines that share no data are cut off from the others while no job runs, and someone asks for the edges at a few vertices."""
+"""Two machines that share no data are cut off while no job runs, and someone asks for a vertex's edges."""
 
 import pytest
 

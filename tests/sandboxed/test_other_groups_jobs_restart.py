@@ -1,4 +1,4 @@
-"""One machine is lost while three groups run jobs that use another snapshot's result, and have no checkpoint yet."""
+"""A machine is lost while three groups run jobs that use another snapshot's result, with no checkpoint."""
 
 import pytest
 
