@@ -124,3 +124,32 @@ The same check was made, by reading each change. Only the audit's tests of its r
 | `upgrades`: the fields of the catalogue | Further fixtures of the same versions count too | As strict only while each is made by the release that first had those versions. No test enforces that |
 | the dashboard without a coordinator; `quotas`; `aggregates`, `money` and `windows` | New markup, or shared helpers | As strict |
 | the refusal of equality deletes | They are applied now | Forced. Their rows are tested |
+
+## Since 2c3c7b0a
+
+The same check was made up to 5738c867, by reading each change. Nothing was run. No seed or number of seeds was changed, and no existing test was newly skipped.
+The last four rows are reproductions that no longer reach their case. Each is compared with the tests that stand for it.
+
+| test | what changed | verdict |
+|---|---|---|
+| `slow`: `a_long_load_and_a_long_pass…` | A machine that stays slow is left out after 565 to 590 s, and no longer within 62 s | **Looser.** The old cap kept work from ending. A pass could save first and keep the 62 s; for a load it is a cost of the fix |
+| `slow`: `nodes_that_are_late_with_a_stamp…`, which is new | It allowed no stamp to be sent again, and now expects 120. It no longer counts the voters after each answer, and draws one more stamp before it checks the acknowledgement | **Looser** than as first written. Voters now change by steps. Deliver only the stamps that the leader sends, and check the voters at each step |
+| `minority_boots_first`, `half_is_lost`, `cluster_goes_on_without_a_restore` | Two lost machines of four are first labelled as a rack | **Looser.** They were right for the old rule, and unlabelled halves of four now wait. Run those seeds unlabelled too: writes wait, go on with a third machine, and nothing is lost |
+| `keepers_on_bad_disks` | The operator may act when two of four machines are able. Seed 100 had waited for good | **Looser,** for the same reason. Check that the write waits and reads go on before the operator acts |
+| `doubt`: `the_last_machine_of_many…` | Three machines go 30 s apart, and no longer together | **Looser,** though the wait is intended. Also lose them together, check the wait, give them up and export |
+| `doubt`: `a_stray_node_stops_no…` | One stranger calls, where three outnumbered the cluster. Two of an older cluster must now stop it | **Looser.** `lost_catalogue.rs` has only a minority of younger strangers. Add a majority |
+| `set_aside`: `whichever_record…` | The sound root is no longer put back | **Looser.** Put it back too, and check that the leader finds that it has gone back and deletes no copy |
+| `test_most_disks_hang_and_count.py` | The batch is submitted in the background, since it cannot be confirmed. Its end may precede the thaw by 1 s | **Looser.** No job need run while the disks hang. Confirm one before the freeze that would end during it |
+| the audit's `replace_snapshot` | Its first phase also goes on if the leader waits and gives no listing | **Looser.** Any failed listing counts. Demand a pending change to a snapshot in the record |
+| `exports`: `a_later_night_replaces…` | A download and an export of the same job replace each other, since an earlier job may not | **Looser.** The last export could do nothing and pass. Check that `result.parquet` has gone |
+| the reference's aggregates | `min` and `max` of integers must be exact. A column that is all NULL may have any type | Stricter in values, **looser** in that type. Take it from the function and its argument |
+| Iceberg folders, on a disk and in S3 | A folder that nothing confirms is refused, so the tests have a catalogue or name the metadata | Stricter on a disk, but **looser** twice. Check the refusal of a bare folder in S3, and the message "created more than once" |
+| `early_jobs`: `a_short_pause…`; `losses`; `identity` | They demanded that a load fail, or replace a snapshot, while machines were only away. The load now fails 66 s later, and the holders are given up first | As strict. The old tests were wrong |
+| `voters`: one machine of two; `a_blank_catalogue…`; abandoned terms; cleared leases; `outages`; `disks`; `backups` | The embedded catalogue has voters and tails, so the set-ups do more to reach the same state. The first two demanded an unsafe answer | As strict |
+| the client's drains; `versions`; `test_edges.py`; `downloads`; `traces` | They demanded or relied on a bug: a drain that ends on absence, a damaged pack that stays, a rounded decimal, an earlier job over a later table | As strict. The cases of failure are kept |
+| `publish`; `PHANTOM_REPLACE` in the harnesses; `bounds`; the simulation's drained nodes | New flags and calls. A drained node returns under another name | As strict. `replacing.rs` has the variable off |
+| the audit's drains and copies; the simulation's oracle; the model; `dividing` | `not_found` ends no drain, ids are looked for, two more stores are modelled, and forming for 100 s is back | Stricter |
+| `early_job_done_in_one_rack` | It asks for its job before that is submitted | As strict in `a_load_and_its_early_job…`, which finds snapshot, ids and output in two racks, on pretended nodes |
+| `frozen_leader_guts_table` | Its set-up puts an earlier table over a later one, which is refused | As strict in `a_leader_that_wakes_at_any_step…`, which has both histories and freezes at every call, in one process |
+| `rerun_reply_lost` | Its set-up submits while every node is paused | **Looser.** `a_repeated_rerun_succeeds…` covers only the leader. Lose a reply to `rerun --batch`, and check exit 0 and that both jobs are done |
+| `lost_machine_fills_disks_in_turn`, `restarts_pile_vertex_table_on_one_disk` | Their set-ups wait for a new cluster of one node to be whole | **Looser.** The tests of placement have tighter bounds, but both bugs were in its caller, and no disk there has a size. Measure each node's bytes in a cluster after a loss at 72% full, a rolling restart and growth |
