@@ -1,0 +1,33 @@
+"""The coordinator restarts while a Delta table, which grows meanwhile, is loaded for a waiting batch."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+
+from .rigs import SCRATCH, Cluster, until, wait_for
+
+TABLE = SCRATCH / "table"
+
+
+def edges(count: int) -> pa.Table:
+    src, dst = np.random.default_rng(count).integers(0, 1 << 18, (2, count))
+    return pa.table({"src": src, "dst": dst})
+
+
+@pytest.mark.known_issue("growing-table-fails-waiting-batch")
+def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> None:
+    cluster = Cluster(2, "--memory", "1GiB")
+    coordinator = cluster.coordinator()
+    write_deltalake(TABLE, edges(4_000_000))
+    batch = cluster.batch({"name": "parts", "algorithm": "cc"})
+    cluster.start("submit", "g", batch, "--await-load", "2m", "--key", "night")
+    load = cluster.start("load", "g", "--edges", TABLE)
+    until("the batch to be accepted", cluster.jobs, 90, step=0.02)
+    write_deltalake(TABLE, edges(10), mode="append")
+    cluster.kill(coordinator)
+    cluster.revive(coordinator)
+
+    if wait_for(lambda: load.poll() is not None, 70) and load.returncode == 0:
+        job = cluster.job("parts")
+        assert job["state"] != "failed", f"the load succeeded, and its batch failed: {job['error']}"
