@@ -153,3 +153,5 @@ The last four rows are reproductions that no longer reach their case. Each is co
 | `frozen_leader_guts_table` | Its set-up puts an earlier table over a later one, which is refused | As strict in `a_leader_that_wakes_at_any_step…`, which has both histories and freezes at every call, in one process |
 | `rerun_reply_lost` | Its set-up submits while every node is paused | **Looser.** `a_repeated_rerun_succeeds…` covers only the leader. Lose a reply to `rerun --batch`, and check exit 0 and that both jobs are done |
 | `lost_machine_fills_disks_in_turn`, `restarts_pile_vertex_table_on_one_disk` | Their set-ups wait for a new cluster of one node to be whole | **Looser.** The tests of placement have tighter bounds, but both bugs were in its caller, and no disk there has a size. Measure each node's bytes in a cluster after a loss at 72% full, a rolling restart and growth |
+
+Two of these have been tightened since: `test_most_disks_hang_and_count.py` demands that its job starts while the disks hang, and `a_later_night_replaces…` that the download is gone.

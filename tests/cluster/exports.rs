@@ -121,6 +121,7 @@ fn a_later_night_replaces_an_earlier_one_and_a_failed_job_leaves_no_table() -> R
     ensure!(fixture.path("out/ranks/result.parquet").exists());
     check(&fixture, &sample, &later[..1])?;
     export(&fixture, "5").succeed()?;
+    ensure!(!fixture.path("out/ranks/result.parquet").exists());
     check(&fixture, &sample, &later[..1])
 }
 

@@ -44,3 +44,4 @@ def test_status_admits_that_copies_are_missing_while_most_disks_hang():
     job = wait_for(lambda: cluster.ended("components"), 60)
     assert job and job["state"] == "done", f"after the thaw the job is {job}"
     assert job["ended_at"] / 1000 > thawed_at - 1, "the job was done with one sound disk"
+    assert job["started_at"] / 1000 < thawed_at, "the job did not run while the disks hung"
