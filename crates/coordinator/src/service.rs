@@ -21,10 +21,10 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
-use crate::queries::{batches, jobs, reports, results, snapshots, users};
+use crate::queries::{batches, jobs, reports, reruns, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
-use crate::{Coordinator, admission, edges, exporter, rows, sizing, source};
+use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
@@ -175,8 +175,12 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
-    async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<String>) -> Result<String> {
-        let ticket = self.ticket(Subject::Administration, &());
+    async fn change_tokens(
+        &self,
+        body: &(impl Serialize + Sync),
+        change: impl FnOnce(&mut Cluster) -> Result<String>,
+    ) -> Result<String> {
+        let ticket = self.ticket(Subject::Administration, body);
         self.leadership()?.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await
     }
 }
@@ -201,7 +205,10 @@ impl Service for Coordinator {
 
     async fn give_up(&self, names: &[String]) -> Result<()> {
         self.leadership()?.answer(Access::Status, |cluster| cluster.stop_awaiting(names)).await?;
-        self.change_once(Subject::Administration, |cluster| cluster.give_up_nodes(names)).await
+        let ticket = self.ticket(Subject::Administration, &names);
+        self.leadership()?
+            .change(|cluster| cluster.once(ticket.as_ref(), |cluster| cluster.give_up_nodes(names)))
+            .await
     }
 
     async fn accept_loss(&self) -> Result<()> {
@@ -309,18 +316,25 @@ impl Service for Coordinator {
         };
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept_once(ticket.as_ref(), checked)?;
-            jobs::batch_status(cluster.view(), cluster.scheduler(), id)
+            jobs::batch_status(cluster.view(), cluster.scheduler(), id, None)
         };
         leadership.write(accept).await
     }
 
-    async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch> {
-        self.wait_for_batch(id, ended, patience).await?;
-        self.leadership()?.query(|view, scheduler| jobs::batch_status(view, scheduler, id)).await
+    async fn share_of_batch(&self, id: BatchId, user: Option<&str>) -> Result<Batch> {
+        self.leadership()?.query(|view, scheduler| jobs::batch_status(view, scheduler, id, user)).await
     }
 
-    async fn wait_for_batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<()> {
-        self.leadership()?.wait(patience, |view| jobs::has_ended(view, id, ended).unwrap_or(true)).await;
+    async fn wait_for_batch(
+        &self,
+        id: BatchId,
+        user: Option<&str>,
+        ended: usize,
+        patience: Duration,
+    ) -> Result<()> {
+        self.leadership()?
+            .wait(patience, |view| jobs::has_ended(view, id, user, ended).unwrap_or(true))
+            .await;
         Ok(())
     }
 
@@ -349,8 +363,7 @@ impl Service for Coordinator {
 
     async fn rerun(&self, id: JobId, ended_at: Option<u64>, user: Option<&str>) -> Result<JobStatus> {
         let leadership = self.leadership()?;
-        if let Some(rerun) = leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at, user)).await?
-        {
+        if let Some(rerun) = leadership.query(|view, _| reruns::prepare(view, id, ended_at, user)).await? {
             let algorithms = self.algorithms;
             let turn =
                 if rerun.line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
@@ -478,7 +491,7 @@ impl Service for Coordinator {
     }
 
     async fn put_token(&self, token: Token, salt: String) -> Result<String> {
-        self.change_tokens(|cluster| {
+        self.change_tokens(&(), |cluster| {
             cluster.put_token(token);
             Ok(salt)
         })
@@ -486,19 +499,23 @@ impl Service for Coordinator {
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.change_tokens(|cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
+        self.change_tokens(&(), |cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
     }
 
     async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>> {
         self.leadership()?.query(|view, _| Ok(users::grants(view, user))).await
     }
 
-    async fn grant(&self, grant: Grant) -> Result<()> {
-        self.change_tokens(|cluster| cluster.grant(grant).map(|()| String::new())).await.map(drop)
+    async fn grant(&self, grant: Grant, allows_unknown_columns: bool) -> Result<()> {
+        let give = |cluster: &mut Cluster| {
+            rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
+            cluster.grant(grant.clone()).map(|()| String::new())
+        };
+        self.change_tokens(&grant, give).await.map(drop)
     }
 
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {
-        self.change_tokens(|cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
+        self.change_tokens(&revocation, |cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
             .await
             .map(drop)
     }

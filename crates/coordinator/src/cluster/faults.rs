@@ -1,6 +1,6 @@
 //! What follows when an attempt meets a fault: it is tried again, rerouted or narrowed, or its work is failed.
 
-use phantom_api::{Error, ErrorKind};
+use phantom_api::ErrorKind;
 use phantom_protocol::{Fault, Order, RunId};
 use tracing::warn;
 
@@ -72,8 +72,11 @@ impl Cluster {
             (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_slow_nodes(&group) => {
                 self.retry_with_slow_nodes(run);
             }
-            (Work::Load(_), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
+            (Work::Load(key), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
                 warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
+                // A silent machine will soon have spoken or failed, so only the others are waited for.
+                self.loads.get_mut(key).outgrown_ring =
+                    self.members.bypassed().is_empty().then(|| group.ring_size());
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
             // Repair keeps the table of another snapshot in memory, however wide that is.
@@ -150,9 +153,11 @@ impl Cluster {
         self.members.note_setbacks(node, times, reason)
     }
 
-    /// Whether the ring has grown since a group was chosen from it, or will if a silent machine speaks.
+    /// Whether the ring has grown since a group was chosen from it, or will if a machine speaks or comes back.
     fn may_outgrow(&self, group: &Group) -> bool {
-        group.ring_size() < self.members.ring().nodes().len() || !self.members.bypassed().is_empty()
+        group.ring_size() < self.members.ring().nodes().len()
+            || !self.members.bypassed().is_empty()
+            || self.members.expects_nodes()
     }
 
     /// A node outside a pass's group has failed to store for it, or to answer it.
@@ -251,22 +256,6 @@ impl Cluster {
                 self.fail_build(snapshot, &format!("laying out the snapshot {what_it_did}"))
             }
         }
-    }
-
-    pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
-        self.runs.abandon(&Work::Load(key.clone()), self.members.roster(), &mut self.cx);
-        self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
-        self.forget_saved_work(key);
-        self.fail_early_jobs(key, &error);
-        self.loads[key]
-            .tickets()
-            .iter()
-            .for_each(|ticket| self.note_outcome(Some(ticket), Err(error.clone())));
-        self.release_splits_of_load(key);
-        // That finds the splits that were only begun.
-        self.replication.request_all_listings();
-        self.loads.fail(key, error, self.cx.now());
-        self.cx.announce_end();
     }
 
     /// Tells every node that a load has ended. Any of them may have been in one of its attempts.

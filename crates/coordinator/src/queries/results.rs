@@ -15,6 +15,7 @@ use crate::export_plan::{EndedJob, Subject};
 use crate::ids::NodeId;
 use crate::origin::are_proved_alike;
 use crate::placement::ByShard;
+use crate::replication::Survey;
 use crate::rights::{self, Rights};
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
 use crate::view::View;
@@ -53,8 +54,8 @@ pub fn stored(
 ) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
     let (output, _) = output_of(job)?;
-    if is_missing(view, job) {
-        return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
+    if let Some(kind) = view.presence(&mut Survey::default(), objects(job)).refusal() {
+        return Err(kind.because(format!("job {id}: {LOST}")));
     }
     // DuckDB and Spark ignore the case of a column's name.
     let mut names = BTreeSet::from_iter(columns.iter().map(|name| name.to_lowercase()).chain(["id".into()]));
@@ -274,11 +275,6 @@ fn are_loaded_alike(one: &SnapshotRecord, other: &SnapshotRecord) -> bool {
         && sizes(one) == sizes(other)
 }
 
-/// How to tell a client that something has no whole copy. It tries again after `Unavailable`.
-pub fn absence(is_lost: bool) -> ErrorKind {
-    if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
-}
-
 /// A user's results are theirs whatever they have been granted, but the rest of the snapshot is not.
 fn rights_beyond_results(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Result<Rights> {
     rights::to_snapshot(view, user, snapshot).ok_or_else(|| {
@@ -303,8 +299,8 @@ fn properties(
     if snapshot.removed {
         return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));
     }
-    if view.replication.lacks_shards(id) {
-        return Err(absence(view.is_lost(id)).because(view.describe_loss(id)));
+    if let Some(kind) = view.presence_of(id).refusal() {
+        return Err(kind.because(view.describe_loss(id)));
     }
     let fields = snapshot.shape.fields.iter().enumerate().filter(|(_, field)| field.is_visible());
     let positions: BTreeMap<_, _> = fields.map(|(position, field)| (&field.name, position)).collect();

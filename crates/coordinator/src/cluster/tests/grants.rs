@@ -16,7 +16,7 @@ impl Rig {
         self.act(|cluster| cluster.grant(grant(None, pattern, user, except))).unwrap();
     }
 
-    fn revoke(&mut self, caller: Option<&str>, pattern: &str, user: &str) -> api::Result<()> {
+    pub(super) fn revoke(&mut self, caller: Option<&str>, pattern: &str, user: &str) -> api::Result<()> {
         let revocation = api::Revocation { pattern: pattern.into(), user: user.into() };
         self.act(|cluster| cluster.revoke(&revocation, caller))
     }
@@ -31,7 +31,7 @@ impl Rig {
         rights::to_name(self.cluster.view(), Some(user), graph).is_ok()
     }
 
-    fn failed(&self) -> Vec<u64> {
+    pub(super) fn failed(&self) -> Vec<u64> {
         let jobs = self.cluster.job_statuses().into_iter();
         jobs.filter(|job| job.state == JobState::Failed).map(|job| job.id.0).collect()
     }
@@ -82,6 +82,24 @@ fn a_column_is_open_if_any_matching_grant_opens_it() {
     rig.hand_over();
     let rights = rights::to_name(rig.cluster.view(), Some("ann"), "g").unwrap();
     assert_eq!(["a", "b", "c"].map(|column| rights.is_open(column)), [true, false, true]);
+}
+
+#[test]
+fn a_grant_is_refused_if_it_would_not_close_a_column_that_it_names() {
+    let mut rig = Rig::new(2, None);
+    rig.begin(&payments("h")).unwrap();
+    rig.loads_hang = true;
+    rig.begin(&payments("loading")).unwrap();
+    let is_taken = |giver, pattern, column, allows_unknown| {
+        rights::check_exceptions(rig.cluster.view(), &grant(giver, pattern, "ann", &[column]), allows_unknown)
+            .is_ok()
+    };
+    assert!(is_taken(None, "*", "RISK", false) && is_taken(None, "loading", "risk", false));
+    for (giver, pattern, column) in [(None, "*", "rsk"), (None, "later", "risk"), (Some("bob"), "*", "risk")]
+    {
+        assert!(!is_taken(giver, pattern, column, false) && is_taken(giver, pattern, column, true));
+    }
+    assert!(!is_taken(None, "*", "src", true));
 }
 
 #[test]

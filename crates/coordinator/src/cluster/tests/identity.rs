@@ -25,6 +25,7 @@ fn a_user_cannot_replace_a_lost_snapshot_of_the_operators() {
 #[test]
 fn a_snapshot_that_comes_back_during_the_load_of_its_replacement_stays() {
     let mut rig = snapshot_lost();
+    rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap();
     let request = load_request("k", "g", 10, None);
     rig.loads_hang = true;
     rig.begin(&request).unwrap();

@@ -3,7 +3,9 @@
 
 mod absences;
 mod activity;
+mod admission;
 mod answers;
+mod away;
 mod backfill;
 mod bounds;
 mod calls;
@@ -52,6 +54,7 @@ mod repeated_loads;
 mod runs;
 mod set_aside;
 mod setbacks;
+mod shares;
 mod silence;
 mod sitting_out;
 mod slow;
