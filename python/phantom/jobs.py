@@ -66,6 +66,8 @@ class JobStatus:
     started_at: int | None = None
     ended_at: int | None = None
     checkpointed_superstep: int | None = None
+    rerun_failed: bool = False
+    """Whether its output is lost, and its last rerun has given no other."""
 
     @property
     def ended(self) -> bool:
@@ -81,7 +83,7 @@ class JobStatus:
         return {**shown, "why": self.error or self.waiting}
 
     def _raise_if_unsuccessful(self) -> None:
-        if self.state == "failed":
+        if self.state == "failed" or self.rerun_failed:
             raise JobFailed(f'job "{self.name}": {in_python(self.error or "")}')
         if self.state == "cancelled":
             raise JobCancelled(f'job "{self.name}": cancelled')

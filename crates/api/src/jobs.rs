@@ -175,6 +175,9 @@ pub struct JobStatus {
     pub stored_on: Vec<String>,
     /// Why it failed, why it cannot start yet, or that its output was lost.
     pub error: Option<String>,
+    /// Whether its output is lost, and its last rerun has given no other. It stays `done`, since that output may return.
+    #[serde(default)]
+    pub rerun_failed: bool,
     /// Why it has not started, for every job that is queued.
     pub waiting: Option<String>,
     /// Its batch.

@@ -143,9 +143,10 @@ impl Cluster {
         if was_engaged {
             self.go_on_without(&[node]);
         }
+        let was_withholding = self.members.withholds(node);
         self.members.note_failure(node, was_engaged || was_bypassed, repeats);
         self.members.pause(SETTLING);
-        self.replication.remove_node(node);
+        self.replication.remove_node(node, was_withholding);
         self.review_history();
         // A machine that was bypassed fails as one, or the rest of it would be given work again.
         bypassed.into_iter().for_each(|other| self.fail_node(other));

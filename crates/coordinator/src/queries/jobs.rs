@@ -196,6 +196,7 @@ fn statuses<'a>(
             moves: job.moves,
             pieces: job.split.as_ref().map_or(1, |split| split.pieces().len() as u32),
             stored_on: stored_on.unwrap_or_default(),
+            rerun_failed: job.failed_rerun.is_some() && error.is_some(),
             error,
             waiting: (state == JobState::Queued).then(|| why_waiting(view, scheduler, &mut survey, job)),
             batch: batch.id,

@@ -23,6 +23,8 @@ pub enum Evidence {
 pub struct Departure {
     pub at: CommitCount,
     families: BTreeMap<Object, Shards>,
+    /// Whether its disk may have had copies that it could not list.
+    was_withholding: bool,
 }
 
 struct Shards {
@@ -38,7 +40,12 @@ pub fn family_of(object: Object, entry: &Entry) -> Object {
 }
 
 impl Departure {
-    pub fn new(node: NodeId, entries: &BTreeMap<Object, Entry>, at: CommitCount) -> Self {
+    pub fn new(
+        node: NodeId,
+        entries: &BTreeMap<Object, Entry>,
+        at: CommitCount,
+        was_withholding: bool,
+    ) -> Self {
         let mut arrangements = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (&object, entry) in entries {
             let of_family = arrangements.entry(family_of(object, entry)).or_default();
@@ -58,10 +65,13 @@ impl Departure {
                 families.insert(family, Shards { possible, seen });
             }
         }
-        Self { at, families }
+        Self { at, families, was_withholding }
     }
 
     pub fn took(&self, family: Object, shard: u32, evidence: Evidence) -> bool {
+        if self.was_withholding && evidence == Evidence::Possible {
+            return true;
+        }
         self.families.get(&family).is_some_and(|shards| match evidence {
             Evidence::Possible => shards.possible.contains(&shard),
             Evidence::Seen => shards.seen.contains(&shard),

@@ -155,10 +155,10 @@ impl Inventory {
         !changed.is_empty()
     }
 
-    /// Stops counting on a node whose session has ended.
-    pub fn remove_node(&mut self, node: NodeId) {
+    /// Stops counting on a node whose session has ended. If it `was_withholding`, it may have more than it has listed.
+    pub fn remove_node(&mut self, node: NodeId, was_withholding: bool) {
         let held = self.entries.iter().filter(|(_, entry)| !entry.arrangement.copies_at(node).is_empty());
-        let departure = Departure::new(node, &self.entries, self.commits);
+        let departure = Departure::new(node, &self.entries, self.commits, was_withholding);
         let held = held.map(|(&object, _)| object).collect();
         self.update(node, &Stock::default(), self.commits);
         self.departed.insert(node, held);
@@ -279,7 +279,7 @@ mod tests {
         for &output in &outputs {
             inventory.insert(output, RunId(0), Arc::new([1]), &[vec![NodeId(0), NodeId(1)]]);
         }
-        inventory.remove_node(NodeId(0));
+        inventory.remove_node(NodeId(0), false);
         let stock = outputs[..50].iter().map(|&object| Holding { object, shard: 0, pieces: 1 }).collect();
         assert!(inventory.update(NodeId(2), &stock, inventory.commits()));
         assert!(!inventory.update(NodeId(2), &stock, inventory.commits()));

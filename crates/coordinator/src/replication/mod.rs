@@ -307,9 +307,9 @@ impl Replication {
         self.inventory.update(node, stock, self.inventory.commits());
     }
 
-    pub fn remove_node(&mut self, node: NodeId) {
+    pub fn remove_node(&mut self, node: NodeId, was_withholding: bool) {
         self.workers.remove(&node);
-        self.inventory.remove_node(node);
+        self.inventory.remove_node(node, was_withholding);
         self.unlisted.note_absence(node);
     }
 

@@ -2,7 +2,6 @@
 
 mod copies;
 mod embedded;
-mod copies;
 mod greetings;
 mod links;
 mod racks;

@@ -81,7 +81,9 @@ fn a_rerun_whose_input_was_removed_says_so_and_loses_nothing() {
     rig.load("second");
     rig.act(|cluster| cluster.rerun(JobId(2))).unwrap();
     assert!(rig.job(2).error.unwrap().contains("job 1, which has been removed"));
+    assert!(rig.job(2).rerun_failed);
     rig.switch_partners_on();
+    assert!(!rig.job(2).rerun_failed);
     rig.cluster.manifest(JobId(2), &["component"], &[]).unwrap();
 }
 
@@ -208,4 +210,56 @@ fn a_load_that_does_not_fit_without_a_machine_waits_a_while_for_it() {
             assert!(rig.cluster.load_status(&request).unwrap_err().message.contains("add nodes"));
         }
     }
+}
+
+#[test]
+fn what_a_node_could_not_read_when_it_was_stopped_may_return_with_it() {
+    let mut rig = Rig::new(6, None);
+    for node in PARTNERS {
+        rig.kill(node);
+        rig.disks[node].clear();
+    }
+    rig.withholding = 0..4;
+    rig.switch_partners_on();
+    rig.switch_partners_off();
+    // The nodes between them can read everything again.
+    rig.withholding = 0..0;
+    for node in [1, 2] {
+        rig.kill(node);
+        rig.start(node);
+    }
+    rig.wait(100);
+    let refusal = rig.ask_for_load(&load_request("second", "g", 2000, None)).unwrap_err();
+    assert!(refusal.kind == Conflict && refusal.message.contains("give-up"), "{refusal}");
+}
+
+/// A known issue: `journal/bugs/keyed-retry-refused-after-reload.md`.
+#[test]
+#[should_panic = "the repeat is refused"]
+fn a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot() {
+    let mut rig = Rig::new(6, None);
+    let submission = rig.submission(vec![lone(0, "a")]);
+    let batch = rig.act(|cluster| cluster.submit(submission.clone())).unwrap();
+    rig.finish();
+    rig.switch_partners_off();
+    rig.load("second");
+    assert_eq!(rig.act(|cluster| cluster.submit(submission)).expect("the repeat is refused"), batch);
+}
+
+/// A known issue: `journal/bugs/given-up-machines-return-and-fail-night.md`.
+#[test]
+#[should_panic = "the accepted load has failed"]
+fn a_load_that_has_taken_a_lost_snapshots_name_ends_although_that_returns() {
+    let mut rig = Rig::new(6, None);
+    let other = load_request("second", "g", 2000, None);
+    rig.switch_partners_off();
+    rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap();
+    rig.loads_hang = true;
+    rig.ask_for_load(&other).unwrap();
+    rig.switch_partners_on();
+    rig.loads_hang = false;
+    rig.kill(5);
+    rig.start(5);
+    rig.wait(30);
+    rig.ask_for_load(&other).expect("the accepted load has failed");
 }
