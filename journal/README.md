@@ -126,15 +126,14 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
-**Open**
-- [A load may never end while machines keep restarting](bugs/faults-outpace-a-load.md)
-- [Mounts that hang take a node past its limit of threads](bugs/hung-mounts-add-threads.md)
-- [A batch of 9fc7536 must be submitted again if it needs a load after the upgrade](bugs/upgrade-strands-waiting-batch.md)
+[The README](../README.md#known-issues) lists those that are open.
 
-The README's other [known issues](../README.md#known-issues) are limits of a design, and have no file here: those of [the embedded catalogue](voters.md), of [Iceberg without its catalogue](the-lake.md),
-and of [files that Iceberg has adopted](bugs/export-breaks-delta-table.md).
+- [The bugs found since 2c3c7b0a, and what their fixes cost](bug-round.md)
+- [Known faults that have no test](untested-faults.md)
+- [The work towards 0.2 that was not released](unreleased-work.md)
+- [When a slow node is worth shunning](price-of-shunning.md)
 
-**Mended**
+**Mended by 2c3c7b0a**
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
 - [A load's scratch files could pass a quota that was near its estimate](bugs/scratch-passes-a-tight-quota.md)
 - [A leader that alone is cut off from S3 or a shared folder fails loads and exports](bugs/leader-cut-from-input.md)

@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/lost_catalogue.rs`: `a_flag_that_was_left_after_a_restore_…` and `a_restore_into_another_folder_…`.
 
 **Cost.** Giving up forgotten writes takes two failure timeouts, and a number that is merely large enough no longer does. A misspelt new folder cannot be told from a new disk, so the restore there succeeds and says `a new store`. Its number then deletes nothing.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/local.rs`, `nodes_call_the_standbys_that_up_adds`.
 
 **Cost.** Adding a standby restarts the cluster.
+
+**Attempt to break it.** None yet.

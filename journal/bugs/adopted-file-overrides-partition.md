@@ -14,3 +14,5 @@ the partition's.
 **Test.** `python/tests/test_lake_layouts.py`, `test_a_partition_goes_before_an_adopted_files_own_column`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -17,3 +17,5 @@ that would have to round a decimal fails the job. So do the two integers near 2â
 
 **Cost.** `sum(x)` and `max(x)` together evaluate `x` twice. Such columns change from double to int64. `max` of decimals of over
 15 digits may need `* 1e0`.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

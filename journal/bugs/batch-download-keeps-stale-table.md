@@ -14,3 +14,5 @@
 `crates/coordinator/src/cluster/tests/shares.rs` covers the count, and the tests of downloads on real processes cover the command.
 
 **Cost:** One more request for each download of a batch.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

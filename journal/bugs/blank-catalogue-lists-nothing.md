@@ -13,3 +13,5 @@ Until an old node calls, nobody can tell, and the leader answers as a new cluste
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_cluster_with_data_stops_for_two_machines_of_an_older_one_and_for_no_others`.
 
 **Cost.** Two strays from an older cluster with the same credentials stop a sound one, until 30 s after they are stopped.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `no_saved_catalogue_has_the_name_of_one_with_other_writes`.
 
 **Cost.** The files are no longer called `term-N.backup`.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_catalogue_that_has_confirmed_nothing_may_be_replaced_and_its_nodes_join_another`.
 
 **Cost.** One more number on each node. Catalogues and nodes of earlier builds count as used.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

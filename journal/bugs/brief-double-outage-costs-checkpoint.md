@@ -14,3 +14,5 @@
 It was seen to fail before the fix.
 
 **Cost:** A job whose checkpoint is really lost starts again up to one failure timeout later.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `the_second_of_two_machines_is_tried_again_for_each_write_after_it_has_failed`.
 
 **Cost.** Each write waits for that try, which sends up to 5 MiB.
+
+**Attempt to break it.** None yet.

@@ -16,3 +16,5 @@ if every node that may have had a missing shard was given up or is back without 
 `crates/coordinator/src/cluster/tests/away.rs`. It was seen to fail before the fix.
 
 **Cost:** Loading other input under the name of a snapshot on dead machines needs `give-up` or `rm --graph` first.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

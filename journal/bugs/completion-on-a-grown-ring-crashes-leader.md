@@ -11,3 +11,5 @@
 **Test.** Seed 4 of `testing/simulation/tests/simulation/copies.rs`, which failed without the fix.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/local.rs`, the two tests of copies.
 
 **Cost.** `up` of a stopped cluster reads its catalogue in etcd once more.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `a_cut_leaves_out_no_machine_that_storing_needs_and_no_more_than_it_must` and the test after it in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** Those probes.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `the_last_machine_of_a_rack_sits_out_only_for_several_cuts_and_keeps_its_copies_then` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** If that machine is the one at fault, finding out takes one more round, of about 16 s.
+
+**Attempt to break it.** None yet.

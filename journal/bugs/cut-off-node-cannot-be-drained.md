@@ -11,3 +11,5 @@
 **Test.** `a_node_that_is_cut_off_leaves_once_the_others_have_its_copies_though_it_drops_none` in `crates/coordinator/src/cluster/tests/departures.rs`.
 
 **Cost.** The other copies are not read back first.
+
+**Attempt to break it.** None yet.

@@ -15,3 +15,5 @@ folder with one job's parts from before `_SUCCESS` and only later ones of anothe
 **Test.** `crates/tables/tests/tables/damage.rs`.
 
 **Cost.** A slow copy of such a folder may be refused until that file is touched.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

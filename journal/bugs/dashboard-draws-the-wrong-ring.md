@@ -16,3 +16,5 @@ starts at a source whose shortest ring is that long. The others each had a small
 **Test.** `tests/browser/test_rings.py`.
 
 **Cost.** It fetches the payments of the members around the vertex, and gives up with a message beyond 500,000.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_extremes.py`, `test_nanoseconds_are_refused_however_they_come`.
 
 **Cost.** One more pass over each column of objects.
+
+**Attempt to break it.** None yet.

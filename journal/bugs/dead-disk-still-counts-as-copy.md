@@ -11,3 +11,5 @@
 **Test.** `no_commit_relies_on_a_disk_that_has_failed_and_its_copies_are_made_elsewhere` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** A disk that has only gone read-only has its copies moved too, as in the last release.
+
+**Attempt to break it.** None yet.

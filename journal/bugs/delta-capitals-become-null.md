@@ -15,3 +15,5 @@ Iceberg's mapping of names does heed capitals, so there such a file is refused.
 **Test.** `python/tests/test_lake_layouts.py`, `test_a_delta_file_may_spell_a_column_in_other_capitals`.
 
 **Cost.** An adopted Iceberg file in other capitals needs that spelling in the table's mapping.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -22,3 +22,5 @@ On a small night, all the changes to copies together cost nothing that could be 
 | the batch, submitted as one machine falls silent | 2.26 (2.13 to 2.29) | 2.21 (2.08 to 2.31) |
 
 The ids of so small a graph are copied at once. The wait was not measured on a large one.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_lake_layouts.py`, `test_dots_after_a_link_lead_where_the_file_system_says`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -13,3 +13,5 @@
 **Test.** `crates/publish/src/tests/rule.rs`, `a_users_file_is_not_taken_for_a_draft`.
 
 **Cost.** A draft that a killed download of an earlier release left behind stays.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

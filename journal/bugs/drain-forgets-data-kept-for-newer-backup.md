@@ -11,3 +11,5 @@
 **Test.** `the_holders_of_what_is_kept_for_a_record_that_is_set_aside_are_not_drained_while_both_are_down` in `crates/coordinator/src/cluster/tests/departures.rs`.
 
 **Cost.** After a restore, two machines that died under an earlier leader can only be given up, until `--abandon-term`. `give-up` still names only losses that the catalogue lists.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `a_drain_waits_for_a_last_copy_that_is_withheld_but_not_for_ever_nor_for_another` in `crates/coordinator/src/cluster/tests/copies.rs`.
 
 **Cost.** That drain fails even if what is missing was never on that disk.
+
+**Attempt to break it.** None yet.

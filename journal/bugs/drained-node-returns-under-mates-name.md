@@ -11,3 +11,5 @@
 **Test.** `a_drained_host_does_not_come_back_under_the_name_of_one_that_shares_its_machine` in `crates/coordinator/src/cluster/tests/departures.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

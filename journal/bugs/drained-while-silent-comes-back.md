@@ -11,3 +11,5 @@
 **Test.** `a_drained_node_joins_again_only_with_a_blank_folder` in `crates/coordinator/src/cluster/tests/departures.rs`, whose node ignores that order.
 
 **Cost.** None beyond that fix.
+
+**Attempt to break it.** None yet.

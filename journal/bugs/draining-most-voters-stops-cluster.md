@@ -11,3 +11,5 @@
 **Test.** `no_node_leaves_while_it_votes_however_many_are_drained_at_once` in `crates/coordinator/src/cluster/tests/departures.rs`. The simulation checks that no voter has been drained.
 
 **Cost.** A drain also waits for a change of voters. For a node that has only just gone down, that takes up to a failure timeout.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `a_load_and_its_early_job_are_confirmed_in_a_rack_that_has_come_up_meanwhile` in `crates/coordinator/src/cluster/tests/durability.rs`. The first reproduction counted on repair taking a while after the load, and now asks for its job before that is submitted. It was run with a wait for the job added.
 
 **Cost.** What such a job had computed during the load is computed again.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -15,3 +15,5 @@ of the cluster booted.
 was written with the fix, and was not seen to fail without it.
 
 **Cost:** Just after the loss of a machine, a load that cannot fit fails up to 64 s and one attempt later.
+
+**Attempt to break it.** None yet.

@@ -19,3 +19,5 @@ Since a write now waits for most machines, `give-up` of the missing ones also ta
 **Cost.** A write waits for a keeper's and a majority's disks. On four local nodes, in debug builds on a busy host, the median of 100 small writes was 7.3, 2.7 and 3.5 ms before, and 13.2, 13.7 and 13.7 ms after, in alternating runs.
 No batch is accepted while every node is paused. With half of the machines lost at once, the first write waits a failure timeout and 8 s. With most lost, writes wait until half are back, or for the operator.
 Three nodes hold a tail, and the leader holds one in memory. Each change of the voters sends stamps to every node, so above 32 nodes newcomers are gathered for 5 ms a node. The protocol and the catalogue's root have new fields.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

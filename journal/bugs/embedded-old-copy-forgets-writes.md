@@ -13,3 +13,5 @@ Telling a copy by its inodes was rejected, since an image of the whole disk keep
 **Test.** `with_the_embedded_store_one_machine_of_two_is_not_enough_after_a_power_cut`, and the model in `history/tests`.
 
 **Cost.** After a power cut that kills one machine of two, nothing is answered until `accept-loss`. The same holds for one of three, if the coordinator shares a machine with a survivor.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/disagreements.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -14,3 +14,5 @@ its files named the first job, and a `source` that its user may not see.
 **Test.** `crates/coordinator/src/export_plan.rs`, `jobs_that_share_an_output_do_not_share_the_files_that_name_them`.
 
 **Cost.** An export that an upgrade interrupts stages its files again.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

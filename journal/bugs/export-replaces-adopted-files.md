@@ -19,3 +19,5 @@ flag.
 
 **Cost.** Scripts that use one folder every night must give the flag. An export surveys each folder once more, and without the
 flag sends one more request and surveys twice more. An export that an earlier release wrote counts as another table.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

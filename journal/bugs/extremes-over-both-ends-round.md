@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_extremes.py`, `test_the_greatest_decimal_is_not_rounded_unless_floats_are_asked_for`.
 
 **Cost.** Such a job needs `* 1e0`.
+
+**Attempt to break it.** None yet.

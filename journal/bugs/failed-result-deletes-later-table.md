@@ -18,3 +18,5 @@ disk the folder is surveyed again.
 table, on a disk and in S3. `tests/cluster/replacing.rs` does so with real processes.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

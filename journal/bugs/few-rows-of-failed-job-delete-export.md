@@ -16,3 +16,5 @@ failed.
 table, on a disk and in S3.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -14,3 +14,5 @@ rounded.
 **Test.** `crates/tables/tests/tables/arrangements.rs`, `floats_of_32_bits_stay_so_beside_values_that_they_hold`.
 
 **Cost.** Text such as `0.1` beside such a column needs `--type`.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -14,3 +14,5 @@ word NULL is refused, unless `--null` or Hive's own folder for NULL settles it.
 **Test.** `crates/tables/tests/tables/partitions.rs`, `a_folders_value_loses_nothing`.
 
 **Cost.** Padded numbers under other keys need `--type KEY=integer`.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -17,3 +17,5 @@ seen to fail before the fix.
 
 **Cost:** After a change of leader it may name a loss that another absent machine would avert. The answer has the new field
 `unless_on`.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/globs.rs`, `a_wildcard_stands_for_a_character_of_any_length`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

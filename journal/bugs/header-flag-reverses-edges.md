@@ -14,3 +14,5 @@ header became an edge, and with both flags rows were dropped.
 **Test.** `crates/tables/tests/tables/disagreements.rs`.
 
 **Cost.** Such loads need `--src` and `--dst`.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_lake_layouts.py`, `test_a_table_that_is_named_in_two_ways_is_read_once`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

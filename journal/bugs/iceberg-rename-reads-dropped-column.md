@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_lake_layouts.py`, `test_two_columns_of_an_adopted_file_are_not_taken_for_one`.
 
 **Cost.** Such a table needs its mapping corrected, or those files rewritten.
+
+**Attempt to break it.** None yet.

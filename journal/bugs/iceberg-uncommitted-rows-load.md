@@ -15,3 +15,5 @@ the path from the catalogue, and names no unconfirmed file. The rules that weigh
 **Test.** `python/tests/test_iceberg_commits.py`, `test_a_dead_writers_file_is_neither_loaded_nor_suggested`.
 
 **Cost.** A table whose catalogue is a service must be named by its metadata's path, or with `@V`.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

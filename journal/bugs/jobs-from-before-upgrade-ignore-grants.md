@@ -16,3 +16,7 @@ its receipt cannot be told from the operator's.
 `crates/coordinator/src/cluster/tests/admission.rs`. It was seen to fail before the fix.
 
 **Cost:** A field in the batch's record. An old batch that the operator submitted for one user may come under that user's grants.
+
+The reproduction restarts one machine of two, for which [a leader now waits](embedded-old-copy-forgets-writes.md). With `catalogue accept-loss` at that point it holds.
+
+**Attempt to break it.** None yet.

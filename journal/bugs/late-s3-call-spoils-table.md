@@ -19,3 +19,8 @@ who means to remove those parts removes that file first, so a late removal canno
 `python/tests/test_s3_late.py`, `test_a_write_that_the_server_ends_late_changes_nothing`, has another table take over.
 
 **Cost.** Five more requests for each file, and three for each table.
+
+The uploads at first broke servers that take the call for another: their answer counted as an outage, and no table could be replaced. Three older reproductions showed that.
+`test_a_server_that_takes_an_upload_for_another_call_gets_plain_copies` guards it, and was not seen to fail.
+
+**Attempt to break it.** None yet.

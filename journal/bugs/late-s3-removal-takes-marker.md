@@ -16,3 +16,5 @@ refusing it altogether would stop every replacement there.
 **Test.** `python/tests/test_s3_late.py`, `test_a_removal_that_ignores_its_condition_is_waited_for`.
 
 **Cost.** On such a server, up to a minute after a publisher was killed between two particular requests.
+
+**Attempt to break it.** None yet.

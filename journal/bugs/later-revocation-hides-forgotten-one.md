@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_later_revocation_hides_none_that_a_restore_has_lost`.
 
 **Cost.** Some 60 bytes in the root for each restore.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

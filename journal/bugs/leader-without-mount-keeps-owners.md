@@ -15,3 +15,5 @@ for every destination on a disk.
 **Test.** `tests/sandboxed/test_leader_without_mount.py`.
 
 **Cost.** One call on a few nodes for each export into a folder that exists, which waits up to two seconds for a frozen one.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `a_rack_that_cannot_store_keeps_its_copies_and_holds_up_no_commit_and_status_says_what_it_lacks` in `crates/coordinator/src/cluster/tests/sitting_out.rs`. The simulation's `--operator` scenario checks it on the disks.
 
 **Cost.** A full disk is no longer emptied, so its node sits out until something is removed or the disk is enlarged. Its shards are read from their other holders meanwhile.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

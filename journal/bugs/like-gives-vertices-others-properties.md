@@ -15,3 +15,5 @@ known by that, and a file without one is read again.
 **Test.** `crates/tables/tests/tables/proofs.rs`.
 
 **Cost.** A copy, a file whose owner, mode or links have changed, and any file on a mount that makes up its inodes are read again.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -15,3 +15,5 @@ and are refused if they differ in a column that is read.
 **Test.** `crates/tables/tests/tables/links.rs`.
 
 **Cost.** A linked folder is listed again, up to 100,000 names in all.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

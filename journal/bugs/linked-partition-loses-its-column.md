@@ -15,3 +15,5 @@ opened.
 **Test.** `tests/api/access.rs`, `a_users_partition_keeps_its_column_though_it_is_a_link`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

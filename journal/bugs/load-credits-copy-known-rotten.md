@@ -11,3 +11,5 @@
 **Test.** `a_copy_that_was_found_damaged_before_its_commit_is_made_again_first` in `crates/coordinator/src/cluster/tests/durability.rs`.
 
 **Cost.** A new message between nodes and the leader. Such a load builds its layout again.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

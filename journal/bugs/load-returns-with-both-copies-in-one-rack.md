@@ -11,3 +11,5 @@
 **Test.** `a_load_and_its_early_job_are_confirmed_in_a_rack_that_has_come_up_meanwhile` in `crates/coordinator/src/cluster/tests/durability.rs`. The simulation's `--operator` scenario checks it on the disks.
 
 **Cost.** Such a load returns later, by the time that one copy of the snapshot takes. Its layout is built again, and the jobs that had begun on it start again. Other loads pay nothing.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

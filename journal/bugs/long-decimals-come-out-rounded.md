@@ -16,3 +16,5 @@ value.
 
 **Cost.** Such columns change from double to `DECIMAL`, and take a second column to read and a conversion through text. A snapshot
 of an earlier release with such values must be loaded again to download them.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

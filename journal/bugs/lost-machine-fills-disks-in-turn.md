@@ -11,3 +11,5 @@
 **Test.** `a_lost_machines_splits_are_shared_out_and_no_others_move` in `crates/coordinator/src/placement/tests/splits.rs`, and `a_full_disk_is_not_emptied_onto_the_others` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** The leader places all splits once after each change of the ring.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/lost_catalogue.rs`, `the_metrics_show_a_wait_whether_the_catalogue_is_old_restored_or_blank`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

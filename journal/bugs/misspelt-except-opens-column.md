@@ -15,3 +15,5 @@ always refused.
 It was written with the fix, and was not seen to fail without it.
 
 **Cost:** A script that closes columns before the first load needs the flag.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

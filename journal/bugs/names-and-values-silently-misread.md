@@ -17,3 +17,5 @@ Python takes a job only in `uses`, refuses durations, and gives its own tables t
 `test_an_argument_is_sent_exactly_or_refused`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -14,3 +14,5 @@ was refused, as it should be.
 **Test.** `python/tests/test_extremes.py`, `test_nanoseconds_are_refused_however_they_come`.
 
 **Cost.** One more pass over each list.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

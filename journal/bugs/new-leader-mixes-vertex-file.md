@@ -14,3 +14,5 @@ another's value.
 **Test.** `crates/tables/tests/tables/proofs.rs`.
 
 **Cost.** A leader that has its own copy of the file stores its splits again.
+
+**Attempt to break it.** None yet.

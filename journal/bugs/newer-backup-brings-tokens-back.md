@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/lost_catalogue.rs`, `a_newer_backup_is_not_overwritten_after_a_restore_and_brings_no_token_back`.
 
 **Cost.** After an older backup is restored, `backup` to the newer one's file fails until that is moved or `--abandon-term` is given.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -15,3 +15,5 @@ the folder too. A path that ends in `_delta_log` or names Iceberg's metadata cho
 `test_a_log_that_cannot_be_read_is_not_hidden_by_another`.
 
 **Cost.** Both logs are read. A table whose second log lags, as UniForm's may, needs `/_delta_log`.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -14,3 +14,5 @@ it again.
 **Test.** `crates/filter/tests/filter/main.rs`, `arithmetic_on_a_column_that_may_have_been_decimal_is_refused`.
 
 **Cost.** Arithmetic on true floats of such a snapshot fails too.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/local.rs`, `up_leaves_the_cluster_running_when_one_node_cannot_start`.
 
 **Cost.** A failed `up` may leave processes running, and says so.
+
+**Attempt to break it.** None yet.

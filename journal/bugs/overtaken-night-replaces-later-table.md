@@ -20,3 +20,5 @@ table, on a disk and in S3.
 **Cost.** To go back to an earlier batch, the user must remove the folder first.
 The reproduction of [a frozen leader](frozen-leader-guts-table.md)
 went back in that way as part of its set-up, and must now empty the folder too.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

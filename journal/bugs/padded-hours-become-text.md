@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/partitions.rs`.
 
 **Cost.** Other keys still need `--type KEY=integer`.
+
+**Attempt to break it.** None yet.

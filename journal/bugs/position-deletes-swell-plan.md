@@ -14,3 +14,5 @@ GiB, and the load failed.
 **Test.** `python/tests/test_lake.py`, `test_a_file_of_positions_is_paired_only_with_the_files_that_it_names`.
 
 **Cost.** Planning reads those files. A table beyond the bound must be compacted.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

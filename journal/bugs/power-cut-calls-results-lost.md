@@ -32,3 +32,7 @@ The new test then showed the same mistake in one more place. The leader offered 
 **Test.** The simulation's `no_result_is_called_lost_while_its_holders_wait_for_the_leaders_store`. Without the fix it failed with the audit's message.
 
 **Cost.** A request that arrives while a node is joining waits for one more write of the store.
+
+**Found by** the audit, in CI. **Since the fix** the reproduction holds, and the audit's `groups-and-power` passed 20 times of 20.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_extremes.py`, `test_every_way_out_gives_the_values_that_went_in`.
 
 **Cost.** A few more values are strings in JSON, or fail a `min` or a `max`.
+
+**Attempt to break it.** None yet.

@@ -15,3 +15,5 @@ to share is refused.
 **Test.** `crates/tables/tests/tables/partitions.rs`, `a_header_counts_though_its_file_is_ruled_out`.
 
 **Cost.** The first lines of those files are read.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_extremes.py`, `test_a_job_of_another_cluster_is_not_taken_for_the_one_with_its_number`.
 
 **Cost.** One command for each job that a batch uses.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

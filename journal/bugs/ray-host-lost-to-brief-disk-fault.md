@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_ray.py`, `test_a_host_whose_disk_fails_at_first_starts_once_it_is_well`.
 
 **Cost.** A folder that can never be written is reported only when the start times out.
+
+**Attempt to break it.** None yet.

@@ -15,3 +15,5 @@ Downloads have the same check.
 **Test.** `crates/publish/src/tests/rule.rs`, `no_destination_may_mark_a_folder_above_it_as_a_table`.
 
 **Cost.** A destination may no longer have `_temporary` or `_SUCCESS` in its path.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -15,3 +15,5 @@ it does an export. A command that was already running when the later batch came 
 **Test.** `tests/cluster/replacing.rs`, `an_earlier_batch_does_not_fill_the_folder_of_a_later_job_that_has_failed`.
 
 **Cost.** One more survey of each folder, for `result --batch` and `submit --key`.
+
+**Attempt to break it.** None yet.

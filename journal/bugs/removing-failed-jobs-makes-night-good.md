@@ -15,3 +15,5 @@ removed are not held against a night.
 `crates/coordinator/src/cluster/tests/shares.rs`. It was written with the fix, and was not seen to fail without it.
 
 **Cost:** A new table in the catalogue, and one small record in the write of each removal.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

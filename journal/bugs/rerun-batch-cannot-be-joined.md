@@ -16,3 +16,5 @@ in all of them, and fails the export if they differ.
 `a_batch_that_was_finished_on_a_reloaded_snapshot_is_exported` in `tests/cluster`.
 
 **Cost.** Such an export reads each shard's ids twice.
+
+**Attempt to break it.** None yet.

@@ -18,3 +18,5 @@ rerun that ends otherwise makes the job `done` again, and `error` says why while
 
 **Cost:** Two fields in a job's record. The former result counts in its user's quotas during the rerun, and cannot be read until
 that ends or is cancelled.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

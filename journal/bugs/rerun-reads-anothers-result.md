@@ -16,3 +16,5 @@ through one `admit`.
 `crates/coordinator/src/cluster/tests/admission.rs`. It was seen to fail before the fix.
 
 **Cost:** Only the operator can rerun such a job.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

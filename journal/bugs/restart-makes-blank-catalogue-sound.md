@@ -11,3 +11,5 @@
 **Test.** `a_node_that_was_lost_with_the_catalogue_does_not_make_a_new_cluster`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** The tests in `crates/coordinator/src/placement/tests/splits.rs`.
 
 **Cost.** A new machine is now sent its share of the vertex tables.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_has_rejoined_since_its_drain_is_let_in_by_a_catalogue_that_does_not_know_that` in `crates/coordinator/src/cluster/tests/departures.rs`.
 
 **Cost.** A new field in a node's record.
+
+**Attempt to break it.** None yet.

@@ -16,3 +16,5 @@ run there. Otherwise the new one replaces it.
 `crates/coordinator/src/cluster/tests/away.rs`. It was seen to fail before the fix.
 
 **Cost:** Jobs that had begun during the load start again.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

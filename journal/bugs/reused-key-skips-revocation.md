@@ -14,3 +14,5 @@
 fix, and was not seen to fail without it.
 
 **Cost:** None.
+
+**Attempt to break it.** None yet.

@@ -18,3 +18,5 @@ Each makes its turn before it looks, so one sees the other. The leader compares 
 
 **Cost.** Three calls for each folder above a table, before it is written and again in its turn. A folder anywhere below a table
 is now refused, unless a name on the way is hidden.
+
+**Attempt to break it.** It was among [the fixes to results](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -16,3 +16,5 @@ nodes hash their copies anyway. A repeat, a rerun and the jobs of a lost snapsho
 
 **Cost.** A plan reads all of an input of up to 32 MiB, and so does that of a repeat whose leader has another copy. A larger input
 that was not hashed is refused as a repeat once it has been copied or unpacked again.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `a_drained_node_joins_again_only_with_a_blank_folder` in `crates/coordinator/src/cluster/tests/departures.rs`, and `tests/cluster/drains.rs`. The simulation's `--operator` scenario checks it on the disks.
 
 **Cost.** A new field in a node's record, for the last 4,096 that have left. A drained node's folder must be emptied to bring it back.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_is_told_to_stop_stays_for_the_checkpoints_of_other_groups` and the test after it in `crates/coordinator/src/cluster/tests/precautions.rs`.
 
 **Cost.** Stopping any node that holds copies has every group save, and may take its 5 s.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_restore_by_a_slow_clock_gives_out_no_id_again`.
 
 **Cost.** One more sync on each node for each batch. After `accept-loss`, the ids that only absent machines know of still depend on the clock.
+
+**Attempt to break it.** None yet.

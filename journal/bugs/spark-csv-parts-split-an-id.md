@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/disagreements.rs`.
 
 **Cost.** Such loads need that flag.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/damage.rs`.
 
 **Cost.** A failed append that cleaned up and wrote only new partitions looks the same, and still loads.
+
+**Attempt to break it.** None yet.

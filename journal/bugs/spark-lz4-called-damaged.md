@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_readers.py`, `test_sparks_lz4_pages_may_have_several_chunks`.
 
 **Cost.** This codec now goes through the streaming decoder, which may be slower.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `crates/ingest/tests/load/checks.rs`, `no_table_of_a_spec_hides_anothers_mistake`.
 
 **Cost.** A spec that means to do so needs `--allow-empty` or `--allow-unmatched`.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

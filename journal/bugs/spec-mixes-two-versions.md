@@ -16,3 +16,5 @@ version.
 `crates/tables/tests/tables/specs.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

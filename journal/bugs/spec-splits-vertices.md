@@ -15,3 +15,5 @@ column, are judged once.
 **Test.** `crates/tables/tests/tables/arrangements.rs`, a seeded property test, and `specs.rs`.
 
 **Cost.** Such specs are refused until `--type` settles them. All tables share one bound on the size of their columns.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -14,3 +14,5 @@ filters kept other rows, and a NaN failed jobs.
 **Test.** `crates/tables/tests/tables/arrangements.rs`, `every_arrangement_of_some_files_gives_the_same_graph`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** The default quota is lower on such clusters.
+
+**Attempt to break it.** None yet.

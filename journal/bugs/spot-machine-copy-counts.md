@@ -11,3 +11,5 @@
 **Test.** `one_nodes_word_makes_its_whole_machine_a_spot_machine` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** Such a machine's copies move to the others.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

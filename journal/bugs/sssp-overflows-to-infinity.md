@@ -13,3 +13,5 @@
 **Test.** `python/tests/test_extremes.py`, `test_a_distance_beyond_any_float_fails_its_job`.
 
 **Cost.** One barrier at the end of each job.
+
+**Attempt to break it.** None yet.

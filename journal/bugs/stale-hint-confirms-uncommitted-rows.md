@@ -15,3 +15,5 @@ confirm nothing, and numbers no longer rule a file out.
 **Test.** `python/tests/test_iceberg_commits.py`, `test_the_hint_of_a_table_that_a_catalogue_took_over_confirms_nothing`.
 
 **Cost.** A folder is refused while an old copy of its catalogue lies near it.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

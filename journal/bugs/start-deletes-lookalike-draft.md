@@ -11,3 +11,5 @@
 **Test.** `a_folder_that_no_node_has_used_is_refused_untouched_if_a_file_is_named_like_a_draft` in `crates/storage/tests/storage/versions.rs`.
 
 **Cost.** None. A file that is put into a node's folder later, under a draft's exact name, is still taken for one.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `a_machine_stores_again_once_its_spot_node_has_long_been_gone` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** Such a cluster still waits for those 64 s, or for `give-up`.
+
+**Attempt to break it.** None yet.

@@ -15,3 +15,5 @@ the jobs' names.
 **Test.** `tests/cluster/replacing.rs`, `a_command_that_is_stopped_while_it_sets_tables_aside_leaves_none_under_its_name`.
 
 **Cost.** A first signal waits for that step.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `a_sum_is_confirmed_in_a_rack_that_has_come_up_meanwhile` in `crates/coordinator/src/cluster/tests/durability.rs`.
 
 **Cost.** That sum is made twice.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

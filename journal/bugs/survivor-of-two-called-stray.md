@@ -11,3 +11,5 @@
 **Test.** `one_machine_that_has_outlived_its_leader_is_no_stray_to_an_unused_catalogue`.
 
 **Cost.** To begin anew at the same address, stop every old node first.
+
+**Attempt to break it.** None yet.

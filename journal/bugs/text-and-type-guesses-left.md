@@ -14,3 +14,5 @@
 **Test.** `crates/tables/tests/tables/numbers.rs`, and `python/tests/test_spec.py`, `test_periods_of_two_lengths_are_refused`.
 
 **Cost.** Such files need `--type` or `--delimiter`.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

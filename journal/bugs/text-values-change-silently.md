@@ -16,3 +16,5 @@ are kept. A matrix of up to 1 GiB is counted, and its signs are heeded.
 **Test.** `numbers.rs`, `arrangements.rs` and `crates/tables/tests/tables/disagreements.rs`.
 
 **Cost.** Planning reads all of such a matrix.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/numbers.rs`.
 
 **Cost.** A small part with semicolons and only three places needs `--type`.
+
+**Attempt to break it.** None yet.

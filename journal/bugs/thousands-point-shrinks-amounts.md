@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/numbers.rs`, `a_point_that_may_part_thousands_is_refused`.
 
 **Cost.** True decimals of three places need `--type COLUMN=float` in such a file.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

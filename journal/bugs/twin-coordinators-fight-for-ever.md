@@ -11,3 +11,5 @@
 **Test.** `crates/catalogue/tests/catalogue/leadership.rs`, `a_leader_that_a_namesake_has_deposed_stands_by_while_that_one_lives`.
 
 **Cost.** None. A twin still takes the lead once, when it starts.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `half_with_a_lease_cannot_vouch_for_an_embedded_catalogue_that_they_have_given_back`.
 
 **Cost.** If half of the voters are lost with the coordinator, their nodes must return, if only blank, or the operator must run `accept-loss`.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `copies_that_a_restart_would_lose_do_not_count_but_can_be_read` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
 **Cost.** One such table has all of its node's copies made again. On two machines jobs wait until the disk takes writes.
+
+**Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/local.rs`, `up_restarts_the_processes_whose_settings_it_changes_and_no_others`.
 
 **Cost.** Running jobs resume from their checkpoints. `--threads`, `--memory` and more `--coordinators` now restart the cluster too.
+
+**Attempt to break it.** It was among [the fixes to the catalogue](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

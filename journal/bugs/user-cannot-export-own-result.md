@@ -14,3 +14,5 @@
 `crates/coordinator/src/cluster/tests/shares.rs`. It was written with the fix, and was not seen to fail without it.
 
 **Cost:** None.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -13,3 +13,5 @@
 **Test.** `crates/tables/tests/tables/links.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

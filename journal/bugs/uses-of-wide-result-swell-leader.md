@@ -14,3 +14,5 @@
 `crates/coordinator/src/cluster/tests/admission.rs`. It was seen to fail before the fix.
 
 **Cost:** Jobs that use many very wide results share passes less. A new leader parses the jobs whose results are in use.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -16,3 +16,5 @@ are checked after filling.
 **Test.** `python/tests/test_lake_layouts.py`, its last four tests.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

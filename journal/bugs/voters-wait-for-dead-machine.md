@@ -15,3 +15,5 @@ That first stopped a leader for good which was cut off from two machines of four
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_power_cut_may_kill_one_machine_unless_the_rest_could_hide_a_forgotten_write`. The model holds with the new rule.
 
 **Cost.** If two machines of four are lost at once and are no rack, writes wait for one of them or for the operator, where they used to wait 16 s. Under a new leader reads wait too. Three scenarios of the simulation that lose two of four now label those as a rack, and a fourth has its operator step in.
+
+**Attempt to break it.** None yet.

@@ -12,3 +12,5 @@ The same case then ended in 69 and 86 s on a busy host, where all twelve slow to
 **Test.** In `crates/coordinator/src/cluster/tests/slow.rs`: `work_ends_on_128_shared_machines_of_which_other_ones_are_slow_every_minute` and `work_ends_although_a_machine_all_but_stops_whenever_it_is_nearly_done`.
 
 **Cost.** A machine that stays slow is borne for longer: up to 2.3 times what shunning it at once would have cost.
+
+**Attempt to break it.** None yet.

@@ -12,3 +12,5 @@ through 15 verdicts and one restart. That is still longer than the 59 s with all
 **Test.** `work_ends_on_128_shared_machines_of_which_other_ones_are_slow_every_minute` in `crates/coordinator/src/cluster/tests/slow.rs` runs passes as well as loads.
 
 **Cost.** A machine that stays slow is borne for longer: up to 2.3 times what shunning it at once would have cost.
+
+**Attempt to break it.** None yet.

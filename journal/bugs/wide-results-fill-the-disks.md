@@ -14,3 +14,5 @@
 with the fix, and was not seen to fail without it.
 
 **Cost:** A field in each answer, on the wire and in the catalogue.
+
+**Attempt to break it.** It was among [the fixes to requests](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

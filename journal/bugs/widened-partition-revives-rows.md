@@ -14,3 +14,5 @@ were not applied to older files, and the load succeeded.
 **Test.** `python/tests/test_lake.py`, `test_deletes_reach_the_files_from_before_a_partition_was_widened`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was among [the fixes to input](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.
