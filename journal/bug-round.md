@@ -52,7 +52,7 @@ Each was an independent test on real processes. The fixes to what they found hav
 | [cut-from-spot-machines-stops-cluster](bugs/cut-from-spot-machines-stops-cluster.md) | an independent test of copies, racks and drains | mended | with its group |
 | [cut-link-deletes-racks-copies](bugs/cut-link-deletes-racks-copies.md) | an independent check of clients' records | mended | no |
 | [cut-off-node-cannot-be-drained](bugs/cut-off-node-cannot-be-drained.md) | an independent test of the operator's tools | mended | no |
-| [damaged-input-loads-silently](bugs/damaged-input-loads-silently.md) | an independent check of the known issues | mended, apart from a failed append in S3, or [only to new partitions](spark-dynamic-overwrite-refused | with its group |
+| [damaged-input-loads-silently](bugs/damaged-input-loads-silently.md) | an independent check of the known issues | mended, apart from a failed append in S3, or only to new partitions | with its group |
 | [dashboard-draws-the-wrong-ring](bugs/dashboard-draws-the-wrong-ring.md) | an independent test of the dashboard in a browser | mended | no |
 | [dataframe-times-are-cut](bugs/dataframe-times-are-cut.md) | an attempt to break the fixes | mended | no |
 | [dead-disk-still-counts-as-copy](bugs/dead-disk-still-counts-as-copy.md) | an independent attempt to break the fixes for copies | mended before any release had it | no |
