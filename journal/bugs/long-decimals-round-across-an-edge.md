@@ -1,12 +1,15 @@
-# A long decimal is rounded where an aggregate combines it with the other end
+# A long decimal was rounded where an aggregate combined it with the other end
 
-**State:** open. **Found by** the work on [long decimals in results](long-decimals-come-out-rounded.md).
+**State:** mended.
 
-**How it shows.** With balances of 900719925474099.31 and 900719925474099.29, `sum(other.x = self.x)` is 1. The same goes for any expression that combines a decimal of over 15 digits at one end
-with the other end or with an edge column. `min` and `max` fail instead.
+**Found by** the work on [long decimals in results](long-decimals-come-out-rounded.md).
 
-**Cause.** Each end's part of an expression travels as one word, which holds the decimal's nearest float (`Recorder` in `crates/filter/src/quantity.rs`).
+**How it showed.** With balances of 900719925474099.31 and 900719925474099.29, `sum(other.x = self.x)` was 1. The same went for an edge column in place of one end.
 
-**The fix to try.** Give a decimal's part two more words, as text has. Failing instead would refuse products with floats, where rounding is right.
+**Cause.** Each end's part of an expression travelled as one word, which held the decimal's nearest float.
 
-**Test.** `test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart` in `python/tests/test_extremes.py` is expected to fail.
+**Fix.** It travels as two, which hold 36 digits exactly (`crates/filter/src/terms.rs`). One that they cannot hold fails the job as an overflow.
+
+**Test.** `test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart` in `python/tests/test_extremes.py`.
+
+**Cost.** Eight more bytes a vertex for each such part. Memory is estimated without the columns' types, so that is reserved for every part of an expression that reads both ends.

@@ -158,7 +158,9 @@ impl Values {
         let (text, is_extreme) = &self.arguments[measure];
         match overflows.await? {
             Or(0) => Ok(()),
-            _ => Err(Error::Failed(phantom_filter::Error::overflow_of(*is_extreme).in_measure(text))),
+            _ => {
+                Err(Error::Failed(phantom_filter::Quantity::overflow_in(text, *is_extreme).in_measure(text)))
+            }
         }
     }
 

@@ -271,7 +271,7 @@ impl Computed {
     }
 
     /// `value` is asked for the rows that are not NULL, and gives none for one that overflows.
-    fn decimals(nulls: Option<NullBuffer>, rows: usize, value: impl Fn(usize) -> Option<Fixed>) -> Self {
+    pub fn decimals(nulls: Option<NullBuffer>, rows: usize, value: impl Fn(usize) -> Option<Fixed>) -> Self {
         let mut floats = vec![0.0; rows];
         let mut digits = vec![None; rows];
         let overflows = BooleanBuffer::collect_bool(rows, |row| {
@@ -287,7 +287,7 @@ impl Computed {
     }
 
     /// The integer or the decimal in a row that is not NULL.
-    fn fixed(&self, row: usize) -> Option<Fixed> {
+    pub fn fixed(&self, row: usize) -> Option<Fixed> {
         match (&self.digits, self.column.get(row)) {
             (Some(Column::Text(digits)), _) if digits.is_valid(row) => Fixed::parse(digits.value(row)),
             (_, Value::Int(number)) => Some(Fixed::whole(number)),

@@ -5,6 +5,8 @@ use phantom_format::columns::decimal;
 /// A whole number below this, and a power of ten up to it, is a float with no rounding.
 const SHORT: i128 = 10i128.pow(decimal::FLOAT_DIGITS as u32);
 
+const SCALE_BITS: u32 = 7;
+
 /// `units` × 10^−`scale`.
 #[derive(Clone, Copy)]
 pub struct Fixed {
@@ -13,6 +15,9 @@ pub struct Fixed {
 }
 
 impl Fixed {
+    /// Any number of so many digits can be [packed](Self::packed).
+    pub const PACKED_DIGITS: usize = 36;
+
     pub fn whole(number: i64) -> Self {
         Self { units: number.into(), scale: 0 }
     }
@@ -46,6 +51,17 @@ impl Fixed {
         let (whole, fraction) = digits.split_at(digits.len() - scale);
         let text = format!("{}{whole}.{fraction}", if self.units < 0 { "-" } else { "" });
         (text.parse().expect("it is a number"), decimal::digits(&text))
+    }
+
+    /// It in two words, if they hold it.
+    pub fn packed(self) -> Option<[u64; 2]> {
+        let both = self.units.checked_mul(1 << SCALE_BITS)? | i128::from(self.scale);
+        (self.scale < 1 << SCALE_BITS).then_some([both as u64, (both >> 64) as u64])
+    }
+
+    pub fn unpacked([low, high]: [u64; 2]) -> Self {
+        let both = i128::from(high) << 64 | i128::from(low);
+        Self { units: both >> SCALE_BITS, scale: (low % (1 << SCALE_BITS)) as u32 }
     }
 
     pub fn plus(self, other: Self) -> Option<Self> {

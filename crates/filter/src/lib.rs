@@ -39,6 +39,7 @@ mod quantity;
 mod residual;
 mod row_query;
 mod scalar;
+mod terms;
 mod text_dates;
 mod tokens;
 mod uuids;

@@ -4,30 +4,26 @@
 //! one end. A [`Recorder`] evaluates those at each vertex, and packs them into a record of a few words. Only records
 //! travel, and a [`Combiner`] evaluates the rest of the expression from the records of both ends.
 //!
-//! If all of the expression reads one end, the record is that one [`Number`]. Otherwise it is a word of [flags](NULL), and
-//! then a word for each term. Text is [`packed`] there, and a decimal is its nearest float.
+//! If all of the expression reads one end, the record is that one [`Number`]. Otherwise it has its [`terms`].
 
 use std::collections::BTreeSet;
 
-use arrow_array::{BooleanArray, PrimitiveArray};
-use arrow_buffer::{BooleanBuffer, NullBuffer};
-use phantom_format::columns::{Bitmap, Column, Field, Kind, Value, decimal};
+use arrow_buffer::BooleanBuffer;
+use phantom_format::columns::{Bitmap, Column, Field, Kind, decimal};
 use phantom_format::jobs::{End, Measure, Measured, Number, Purpose};
 
 use crate::Verdicts;
 use crate::bind::{Test, bind, or_untyped_as_null};
-use crate::computed::{Computed, Type, if_any};
+use crate::computed::{Computed, Type, union};
 use crate::error::Error;
 use crate::evaluate::Chunk;
 use crate::expression::{Expression, Operation, with_digits};
+use crate::fixed::Fixed;
 use crate::formula::Formula;
 use crate::operand::Operand;
 use crate::parse::parse;
 use crate::scalar::Operator;
-
-/// A term has two bits in its record's word of flags.
-const NULL: u64 = 1;
-const OVERFLOWED: u64 = 2;
+use crate::terms::{self, Term};
 
 /// A parsed measure, which knows nothing yet of any table.
 pub struct Quantity {
@@ -102,6 +98,26 @@ impl Quantity {
             )));
         }
         Ok(quantity)
+    }
+
+    /// Why the measure with this `text` has given [`Number::OVERFLOWED`].
+    pub fn overflow_in(text: &str, is_extreme: bool) -> Error {
+        const RESPELLED: &str = "the two ends of an edge spell one UUID or date in different ways, which as text are \
+                                 not equal; write them alike";
+        let Error(overflow) = Error::overflow_of(is_extreme);
+        let Ok(whole) = parse(text) else { return Error(overflow) };
+        let equates_ends = |it: &Expression| {
+            let reads = |end| it.columns().iter().any(|name| name.starts_with(end));
+            matches!(it, Expression::Operation(Operation::Compare(by), _) if !by.orders())
+                && reads("self.")
+                && reads("other.")
+        };
+        let computes = |it: &Expression| matches!(it, Expression::Operation(Operation::Compute(_), _));
+        Error(match has_part(&whole, &equates_ends) {
+            true if has_part(&whole, &computes) => format!("{overflow}. Or else {RESPELLED}"),
+            true => format!("{RESPELLED}. Or else a decimal has over {} digits", Fixed::PACKED_DIGITS),
+            false => overflow,
+        })
     }
 
     /// The vertex columns that it reads at either end.
@@ -181,11 +197,14 @@ impl Quantity {
         let mut types = measured.types.iter().map(|&code| Type::ALL[usize::from(code)]);
         let mut terms = Vec::new();
         for end in End::BOTH {
+            let mut offset = 1;
             for (position, of_type) in (0..self.terms[end as usize].len()).zip(&mut types) {
-                terms.push(Term { name: term_name(end, position), end, position, of_type });
+                terms.push(Term { name: term_name(end, position), end, position, offset, of_type });
+                offset += terms::width(of_type);
             }
         }
-        refuse_more_than_equality(rest, &terms)?;
+        let mut texts = Vec::new();
+        find_compared_texts(rest, &terms, &mut texts)?;
         let fields = Vec::from_iter(
             terms
                 .iter()
@@ -193,7 +212,7 @@ impl Quantity {
                 .chain(edge_fields.iter().cloned()),
         );
         let (formula, untyped) = or_untyped_as_null(rest, &fields, |rest| self.bind_value(rest, &fields))?;
-        Ok(Combiner(Some(Rest { terms, formula, untyped, purpose: self.purpose })))
+        Ok(Combiner(Some(Rest { terms, texts, formula, untyped, purpose: self.purpose })))
     }
 
     fn bind_value(&self, expression: &Expression, fields: &[Field]) -> Result<Formula<Test>, Error> {
@@ -263,6 +282,10 @@ fn comparing_keys(expression: Expression) -> Expression {
     }
 }
 
+fn has_part(expression: &Expression, is_wanted: &impl Fn(&Expression) -> bool) -> bool {
+    is_wanted(expression) || expression.parts().iter().any(|part| has_part(part, is_wanted))
+}
+
 fn term_name(end: End, position: usize) -> String {
     format!("{end:?} {position}\0")
 }
@@ -272,23 +295,29 @@ fn without_prefix<'a>(name: &'a str, prefixes: &[&str]) -> Option<&'a str> {
     prefixes.iter().find_map(|prefix| name.strip_prefix(prefix))
 }
 
-/// A hash says nothing of its text but whether it is another's.
-fn refuse_more_than_equality(expression: &Expression, terms: &[Term]) -> Result<(), Error> {
-    let is_text = |part: &Expression| {
-        matches!(part, Expression::Operand(Operand::Column(name))
-            if terms.iter().any(|term| term.name == *name && term.of_type.is_string()))
+/// Adds the numbers of the `terms` of text to the `pairs`. A hash says nothing of its text but whether it is another's.
+fn find_compared_texts(
+    expression: &Expression,
+    terms: &[Term],
+    pairs: &mut Vec<[usize; 2]>,
+) -> Result<(), Error> {
+    let text = |part: &Expression| {
+        let Expression::Operand(Operand::Column(name)) = part else { return None };
+        terms.iter().position(|term| term.name == *name && term.of_type.is_string())
     };
     match expression {
         Expression::Operation(Operation::Compare(operator), parts)
-            if !operator.orders() && parts.iter().all(is_text) =>
+            if !operator.orders()
+                && let [Some(one), Some(other)] = Vec::from_iter(parts.iter().map(text))[..] =>
         {
+            pairs.push([one, other]);
             Ok(())
         }
-        _ if is_text(expression) => Err(Error(
+        _ if text(expression).is_some() => Err(Error(
             "text at one end of an edge meets text at the other only in = or <>, and never an edge column"
                 .into(),
         )),
-        _ => expression.parts().iter().try_for_each(|part| refuse_more_than_equality(part, terms)),
+        _ => expression.parts().iter().try_for_each(|part| find_compared_texts(part, terms, pairs)),
     }
 }
 
@@ -307,9 +336,12 @@ pub struct Recorder {
 impl Recorder {
     /// Room for the records of so many vertices.
     pub fn blank(&self, vertices: usize) -> Measured {
-        let extra = usize::from(self.purpose == Purpose::Key || self.is_cut);
-        let widths =
-            self.terms.each_ref().map(|terms| if terms.is_empty() { 0 } else { terms.len() + extra });
+        let widths = self.terms.each_ref().map(|terms| match self.purpose {
+            _ if terms.is_empty() => 0,
+            Purpose::Key => Measured::NO_KEY.len(),
+            _ if self.is_cut => 1 + terms.iter().map(|term| terms::width(term.of_type)).sum::<usize>(),
+            _ => 1,
+        });
         Measured {
             types: self.terms.iter().flatten().map(|term| term.of_type as u8).collect(),
             gives_integers: gives_integers(self.purpose, self.of_type),
@@ -329,6 +361,7 @@ impl Recorder {
         let chunk = Chunk::new(indices.len(), &column);
         chunk.check_untyped(&self.untyped)?;
         for ((terms, words), width) in self.terms.iter().zip(&mut measured.words).zip(measured.widths) {
+            let mut offset = 0;
             for (position, term) in terms.iter().enumerate() {
                 let computed = term.compute(&chunk)?;
                 if self.purpose != Purpose::Key && !self.is_cut {
@@ -338,49 +371,20 @@ impl Recorder {
                         .for_each(|(&index, it)| words[index as usize] = it.0);
                     continue;
                 }
-                let is_exact = self.purpose == Purpose::Extreme && self.of_type == Type::Decimal;
-                let kept_digits = computed.digits.as_ref().filter(|_| is_exact);
+                let place = offset..offset + terms::width(term.of_type);
+                offset = place.end;
                 for (row, &index) in indices.iter().enumerate() {
                     let record = &mut words[index as usize * width..][..width];
-                    let value = computed.column.get(row);
                     if self.purpose == Purpose::Key {
-                        record.copy_from_slice(&packed::<2>(value));
-                        continue;
+                        record.copy_from_slice(&terms::packed::<2>(computed.column.get(row)));
+                    } else if let [flags, words @ ..] = record {
+                        terms::pack(&computed, row, position, flags, &mut words[place.clone()]);
                     }
-                    let has_overflowed = computed.overflowed.as_ref().is_some_and(|rows| rows.value(row))
-                        || kept_digits.is_some_and(|digits| decimal::lost_digits(digits, row).is_some());
-                    let flags =
-                        NULL * u64::from(value == Value::Null) + OVERFLOWED * u64::from(has_overflowed);
-                    record[0] |= flags << (2 * position);
-                    record[1 + position] = packed::<1>(value)[0];
                 }
             }
         }
         Ok(())
     }
-}
-
-/// A value in `N` words, which are equal only for equal values of one kind. Two words are never [`Measured::NO_KEY`] unless
-/// it is NULL. Text that is too long for them is hashed.
-#[inline]
-fn packed<const N: usize>(value: Value) -> [u64; N] {
-    let mut words = [1; N];
-    match value {
-        Value::Null => words = [0; N],
-        Value::Int(number) => words[0] = number as u64,
-        Value::Float(number) => words[0] = number.to_bits(),
-        Value::String(text) if text.len() < 8 * N => {
-            let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
-            words = std::array::from_fn(|at| text.chunks(8).nth(at).map_or(0, word));
-            words[N - 1] |= (1 + text.len() as u64) << 56;
-        }
-        Value::String(text) => {
-            let hash = blake3::hash(text);
-            words = std::array::from_fn(|at| u64::from_le_bytes(hash.as_bytes().as_chunks().0[at]));
-            words[N - 1] |= 1 << 63;
-        }
-    }
-    words
 }
 
 fn gives_integers(purpose: Purpose, of_type: Type) -> bool {
@@ -415,49 +419,14 @@ fn numbers(computed: Computed, purpose: Purpose) -> Vec<Number> {
     numbers
 }
 
-/// One term's place in the records.
-struct Term {
-    name: String,
-    end: End,
-    position: usize,
-    of_type: Type,
-}
-
-impl Term {
-    fn packed_type(&self) -> Type {
-        if self.of_type.is_string() { Type::Int } else { self.of_type }
-    }
-
-    /// Its values in so many records.
-    fn unpack(&self, records: &[u64], rows: usize) -> Computed {
-        let width = records.len() / rows;
-        let records = || records.chunks_exact(width);
-        let all_flags = records().fold(0, |all, record| all | record[0]) >> (2 * self.position);
-        let records_with = |flag: u64| {
-            let has_flag = |record: &[u64]| record[0] >> (2 * self.position) & flag != 0;
-            (all_flags & flag != 0).then(|| records().map(has_flag).collect()).and_then(if_any)
-        };
-        let nulls = records_with(NULL).map(|rows| NullBuffer::new(!&rows));
-        let words = records().map(|record| record[1 + self.position]);
-        let column = match self.packed_type().kind() {
-            Kind::Bool => Column::Bool(BooleanArray::new(words.map(|word| word != 0).collect(), nulls)),
-            Kind::Float => Column::Float(PrimitiveArray::new(words.map(f64::from_bits).collect(), nulls)),
-            Kind::Date => Column::Date(PrimitiveArray::new(words.map(|word| word as i32).collect(), nulls)),
-            Kind::Timestamp => {
-                Column::Timestamp(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls))
-            }
-            _ => Column::Int(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls)),
-        };
-        Computed { overflowed: records_with(OVERFLOWED), ..Computed::new(self.packed_type(), column) }
-    }
-}
-
 /// Evaluates a measure on edges, from the records of their ends.
 pub struct Combiner(Option<Rest>);
 
 /// What is left of an expression once its terms are cut out.
 struct Rest {
     terms: Vec<Term>,
+    /// The numbers of each two terms of text that are compared.
+    texts: Vec<[usize; 2]>,
     formula: Formula<Test>,
     purpose: Purpose,
     /// The edge columns that were bound as NULLs.
@@ -512,7 +481,13 @@ impl Rest {
         column: impl Fn(&str) -> &'a Column,
     ) -> Result<Computed, Error> {
         let unpack = |term: &Term| term.unpack(records[term.end as usize], edges);
-        let given = Vec::from_iter(self.terms.iter().map(|term| (term.name.as_str(), unpack(term))));
+        let mut given = Vec::from_iter(self.terms.iter().map(|term| (term.name.as_str(), unpack(term))));
+        // Such a comparison has no sure outcome, so it counts as an overflow.
+        for &[one, other] in &self.texts {
+            let respelled = self.terms[one].respelled(&self.terms[other], records, edges);
+            let overflowed = &mut given[one].1.overflowed;
+            *overflowed = union(overflowed.as_ref(), respelled.as_ref());
+        }
         let chunk = Chunk { given: &given, ..Chunk::new(edges, &column) };
         chunk.check_untyped(&self.untyped)?;
         self.formula.compute(&chunk)

@@ -144,6 +144,12 @@ impl Dates {
     }
 }
 
+/// What is equal for two spellings of one date, if `text` is one.
+pub fn meaning(text: &[u8]) -> Option<Vec<u8>> {
+    let Dates { times, mut outlines } = Dates::among([text]);
+    times.first().map(|time| time.to_le_bytes().into()).or(outlines.pop())
+}
+
 /// A date without its separators, capitals and leading zeros, so that `09/03/2022` is the same as `9.3.2022`. A month's name
 /// is cut to three letters and put after the day, and a year of this century to two digits.
 fn outline(date: &[u8]) -> Vec<u8> {

@@ -39,7 +39,8 @@ pub fn is_respelled(usual: &[u8], other: &[u8]) -> bool {
     usual.len() == DIGITS + 4 && usual_spelling(other).is_some_and(|spelling| spelling == usual)
 }
 
-fn usual_spelling(text: &[u8]) -> Option<Vec<u8>> {
+/// That of `text`, if it is a UUID.
+pub fn usual_spelling(text: &[u8]) -> Option<Vec<u8>> {
     let text = Some(text).filter(|text| (DIGITS..=LONGEST).contains(&text.len()))?;
     let mut digits: Vec<_> =
         text.iter().filter(|byte| !b"-{}".contains(byte)).map(u8::to_ascii_lowercase).collect();

@@ -56,6 +56,9 @@ impl Measure {
     /// The most parts of an expression that may read one end of an edge, apart from each other.
     pub const MOST_TERMS: usize = 32;
 
+    /// The most words that one of those takes.
+    const WIDEST_TERM: usize = 2;
+
     /// The most measures that are aggregated in one reading of the stored rows. Each has its own totals and records meanwhile.
     pub const MOST_IN_A_SWEEP: usize = 4;
 
@@ -68,7 +71,11 @@ impl Measure {
     /// The most words that the records of some measures' [parts](Self::parts) take for one vertex, while rows are read.
     pub fn most_words_of_parts(measures: &[Self]) -> usize {
         let terms = |part: &Self| ["self", "other", "src", "dst"].map(|end| part.text.matches(end).count());
-        let words = |part: &Self| terms(part).iter().sum::<usize>().min(2 * Self::MOST_TERMS);
+        let width = |part: &Self| match part.purpose {
+            Purpose::Condition | Purpose::Weight => 1,
+            _ => Self::WIDEST_TERM,
+        };
+        let words = |part: &Self| width(part) * terms(part).iter().sum::<usize>().min(2 * Self::MOST_TERMS);
         Self::parts(measures).iter().map(words).map(|words| words + words.min(2)).sum()
     }
 
@@ -98,7 +105,9 @@ impl Measure {
         let terms = ["self", "other"].map(|end| self.text.matches(end).take(Self::MOST_TERMS).count());
         match (self.purpose, terms) {
             (Purpose::Key, _) => Measured::NO_KEY.len(),
-            (_, [own, other]) if self.is_of_edges && own > 0 && other > 0 => 2 + own + other,
+            (_, [own, other]) if self.is_of_edges && own > 0 && other > 0 => {
+                2 + Self::WIDEST_TERM * (own + other)
+            }
             _ => 1,
         }
     }

@@ -230,9 +230,11 @@ impl<'a> Folder<'a> {
             let numbers = part.combiner.numbers([&own, &other], count, |name| &taken[name]);
             let numbers = numbers.map_err(|error| part.failure(error))?;
             if bytemuck::cast_slice::<_, u64>(&numbers).contains(&Number::OVERFLOWED.0) {
-                return Err(
-                    part.failure(Error::overflow_of(self.measures[measure].purpose == Purpose::Extreme))
-                );
+                let is_extreme = self.measures[measure].purpose == Purpose::Extreme;
+                return Err(part.failure(phantom_filter::Quantity::overflow_in(
+                    &self.measures[measure].text,
+                    is_extreme,
+                )));
             }
             let is_bad = |number: &Number| !(0.0..f64::INFINITY).contains(&f64::from_bits(number.0));
             if self.measures[measure].purpose == Purpose::Weight
