@@ -7,8 +7,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use phantom_api::{JobStatus, RowsRequest};
+use phantom_api::{JobState, JobStatus, RowsRequest};
 use phantom_format::jobs::check_name;
+use phantom_publish::awaited;
 use phantom_publish::output::{self, Origin, Publisher};
 
 use super::batch_file::has_no_result;
@@ -47,9 +48,28 @@ impl JobFolders<'_> {
         all(jobs.iter().filter(|job| check_name(&job.name).is_ok()).map(check)).await.into_iter().collect()
     }
 
-    /// Sets aside the earlier table under each job's name.
-    pub async fn empty(self, jobs: &[JobStatus], console: &Console) {
+    /// Sets aside the earlier table under each job's name, and leaves word that the job is awaited.
+    pub async fn empty(self, jobs: &[JobStatus], console: &Console) -> Result<()> {
         self.set_aside(jobs.iter().map(|job| (job.name.as_str(), self.publisher(job))), console).await;
+        self.note(jobs, |folder, table, _| awaited::begin(folder, table)).await
+    }
+
+    /// Takes that word back.
+    pub async fn stop_awaiting(self, jobs: &[JobStatus]) -> Result<()> {
+        self.note(jobs, |folder, table, state| awaited::end(folder, table, state == JobState::Done)).await
+    }
+
+    async fn note(
+        self,
+        jobs: &[JobStatus],
+        call: fn(&str, Origin, JobState) -> Result<(), phantom_tables::Error>,
+    ) -> Result<()> {
+        let note = async |job: &JobStatus| {
+            let table = self.publisher(job).table;
+            let state = job.state;
+            in_folder(&self.parent.join(&job.name), move |folder| call(folder, table, state)).await
+        };
+        all(jobs.iter().filter(|job| check_name(&job.name).is_ok()).map(note)).await.into_iter().collect()
     }
 
     /// Returns the names whose tables it has set aside. A table that cannot be moved stays until its job has ended.

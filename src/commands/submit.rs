@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::channel::mpsc;
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use phantom_api::{Batch, ErrorKind, JobState, JobStatus, RowsRequest, Submission};
 use phantom_client::{Client, fresh_key};
@@ -104,7 +105,7 @@ impl Args {
                 if may_be_repeat {
                     folders.prepare_for(&batch.jobs, &RowsRequest::default()).await?;
                 }
-                folders.empty(&batch.jobs, console).await;
+                folders.empty(&batch.jobs, console).await?;
             }
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             batch = follow(client, batch, folders, console).await?;
@@ -220,7 +221,8 @@ pub async fn follow(
     // A job that had no result may have been rerun since. Its folder has been dealt with by now.
     let reruns = batch.jobs.iter().filter(|job| first_endings[&job.id] != job.state).cloned();
     let late = stream::iter(reruns).map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>().await;
-    downloads.into_iter().chain(late).collect::<Result<()>>()?;
+    let cleared = OptionFuture::from(out.map(|out| out.stop_awaiting(&batch.jobs))).await;
+    downloads.into_iter().chain(late).chain(cleared).collect::<Result<()>>()?;
     Ok(batch)
 }
 

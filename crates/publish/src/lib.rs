@@ -8,6 +8,7 @@
 //!
 //! Downloads come here through [`output`], and exports through [`staging`]. [`owners`] says which user may export where.
 
+pub mod awaited;
 mod contents;
 mod logs;
 mod origin;

@@ -11,7 +11,8 @@ use std::{io, thread};
 use rustix::io::Errno;
 
 use crate::{
-    ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Source, Turn, cannot_write, contested,
+    ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Source, Turn, awaited, cannot_write,
+    contested,
 };
 pub use crate::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, Publisher, RESULT_FILE, SUCCESS_FILE, Shape,
@@ -80,6 +81,7 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
     let place = Place::at(folder);
     change(&place, |_, contents| {
         publisher.admit(&place, contents)?;
+        awaited::refuse_overtaken(folder, publisher.table)?;
         let name = draft
             .file_name()
             .filter(|_| drafts_folder(folder).is_some())
@@ -101,6 +103,7 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
 /// It then fails if the folder holds another program's table.
 pub fn withdraw(folder: &str, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
+    awaited::report_failure(folder, publisher.table)?;
     empty(&place, |contents| publisher.withdraws(&place, contents))
 }
 
@@ -130,8 +133,13 @@ fn empty(place: &Place, must_go: impl Fn(&Contents) -> Result<bool, Error>) -> R
 
 /// Where the earlier table of `folder` is once it has been [set aside](set_aside).
 pub fn aside(folder: &str) -> String {
+    beside(folder, ASIDE_PREFIX)
+}
+
+/// The path of a `folder` with a `prefix` before its name.
+pub(crate) fn beside(folder: &str, prefix: &str) -> String {
     let (parent, name) = folder.rsplit_once('/').unwrap_or((".", folder));
-    format!("{parent}/{ASIDE_PREFIX}{name}")
+    format!("{parent}/{prefix}{name}")
 }
 
 /// That place, unless it is a link, a file, or a folder with a table that was not set aside there.

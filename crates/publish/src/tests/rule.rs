@@ -179,3 +179,20 @@ fn no_destination_may_mark_a_folder_above_it_as_a_table() {
     }
     output::check_destination("/root/versions/_ranks").unwrap();
 }
+
+#[test]
+fn a_command_that_still_waits_does_not_fill_a_folder_that_a_later_failure_has_left_empty() {
+    for failed in [1, 3] {
+        on_both(|parent| {
+            let path = &format!("{parent}/near");
+            let waiting = Command::new(Shape::Downloaded, 2);
+            let table = replacing(&waiting.label()).table;
+            crate::awaited::begin(path, table).unwrap();
+            Command { has_failed: true, ..Command::new(Shape::Downloaded, failed) }.run(path, true).unwrap();
+            assert_eq!(waiting.run(path, true).is_ok(), failed < 2);
+            assert_eq!(seen(path).0, failed < 2);
+            crate::awaited::end(path, table, true).unwrap();
+            assert!(Place::at(parent).entries().unwrap().iter().all(|entry| entry.name == "near"));
+        });
+    }
+}
