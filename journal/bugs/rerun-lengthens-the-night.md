@@ -1,11 +1,15 @@
-# The dashboard counts the time before a rerun as waiting
+# The dashboard counted the time before a rerun as waiting
 
-**State:** open. **Found by** an independent test of the dashboard.
+**State:** mended.
 
-**How it shows.** One job of a night is rerun three minutes later. The job then "waited 3 min", and the night "took 3 min".
+**Found by** an independent test of the dashboard.
 
-**Cause.** Both are counted from the batch's submission. No record says when a job was rerun.
+**How it showed.** One job of a night was rerun three minutes later. The job then "waited 3 min", and the night "took 3 min".
 
-**The fix to try.** Record that time in the job, and keep the night's first end in its batch.
+**Cause.** Both were counted from the batch's submission. No record said when a job was rerun.
 
-**Test.** `tests/browser/test_reruns.py` is expected to fail.
+**Fix.** A job records that, and its batch records for how long none of its jobs was open. The dashboard, `batches` and `report` leave that time out.
+
+**Test.** `tests/browser/test_reruns.py`.
+
+**Cost.** One more field in each record. The first rerun of a batch that has ended writes the batch too. Reruns from before the upgrade count as they did.

@@ -30,7 +30,8 @@ pub async fn batches(client: &Client, console: &Console) -> Result<()> {
             batch.graph.clone(),
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(batch.submitted_at))
                 .to_string(),
-            end.map(|end| time(end.saturating_sub(batch.submitted_at) as f64 / 1e3)).unwrap_or_default(),
+            end.map(|end| time(end.saturating_sub(batch.submitted_at + batch.idle) as f64 / 1e3))
+                .unwrap_or_default(),
             Vec::from_iter(counts).join(", "),
         ]
     };

@@ -42,6 +42,9 @@ pub struct BatchSummary {
     pub resumes: u64,
     /// When it was accepted, in milliseconds since 1970.
     pub submitted_at: u64,
+    /// For how many milliseconds it had ended before jobs of it were rerun. They are no part of its length.
+    #[serde(default)]
+    pub idle: u64,
     /// When one of the jobs last ended.
     pub last_ended_at: Option<u64>,
 }

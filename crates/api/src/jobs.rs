@@ -195,6 +195,9 @@ pub struct JobStatus {
     pub converged: Option<bool>,
     /// When it was accepted, in milliseconds since 1970.
     pub submitted_at: u64,
+    /// When it was last rerun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rerun_at: Option<u64>,
     /// When it first ran.
     pub started_at: Option<u64>,
     /// When it ended.

@@ -8,7 +8,7 @@ const DAY = 24 * 3600e3;
 
 export const isOpen = (batch) => batch.queued + batch.running > 0;
 
-export const secondsOf = (batch, now) => Math.max((isOpen(batch) ? now : batch.last_ended_at) - batch.submitted_at, 0) / 1000;
+export const secondsOf = (batch, now) => Math.max((isOpen(batch) ? now : batch.last_ended_at) - batch.submitted_at - batch.idle, 0) / 1000;
 
 const bySnapshot = (batches) => [...Map.groupBy(batches, (batch) => `${batch.loaded_at} ${batch.graph}`).values()];
 

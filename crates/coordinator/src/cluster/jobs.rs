@@ -81,6 +81,7 @@ impl Cluster {
             options,
             submitted_at,
             activity: None,
+            idle: None,
             predates_grants: false,
         };
         self.tables.jobs.insert_batch(record, &mut self.cx);

@@ -85,6 +85,7 @@ fn starting_at(view: View, job: &JobRecord, user: Option<&str>) -> BatchSummary 
         removed: removed.jobs,
         removed_without_result: removed.without_result,
         submitted_at: batch.submitted_at,
+        idle: batch.idle.unwrap_or(0),
         ..BatchSummary::default()
     }
 }

@@ -206,6 +206,7 @@ fn statuses<'a>(
             rows: job.output().map(|(_, answer)| answer.rows),
             converged: job.output().and_then(|(_, answer)| answer.converged),
             submitted_at: batch.submitted_at,
+            rerun_at: job.rerun_at,
             started_at: job.started_at,
             ended_at: job.end.as_ref().map(|&(at, _)| at),
             uses: job.uses.iter().map(|used| used.job).collect(),

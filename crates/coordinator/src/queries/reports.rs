@@ -76,7 +76,7 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
         passes: passes.len() as u32,
         groups,
         cost: Cost {
-            seconds: ended_at.saturating_sub(batch.submitted_at) as f64 / 1e3,
+            seconds: ended_at.saturating_sub(batch.submitted_at + batch.idle.unwrap_or(0)) as f64 / 1e3,
             supersteps: supersteps_of(passes.values().copied()),
             bytes_sent: passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum(),
             mirrors: in_all_groups(|cost| cost.mirrors),
@@ -174,7 +174,8 @@ fn peak_of(spans: impl Iterator<Item = (RangeInclusive<u64>, u64)>) -> u64 {
 }
 
 fn wait_of(view: View, job: &JobRecord) -> Option<f64> {
-    Some(job.started_at?.saturating_sub(view.tables.jobs.batch_of(job).submitted_at) as f64 / 1e3)
+    let queued_at = job.rerun_at.unwrap_or(view.tables.jobs.batch_of(job).submitted_at);
+    Some(job.started_at?.saturating_sub(queued_at) as f64 / 1e3)
 }
 
 fn seconds(micros: u64) -> f64 {

@@ -347,12 +347,24 @@ impl Jobs {
         cx: &mut Context,
     ) {
         let runs = self.jobs[&id].runs();
+        let now = cx.timestamp();
+        self.note_idleness(self.jobs[&id].batch, cx);
         self.change(id, cx, |job| {
             let fresh = JobRecord::new(id, job.batch, snapshot, job.line.clone(), job.uses.clone());
-            let former = std::mem::replace(job, JobRecord { needs_grant, ..fresh });
+            let former = std::mem::replace(job, JobRecord { needs_grant, rerun_at: Some(now), ..fresh });
             job.former = former.output().is_some().then(|| former.into());
         });
         self.release_reports(runs, set_aside, cx);
+    }
+
+    /// Leaves the time since a batch ended, if it has, out of its length.
+    fn note_idleness(&mut self, id: BatchId, cx: &mut Context) {
+        let mut ends = self.of_batch(&self.batches[&id]).map(|job| job.end.as_ref());
+        let Some(end) = ends.try_fold(0, |last, end| Some(end?.0.max(last))) else { return };
+        drop(ends);
+        let batch = self.batches.get_mut(&id).expect("the batch exists");
+        *batch.idle.get_or_insert(0) += cx.timestamp().saturating_sub(end);
+        cx.write(batch.put());
     }
 
     /// Deletes a job, and the report of each pass whose last result that was.

@@ -65,7 +65,8 @@ function question(job, report) {
 const times = (job, now) =>
   card("times", "Times", null, facts([
     ["Submitted", moment(job.submitted_at)],
-    ["Waited", time(Math.max((job.started_at ?? job.ended_at ?? now) - job.submitted_at, 0) / 1000)],
+    job.rerun_at !== undefined && ["Run again", moment(job.rerun_at)],
+    ["Waited", time(Math.max((job.started_at ?? job.ended_at ?? now) - (job.rerun_at ?? job.submitted_at), 0) / 1000)],
     job.started_at && ["Ran", time(runSeconds(job, now))],
     job.ended_at && ["Ended", moment(job.ended_at)],
     job.resumed_from.length > 0 && ["Resumed from", `superstep ${job.resumed_from.join(", ")}`],

@@ -22,7 +22,8 @@ export function pace(batches, main, jobs, now) {
   const since = (open ?? main)?.submitted_at;
   const until = open ? now : main?.last_ended_at;
   const done = jobs.filter((job) => job.state === "done" && job.ended_at >= since && (open || job.ended_at <= until));
-  const hourly = done.length > 0 && until > since ? count((3600e3 * done.length) / (until - since)) : "–";
+  const length = until - since - (open ?? main)?.idle;
+  const hourly = done.length > 0 && length > 0 ? count((3600e3 * done.length) / length) : "–";
   return figure("Pace", hourly, "jobs/h", jobs.length > 0 && note(`for ${plural(new Set(jobs.map((job) => job.user)).size, "user")}`));
 }
 

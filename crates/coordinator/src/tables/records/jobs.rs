@@ -33,6 +33,9 @@ pub struct BatchRecord {
     pub jobs: Range<JobId>,
     pub options: Options,
     pub submitted_at: u64,
+    /// For how long in all none of its jobs was open before one was rerun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idle: Option<u64>,
     /// It is written when the last of its jobs ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub activity: Option<ActivityRecord>,
@@ -102,6 +105,9 @@ pub struct JobRecord {
     /// How many it chose in order to make room for other work.
     #[serde(default)]
     pub suspensions: u32,
+    /// When it was last queued again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rerun_at: Option<u64>,
     pub started_at: Option<u64>,
     /// When its latest attempt began. A new leader tells by this how long it has waited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -147,6 +153,7 @@ impl JobRecord {
             split: None,
             moves: 0,
             suspensions: 0,
+            rerun_at: None,
             started_at: None,
             turn_at: None,
             superstep: 0,
