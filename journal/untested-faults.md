@@ -29,21 +29,11 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - A flood of connections, or a filter that is just within its bound, can slow other users.
 - Scratch files of reshaped columns count in no quota. The default quota counts room that only one rack has.
 
-## Input
-
-- A Delta partition of a time without a zone is read as UTC, `char(n)` is not padded, and Spark's old calendar is wrong from 1582 to 1900 outside UTC.
-- A file whose own column differs from its folder's value can be pruned by the folder. A data file whose name starts with `_` is passed over with a warning. A spec's `type` replaces a table's own column of that name.
-- Files of deletes are known by path, size and time alone.
-- A Matrix Market file of over 1 GiB is not checked for being whole. A number of 16 or 17 digits with over eight places is rounded.
-- Some valid tables are refused: a Delta partition widened from a date to a time, Iceberg's binary defaults, `unknown` and `geometry` columns, equality deletes by a wide decimal, bzip2 manifests, and DuckDB's delta-encoded int32.
-
 ## Results
 
 - Where S3 cannot abort an upload, or a download is over 5 GB, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - A download to S3 fails above 105 GB.
-- `submit --out` that is killed just after its batch was accepted leaves the earlier tables under their names. One that is still running can fill a folder that a later batch's failed job has left empty.
 - A repeated `submit --key --wait` exits with 0 although its results are lost.
-- One UUID in two cases counts as two where an aggregate compares an edge's ends. A column with a comma in its name cannot be given to `--with`.
 - The bounds of `leiden`, and of PageRank with [random rounding](random-rounding.md), are likely and not certain.
 - Some messages mislead: `--path-to` after a `revoke`, and a withheld snapshot that is called lost.
 

@@ -8,10 +8,10 @@
 
 **Cause.** That mode does not renew `_SUCCESS`, which the [check for failed appends](damaged-input-loads-silently.md) went by.
 
-**Fix.** A late job is doubted only in a folder that it shares with an earlier one, however that is named.
+**Fix.** A late job is not doubted in a partition that was moved into place whole.
 
 **Test.** `crates/tables/tests/tables/damage.rs`.
 
-**Cost.** A failed append that cleaned up and wrote only new partitions looks the same, and still loads.
+**Cost.** In S3 [a failed append looks the same](failed-append-loads-through-glob.md), so such a table needs `--allow-unmarked` there.
 
 **Attempt to break it.** None yet.

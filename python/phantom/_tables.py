@@ -62,6 +62,9 @@ def _exact_column(values: Any) -> Any:
     if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
         return values
     types = set(map(type, values))
+    # pandas' missing time passes for a `datetime`, and is the year 1 to Arrow.
+    if "pandas" in sys.modules and type(missing := sys.modules["pandas"].NaT) in types:
+        return _exact_column([None if it is missing else it for it in values])
     if any(issubclass(it, datetime) for it in types):
         values = [datetime.combine(it, time()) if type(it) is date else it for it in values]
         if any(getattr(it, "nanosecond", 0) > 0 for it in values):

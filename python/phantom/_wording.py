@@ -6,6 +6,7 @@ from .options import Reading, Rows, Scheduling
 
 _SWITCHES = [
     "allow_empty",
+    "allow_unmarked",
     "allow_unmatched",
     "string_ids",
     "undirected",

@@ -15,7 +15,7 @@ from . import _html, _tables
 from ._command import Command, StrPath
 from .errors import Conflict, InvalidInput, JobFailed, NotFound
 from .jobs import Job, JobStatus, _poll, _statuses
-from .options import listed
+from .options import column_list, listed
 
 if TYPE_CHECKING:
     import pandas
@@ -108,7 +108,9 @@ class Batch(Mapping[str, Job]):
         with contextlib.suppress(JobFailed):
             self.wait()
         try:
-            self._command("result", batch=self.id, out=out, replace=replace, **{"with": listed(with_columns)})
+            self._command(
+                "result", batch=self.id, out=out, replace=replace, **{"with": column_list(with_columns)}
+            )
         except Conflict:
             # This says which job has no result, and why.
             self.wait()
@@ -133,7 +135,7 @@ class Batch(Mapping[str, Job]):
             to=to,
             join=join,
             replace=replace,
-            **{"with": listed(with_columns)},
+            **{"with": column_list(with_columns)},
         )
 
     def cancel(self) -> None:

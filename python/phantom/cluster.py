@@ -22,7 +22,7 @@ from .batch import Batch
 from .errors import Forbidden, InvalidInput, NotFound
 from .graph import Graph, Jobs, _submit
 from .jobs import Job, JobStatus
-from .options import Mirroring, Reading, Scheduling, listed, reading_flags
+from .options import Mirroring, Reading, Scheduling, column_list, reading_flags
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -194,9 +194,9 @@ class Cluster:
         It does not open the columns in `except_`. Each must be in some matching snapshot, unless you
         `allow_unknown_columns`. Anyone but the operator grants only what they loaded.
         """
-        columns = listed(except_)
-        if any("," in column for column in columns):
-            raise InvalidInput("give `except_` as a list of columns, with no comma in any")
+        columns = column_list(except_)
+        if isinstance(except_, str) and "," in except_:
+            raise InvalidInput("give `except_` as a list of columns")
         flags: dict[str, Any] = {"except": columns, "allow_unknown_columns": allow_unknown_columns}
         return dict(self._command("grant", pattern, user=user, **flags))
 

@@ -19,7 +19,7 @@ from . import _html, _tables
 from ._command import Command, StrPath
 from ._wording import in_python
 from .errors import InvalidInput, JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
-from .options import Id, Rows, checked, listed
+from .options import Id, Rows, checked, column_list
 
 if TYPE_CHECKING:
     import pandas
@@ -164,7 +164,7 @@ class Job:
             if not ids:
                 # Without any flag, the command would fetch every row.
                 top = 0
-        options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": listed(with_columns)}
+        options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": column_list(with_columns)}
         try:
             self.wait()
         except (JobFailed, JobCancelled):
@@ -176,7 +176,9 @@ class Job:
 
     def export(self, to: StrPath, *, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
         """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
-        self._command("export", self._checked_id(), to=to, replace=replace, **{"with": listed(with_columns)})
+        self._command(
+            "export", self._checked_id(), to=to, replace=replace, **{"with": column_list(with_columns)}
+        )
 
     def to_arrow(self, **rows: Unpack[Rows]) -> pa.Table:
         """Waits, then downloads the result. The arguments are those of `save`."""

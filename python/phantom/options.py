@@ -93,6 +93,7 @@ class Reading(Generating, total=False):
     null: str | Iterable[str]
     allow_empty: bool
     allow_unmatched: bool
+    allow_unmarked: bool
 
 
 def checked(given: Mapping[str, Any], kind: Any) -> dict[str, Any]:
@@ -106,6 +107,16 @@ def listed(names: str | Iterable[str] | None) -> list[str]:
     return [names] if isinstance(names, str) else list(() if names is None else names)
 
 
+def column_list(names: str | Iterable[str] | None) -> list[str]:
+    """Some columns as the command takes them. It parts a string at commas, so an item with one is quoted."""
+
+    def spell(name: str) -> str:
+        is_plain = isinstance(names, str) or not ("," in name or name.startswith('"'))
+        return name if is_plain else '"' + name.replace('"', '""') + '"'
+
+    return [spell(str(name)) for name in listed(names)]
+
+
 def check_filter(edge_where: object) -> None:
     # False, or a list with nothing in it, would leave the flag out and take every edge.
     if not isinstance(edge_where, str | None):
@@ -117,5 +128,5 @@ def reading_flags(reading: Reading) -> dict[str, Any]:
     check_filter(flags.get("edge_where"))
     header = flags.get("header")
     flags["type"] = [f"{column}={kind}" for column, kind in (flags.pop("types", None) or {}).items()]
-    lists = {name: listed(flags.get(name)) for name in ("edge_columns", "null")}
+    lists = {"edge_columns": column_list(flags.get("edge_columns")), "null": listed(flags.get("null"))}
     return {**flags, **lists, "header": bool(header), "no_header": header is not None and not header}

@@ -133,9 +133,51 @@ def test_a_distance_beyond_any_float_fails_its_job(cluster, name):
         chain.sssp(1, weight="w").wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="long-decimals-round-across-an-edge")
 def test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart(cluster):
     balances = decimals(pa.decimal128(18, 2), "900719925474099.31", "900719925474099.29")
-    graph = cluster.load("two-cents-apart", {"src": [1], "dst": [2]}, pa.table({"id": [1, 2], "x": balances}))
-    job = graph.aggregate({"same": "sum(other.x = self.x)"})
-    assert job.to_arrow(ids=[1])["same"].to_pylist() == [0]
+    edges = pa.table({"src": [1], "dst": [2], "paid": balances[1:]})
+    vertices = pa.table({"id": [1, 2], "x": balances})
+    graph = cluster.load("two-cents-apart", edges, vertices, edge_columns="paid")
+    values = {"same": "sum(other.x = self.x)", "gap": "max(other.x - self.x)"}
+    assert graph.aggregate(values).to_arrow(ids=[1]).to_pylist() == [{"id": 1, "same": 0, "gap": -0.02}]
+    job = graph.aggregate({"all": "sum(other.x = paid)", "left": "sum(self.x - paid)"}, over="rows")
+    assert job.to_arrow(ids=[1]).to_pylist() == [{"id": 1, "all": 1, "left": 0.02}]
+
+
+@pytest.mark.parametrize("over", ["neighbours", "rows"])
+def test_one_uuid_or_date_in_two_spellings_fails_an_aggregate(cluster, name, over):
+    one = "550e8400-e29b-41d4-a716-446655440000"
+    columns = {"device": [one, one.upper()], "day": ["2026/3/1", "2026/03/01"], "card": [one, one[:-1] + "1"]}
+    edges = {"src": [1], "dst": [2], "w": [1]}
+    graph = cluster.load(name, edges, {"id": [1, 2], **columns}, edge_columns="w")
+    for column in ["device", "day"]:
+        with pytest.raises(phantom.JobFailed, match="one UUID or date in different ways"):
+            graph.aggregate({"n": f"sum(other.{column} = self.{column})"}, over=over).wait()
+    job = graph.aggregate({"n": "sum(other.card <> self.card)"}, over=over)
+    assert job.to_arrow(ids=[1])["n"].to_pylist() == [1]
+
+
+def test_a_columns_name_may_have_a_comma(cluster, name, tmp_path):
+    odd = ["last, first", '"nick"']
+    edges = {"src": [1], "dst": [2], "a,b": [5]}
+    graph = cluster.load(name, edges, {"id": [1, 2], odd[0]: [3, 4], odd[1]: [5, 6]}, edge_columns=["a,b"])
+    assert list(graph.edge_columns) == ["a,b"]
+    job = graph.degree()
+    job.wait()
+    job.export(tmp_path, with_columns=odd)
+    (exported,) = tmp_path.glob("[!.]*")
+    for table in [
+        job.to_arrow(with_columns=odd),
+        job.to_arrow(top=2, with_columns=odd),
+        pq.read_table(exported),
+    ]:
+        assert table.sort_by("id").select(odd).to_pydict() == {odd[0]: [3, 4], odd[1]: [5, 6]}
+
+
+def test_a_missing_date_leaves_the_others_dates(cluster, name):
+    days = pd.to_datetime(pd.Series(["2026-03-01", None])).dt.date
+    columns = {"src": [1, 2], "dst": [2, 3], "day": list(days)}
+    for number, edges in enumerate([columns, pd.DataFrame(columns)]):
+        graph = cluster.load(f"{name}-{number}", edges, edge_columns="day")
+        assert graph.edge_columns == {"day": "date"}
+        assert graph.edges_at([2]).sort_by("src")["day"].to_pylist() == [days[0], None]

@@ -180,3 +180,13 @@ def test_a_partition_may_give_the_ids(cluster: phantom.Cluster, tmp_path: Path) 
     write_deltalake(tmp_path, pa.table({"src": pa.nulls(1, pa.int64()), "dst": [5]}), mode="append")
     with pytest.raises(phantom.InvalidInput, match="`src` is missing"):
         payers(cluster, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="own-column-pruned-by-folder")
+def test_a_files_own_column_goes_before_a_folder_that_rules_it_out(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    for day, table in {1: rows(1, day=[2]), 2: rows(2)}.items():
+        (tmp_path / f"day={day}").mkdir()
+        pq.write_table(table, tmp_path / f"day={day}/a.parquet")
+    assert payers(cluster, tmp_path, "day = 2") == [1, 2]

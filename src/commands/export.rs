@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     to: String,
     /// Vertex properties to add, separated by commas
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    #[arg(long, value_name = "COLUMNS")]
     with: Vec<String>,
     /// Write one table into DIR, with a row for every vertex and the columns of all the jobs
     #[arg(long)]
@@ -65,7 +65,7 @@ impl Args {
                 key: fresh_key(),
                 jobs: jobs.iter().map(|job| job.id).collect(),
                 to: to.clone(),
-                with: with.clone(),
+                with: phantom_api::column_list::split(with),
                 join: *join,
                 replace: self.replace.replace,
                 check_only,

@@ -15,7 +15,7 @@ pub struct Give {
     #[arg(long)]
     user: String,
     /// Vertex or edge columns that this grant does not open
-    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    #[arg(long, value_name = "A,B")]
     except: Vec<String>,
     /// Let --except name columns that no matching snapshot has yet
     #[arg(long)]
@@ -33,7 +33,10 @@ pub struct Revoke {
 
 impl Give {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let except = self.except.iter().map(|column| column.trim().to_owned()).collect();
+        let except = phantom_api::column_list::split(&self.except)
+            .iter()
+            .map(|column| column.trim().to_owned())
+            .collect();
         let grant = Grant { pattern: self.pattern, user: self.user, except, granted_by: None };
         let grant = client.grant(&grant, self.allow_unknown_columns).await?;
         let whose = if grant.granted_by.is_some() { "your" } else { "the" };

@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "V", allow_hyphen_values = true, group = "wanted", conflicts_with_all = ["ids", "whole_ids"])]
     path_to: Option<String>,
     /// Vertex properties to add, separated by commas
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    #[arg(long, value_name = "COLUMNS")]
     with: Vec<String>,
     #[command(flatten)]
     replace: Replace,
@@ -59,7 +59,7 @@ impl Args {
             top,
             ids: (!ids.is_empty()).then_some(ids),
             path_to: path_to.map(Into::into),
-            with,
+            with: phantom_api::column_list::split(&with),
         };
         let id = match (id, batch, &out) {
             (Some(meant), ..) => find(client, &meant, batch).await?,

@@ -46,7 +46,7 @@ struct Tables {
     #[arg(long, value_name = "SQL")]
     edge_where: Option<String>,
     /// Keep these edge columns, separated by commas, and with them every row between two vertices
-    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    #[arg(long, value_name = "A,B")]
     edge_columns: Vec<String>,
     /// Load every edge both ways
     #[arg(long)]
@@ -87,6 +87,9 @@ struct Tables {
     /// Load even if no id in the vertex table is an end of any edge
     #[arg(long)]
     allow_unmatched: bool,
+    /// Load files even if the Spark job that wrote them made no _SUCCESS, as a dynamic overwrite does not
+    #[arg(long)]
+    allow_unmarked: bool,
 }
 
 impl SourceFlags {
@@ -131,7 +134,7 @@ impl Tables {
             dst_column: self.dst,
             id_column: self.id,
             edge_where: self.edge_where,
-            edge_columns: self.edge_columns,
+            edge_columns: phantom_api::column_list::split(&self.edge_columns),
             undirected: self.undirected,
             string_ids: self.string_ids,
             types,
@@ -144,6 +147,7 @@ impl Tables {
             null: self.null,
             allow_empty: self.allow_empty,
             allow_unmatched: self.allow_unmatched,
+            allow_unmarked: self.allow_unmarked,
             roots: None,
         };
         if let Some(path) = &self.spec {

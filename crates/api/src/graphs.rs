@@ -102,6 +102,9 @@ pub struct Files {
     /// Loads a graph even if no id in its vertex table is an end of any edge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_unmatched: bool,
+    /// Loads files even if the Spark job that wrote them made no `_SUCCESS`, as a dynamic overwrite does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_unmarked: bool,
     /// The folders in which every file on a disk must lie, unless the operator asks. No client can send them.
     #[serde(skip)]
     pub roots: Option<Vec<String>>,

@@ -6,6 +6,7 @@
 mod access;
 mod batches;
 mod cluster;
+pub mod column_list;
 mod commands;
 mod edges;
 mod error;

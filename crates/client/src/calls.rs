@@ -199,7 +199,8 @@ impl Client {
 
     /// Where a done job's output is, together with the named vertex columns.
     pub async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
-        self.get(&format!("/v1/jobs/{id}/result?with={}", escape(&with.join(",")))).await
+        self.get(&format!("/v1/jobs/{id}/result?with={}", escape(&phantom_api::column_list::join(with))))
+            .await
     }
 
     /// A few rows of a done job's result.

@@ -133,6 +133,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         null: nulls,
         allow_empty,
         allow_unmatched,
+        allow_unmarked,
         roots,
     } = files;
     let types = types.into_iter().map(|(column, kind)| match kind.parse() {
@@ -166,6 +167,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         text: TextOptions { header, delimiter, comment, quote, escape, nulls },
         allow_empty,
         allow_unmatched,
+        allow_unmarked,
         roots,
         wants_contents: false,
     })

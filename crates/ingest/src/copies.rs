@@ -73,12 +73,11 @@ async fn add_up_contents(loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Con
     let first_splits = &loader.origins.first_splits;
     let mut twice = vec![Contents::default(); 1 + first_splits.len()];
     for &split in &loader.splits {
-        let Some(file) = loader.source.original_begun_by(split).filter(Original::may_be_a_copy) else {
-            continue;
-        };
-        let own = Contents::of(&file, loader.notes.digest_of(&file).unwrap_or_default());
-        let sum = &mut twice[first_splits.partition_point(|&first| first <= split)];
-        *sum = *sum + if loader.shared_splits.binary_search(&split).is_ok() { own } else { own + own };
+        for file in loader.source.originals_begun_by(split).into_iter().filter(Original::may_be_a_copy) {
+            let own = Contents::of(&file, loader.notes.digest_of(&file).unwrap_or_default());
+            let sum = &mut twice[first_splits.partition_point(|&first| first <= split)];
+            *sum = *sum + if loader.shared_splits.binary_search(&split).is_ok() { own } else { own + own };
+        }
     }
     let Sums(words) = rounds.reduce(Sums(twice.iter().flat_map(|contents| contents.0).collect())).await?;
     Ok(words.as_chunks().0.iter().map(|twice: &[u64; 4]| Contents(twice.map(|word| word / 2))).collect())

@@ -219,13 +219,20 @@ impl Source {
     /// The files on disks that some of this node's `splits` are in, unless the graph is generated.
     pub(crate) fn originals(&self, splits: &[usize]) -> Option<BTreeSet<Original>> {
         let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };
-        Some(splits.iter().filter_map(|&split| nth(plan, self.index_in_plan(split))?.original()).collect())
+        Some(
+            splits
+                .iter()
+                .filter_map(|&split| nth(plan, self.index_in_plan(split)))
+                .flat_map(phantom_tables::Split::originals)
+                .collect(),
+        )
     }
 
-    /// The file on a disk that one of this node's splits is the first of, if there is one.
-    pub(crate) fn original_begun_by(&self, split: usize) -> Option<Original> {
-        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };
-        nth(plan, self.index_in_plan(split)).filter(|split| split.is_first())?.original()
+    /// Those of one of this node's splits, if it is the first of its file.
+    pub(crate) fn originals_begun_by(&self, split: usize) -> Vec<Original> {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return Vec::new() };
+        let first = nth(plan, self.index_in_plan(split)).filter(|split| split.is_first());
+        first.into_iter().flat_map(phantom_tables::Split::originals).collect()
     }
 
     /// The path of the file that one of this node's splits is in, unless the graph is generated.

@@ -60,6 +60,8 @@ pub enum Type {
     Float32,
     /// A decimal that has a fraction.
     Decimal(phantom_format::columns::decimal::Precision),
+    /// Text that is padded with spaces to so many characters.
+    Char(u16),
     /// A UUID.
     Uuid,
     /// Any other, such as a list.
@@ -75,10 +77,12 @@ pub struct DataFile {
     pub len: u64,
     /// By column, the value that all its rows have because of its partition, as text.
     pub partition: BTreeMap<String, Option<String>>,
+    /// Those of these columns whose time is in its writer's zone, which the log does not name.
+    pub local_times: Vec<String>,
     /// By column, the least and the greatest value that its partition allows, as text.
     pub bounds: BTreeMap<String, [String; 2]>,
-    /// By column, the value of its rows if it was written before the column was added.
-    pub defaults: BTreeMap<String, String>,
+    /// By column, the value of its rows if it was written before the column was added, as text or as its own bytes.
+    pub defaults: BTreeMap<String, Vec<u8>>,
     /// Which of its rows do not count. Some are known only after [`Table::place_positions`].
     pub deletions: Vec<Deletion<String>>,
     shared_positions: Option<SharedPositions>,
@@ -109,6 +113,14 @@ pub struct KeyColumn {
 }
 
 impl<F> Deletion<F> {
+    /// The file that lists the rows, if one does.
+    pub fn file(&self) -> Option<&F> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Vector(file, _) | Self::Positions(file, _) | Self::Equal(file, _) => Some(file),
+        }
+    }
+
     /// The same with another name for its file.
     pub fn try_map<G, E>(&self, rename: impl FnOnce(&F) -> Result<G, E>) -> Result<Deletion<G>, E> {
         Ok(match self {

@@ -16,6 +16,7 @@ pub mod stamp;
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::SystemTime;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -65,6 +66,9 @@ pub trait Store: Sync {
 
     /// Whether there is a file at `path`, or on a disk anything.
     fn has(&self, path: &str) -> io::Result<bool>;
+
+    /// When the file at `path` was last written, if it is there.
+    fn modified(&self, path: &str) -> io::Result<Option<SystemTime>>;
 
     /// A `range` of a file of `len` bytes, in any version. It follows no link, and waits for no pipe.
     fn peek(&self, path: &str, len: u64, range: Range<u64>) -> io::Result<Bytes>;

@@ -14,7 +14,7 @@ use crate::spec::TYPE;
 use crate::split::{Format, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found};
 use crate::surveys::{MOST_COLUMN_BYTES, Needs, survey_table};
-use crate::{Error, Input, MissingHeader, SpecTable};
+use crate::{Error, Input, MissingHeader, SpecTable, hidden};
 
 /// What has been found of one table.
 pub struct Findings<'a> {
@@ -44,7 +44,7 @@ impl<'a> Findings<'a> {
         let mut all = tables.iter().map(|table| Self::new(input, table)).collect::<Result<Vec<_>, _>>()?;
         let marks = input.text.marks()?;
         let paths = Vec::from_iter(tables.iter().map(|table| &table.paths[..]));
-        let mut listings = listing::list(&paths, input.roots.as_deref(), warnings)?;
+        let mut listings = listing::list(&paths, input, warnings)?;
         for (findings, listed) in all.iter_mut().zip(&mut listings) {
             findings.partitions = Partitions::of(&findings.table.paths, &listed.files, input)?;
             findings.logs = std::mem::take(&mut listed.tables);
@@ -135,6 +135,14 @@ impl<'a> Findings<'a> {
         self.properties().filter(|(_, found)| !self.overrides(&found.name)).chain(edge_type)
     }
 
+    /// Says by a column's name whether it is wanted.
+    fn is_read(&self, input: &Input) -> impl Fn(&str) -> bool + use<> {
+        let named = self.filter.iter().flat_map(Filter::columns).chain(self.ids.iter().map(|id| id.name));
+        let read = BTreeSet::from_iter(named.map(str::to_owned).chain(input.edge_columns.clone()));
+        let has_edges = self.table.has_edges();
+        move |name| !has_edges || read.contains(name)
+    }
+
     /// Surveys the files that no log lists. What their columns take is subtracted from `room`.
     fn survey_files(
         &mut self,
@@ -144,18 +152,18 @@ impl<'a> Findings<'a> {
         room: &mut usize,
     ) -> Result<(), Error> {
         let reading = Reading { ids: &self.ids, ..*reading };
-        let mut read = BTreeSet::from_iter(self.filter.iter().flat_map(Filter::columns));
-        read.extend(input.edge_columns.iter().map(String::as_str).chain(self.ids.iter().map(|id| id.name)));
-        let is_read = |name: &str| !self.table.has_edges() || read.contains(name);
+        let is_read = self.is_read(input);
         let needs = Needs {
             is_read: &is_read,
             needed: &needed_by(&self.filter),
             folders: &self.partitions.folders,
             in_logs: self.logs.iter().flat_map(LoggedTable::names).map(String::as_str).collect(),
         };
+        let hidden = self.partitions.not_ruled_out(&listed.passed_over, self.filter.as_ref());
+        hidden::refuse_rows(&hidden, &listed.files, &reading, &self.partitions.folders)?;
         let before = *room;
         (self.surveys, self.pruning) =
-            self.partitions.survey(listed, self.filter.as_ref(), is_read, |kept| {
+            self.partitions.survey(listed, self.filter.as_ref(), &is_read, |kept| {
                 *room = before;
                 let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
                 self.has_found_header = has_found_header;
@@ -165,11 +173,13 @@ impl<'a> Findings<'a> {
     }
 
     fn survey_logs(&mut self, input: &Input) -> Result<(), Error> {
+        let is_read = self.is_read(input);
+        let must_be_exact = |name: &str| is_read(name) && !input.types.contains_key(name);
         for log in &mut self.logs {
             self.pruning.is_pruned |=
                 self.filter.as_ref().is_some_and(|filter| log.prune(filter, &input.types));
             self.pruning.in_folders.clear();
-            self.surveys.extend(log.survey(&self.ids, &needed_by(&self.filter))?);
+            self.surveys.extend(log.survey(&self.ids, &needed_by(&self.filter), must_be_exact)?);
         }
         Ok(())
     }

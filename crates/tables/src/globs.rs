@@ -12,6 +12,7 @@ use phantom_store::{Cause, Error, Outage, Walk};
 use regex::{Regex, RegexBuilder};
 
 use crate::finds::identity;
+use crate::listing::is_hidden_data;
 
 const WILDCARDS: [char; 4] = ['*', '?', '[', '{'];
 const ANY_FOLDERS: &str = "**";
@@ -116,7 +117,10 @@ impl Search<'_> {
             for (name, file) in children {
                 let path = format!("{}/{name}", folder.trim_end_matches('/'));
                 if is_hidden(&name) && name != pattern {
-                    found.hidden.push(file.unwrap_or_else(|| File::unpinned(path, 0)));
+                    let is_left_out = is_hidden_data(&name) && !matcher.is_match(&name);
+                    found
+                        .hidden
+                        .extend((!is_left_out).then(|| file.unwrap_or_else(|| File::unpinned(path, 0))));
                 } else if name == pattern || matcher.is_match(&name) {
                     found.children.push((path, file));
                 }

@@ -41,7 +41,13 @@ impl Plan {
     pub fn vertex_identities(&self) -> Vec<Option<Identity>> {
         let tables = of_tables(&self.vertices);
         let identity = |split @ Split { file, format, range, table: _ }: &Split| {
-            Some(Identity::of(&(&file.path, file.proof()?, format, range, tables[&split.table_number()])))
+            Some(Identity::of(&(
+                &file.path,
+                split.proofs()?,
+                format.without_stamps(),
+                range,
+                tables[&split.table_number()],
+            )))
         };
         self.vertices.iter().map(identity).collect()
     }

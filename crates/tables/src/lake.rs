@@ -168,7 +168,7 @@ pub fn name_starting(folder: &Path, prefixes: &[&str]) -> Result<Option<String>,
 }
 
 /// What was `found` in a folder, or nothing if that is missing or forbidden.
-fn unless_unreadable<T: Default>(found: io::Result<T>) -> io::Result<T> {
+pub fn unless_unreadable<T: Default>(found: io::Result<T>) -> io::Result<T> {
     let is_fault = |error: &io::Error| match Errno::from_io_error(error) {
         Some(
             Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::PERM | Errno::LOOP | Errno::NAMETOOLONG,

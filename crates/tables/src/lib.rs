@@ -3,7 +3,7 @@
 //! Reading has two steps, and every call blocks.
 //!
 //! 1. [`Input::plan`] runs once. `listing` finds the files, and `logged` those that a Delta or Iceberg log lists. `lake` refuses any other folder that needs a log, as
-//!    `unfinished` does those that are still being written.
+//!    `unfinished` and `late_jobs` do those that are not written whole.
 //!    Each file's footer or samples make a `survey`. On the `findings` of all tables, `ids` and `schema` settle the columns,
 //!    and `ambiguities` refuses those that could be read in two ways. `plan` then cuts the files into [`Split`]s.
 //! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
@@ -20,9 +20,11 @@ mod findings;
 mod finds;
 mod folders;
 mod globs;
+mod hidden;
 mod identity;
 mod ids;
 mod lake;
+mod late_jobs;
 mod listing;
 mod logged;
 mod memory;
@@ -99,6 +101,8 @@ pub struct Input {
     pub allow_empty: bool,
     /// Whether the vertex table may have none of the edges' ends.
     pub allow_unmatched: bool,
+    /// Whether files may have been written by a job of Spark's that made no `_SUCCESS`.
+    pub allow_unmarked: bool,
     /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
     pub roots: Option<Vec<String>>,
     /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
@@ -127,7 +131,7 @@ impl std::str::FromStr for MissingHeader {
 }
 
 /// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
-pub const READERS_VERSION: u32 = 3;
+pub const READERS_VERSION: u32 = 4;
 
 /// The type of a graph's ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,10 +12,10 @@ use phantom_store::file::{CHANGED, File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Walk};
 
 use crate::finds::{Find, Shared, identity};
-use crate::globs;
 use crate::lake::{self, Logs};
 use crate::logged::{LoggedTable, Mention};
 use crate::unfinished::{self, Drafts};
+use crate::{Input, globs, late_jobs};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
 const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
@@ -26,13 +26,10 @@ const FOLDER_MARKER: &str = "_$folder$";
 /// The data files of each of an input's `tables`, which are at or below its paths. Those may be globs. All tables see one
 /// version of whatever several of them name.
 ///
-/// If `roots` are given, each file on a disk is bound to the one that holds it. Hidden files that are named like
+/// If it has roots, each file on a disk is bound to the one that holds it. Hidden files that are named like
 /// data get a line in `warnings`.
-pub fn list(
-    tables: &[&[String]],
-    roots: Option<&[String]>,
-    warnings: &mut Vec<String>,
-) -> Result<Vec<Listed>, Error> {
+pub fn list(tables: &[&[String]], input: &Input, warnings: &mut Vec<String>) -> Result<Vec<Listed>, Error> {
+    let roots = input.roots.as_deref();
     let mut shared = Shared::among(tables);
     let mut all = Vec::new();
     for paths in tables {
@@ -45,6 +42,9 @@ pub fn list(
             .filter(|&path| added.insert(Path::new(path)))
             .try_for_each(|path| listing.add_path(path))?;
         shared = std::mem::take(&mut listing.shared);
+        if !input.allow_unmarked {
+            late_jobs::refuse(&listing.files)?;
+        }
         all.push(listing.finish(warnings)?);
     }
     Ok(all)
@@ -55,6 +55,8 @@ pub struct Listed {
     pub files: Vec<File>,
     /// Those that have no bytes though their format needs some. Each must be [refused](refuse_emptied) unless it is ruled out.
     pub emptied: Vec<File>,
+    /// The hidden files that are named like data, and that no glob has left out.
+    pub passed_over: Vec<File>,
     /// For each file that links put in several partitions, its path in each. Any other is listed once, however many lead to it.
     pub spellings: Vec<Vec<String>>,
     /// The tables with logs that are part of it. Their files are not among the others.
@@ -121,7 +123,18 @@ impl Listing<'_> {
         }));
         let spellings = self.spellings.into_values().filter(|paths| paths.len() > 1);
         let spellings = spellings.map(|paths| paths.into_values().collect()).collect();
+        // A walk only names hidden files.
+        let mut passed_over = Vec::new();
+        for mut file in self.passed_over {
+            if let Ok(metadata) = std::fs::metadata(&file.path) {
+                file = File::on_disk(&file.path, &metadata);
+            }
+            if file.len > 0 && self.walk.confine(&mut file).is_ok() {
+                passed_over.push(file);
+            }
+        }
         Ok(Listed {
+            passed_over,
             files: self.files,
             emptied: self.emptied,
             spellings,
@@ -245,7 +258,7 @@ fn without_bytes<'a>(path: &'a str, files: &'a [File]) -> impl Iterator<Item = &
     empty.filter(move |file| !file.below(path).split('/').any(is_hidden) && !is_folder(file))
 }
 
-fn extension(file: &File) -> Option<String> {
+pub fn extension(file: &File) -> Option<String> {
     Path::new(&file.path).extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase())
 }
 
@@ -277,7 +290,7 @@ pub fn refuse_emptied(file: &File) -> Result<(), Error> {
 }
 
 /// Whether a file at this path below its table's folder is hidden only by a `_` before a name such as `b.csv`.
-fn is_hidden_data(path: &str) -> bool {
+pub fn is_hidden_data(path: &str) -> bool {
     let mut names = path.rsplit('/');
     let is_data =
         |name: &str| name.split('.').skip(1).any(|part| ["csv", "tsv", "txt", "parquet"].contains(&part));

@@ -19,13 +19,18 @@ const BLOCK_BYTES: u64 = 16 << 20;
 pub struct Original(File);
 
 impl Split {
-    /// The split's file, unless it is in S3, where every read names its version.
-    pub fn original(&self) -> Option<Original> {
-        self.file.stamp.map(|_| Original(self.file.clone()))
+    /// The split's file and its files of deletes, as far as they are on disks.
+    pub fn originals(&self) -> impl Iterator<Item = Original> {
+        self.files().filter_map(Original::of)
     }
 }
 
 impl Original {
+    /// A `file`, unless it is in S3, where every read names its version.
+    pub(crate) fn of(file: &File) -> Option<Self> {
+        file.stamp.map(|_| Self(file.clone()))
+    }
+
     /// Whether this process reads the planned file itself, and any change to that would show. It fails if what it has is plainly another.
     pub fn is_here(&self, notes: &Notes) -> Result<bool, Error> {
         let here = notes.pin(&self.0)?.stamp;

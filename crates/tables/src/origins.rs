@@ -87,8 +87,8 @@ fn origins_of_table(splits: &[Split], first: usize, most: usize) -> Vec<Origin> 
         let start = end;
         end += files.iter().map(|splits| splits.len()).sum::<usize>();
         let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
-        let describe = |Split { file, format, range: _, table: _ }: &Split| {
-            Some(Identity::of(&(&file.path, file.proof()?, without_own_names(format))))
+        let describe = |split @ Split { file, format, range: _, table: _ }: &Split| {
+            Some(Identity::of(&(&file.path, split.proofs()?, without_own_names(format))))
         };
         let described: Option<Vec<_>> = files.iter().copied().map(describe).collect();
         Origin {
@@ -120,7 +120,7 @@ fn bounds(paths: &[&str], most: usize) -> Vec<usize> {
 
 /// A split lists only the names that are read, which depend on the filter. Those of a file's own header need no listing.
 fn without_own_names(format: &Format) -> Format {
-    let mut format = format.clone();
+    let mut format = format.without_stamps();
     if let Format::Csv(dialect) = &mut format
         && dialect.has_header
     {

@@ -52,18 +52,26 @@ impl Partitions {
         let files = without(files, &self.idle_spellings(spellings));
         let mut only_in_folders = self.fields.clone();
         let mut kept = self.candidates(&files, filter, &only_in_folders);
+        if kept.is_empty() {
+            kept = Vec::from_iter(files.iter().find(|file| file.len > 0).cloned()).into();
+        }
         loop {
             self.candidates(emptied, filter, &only_in_folders).iter().try_for_each(refuse_emptied)?;
             let mut surveys = survey(&without(&kept, &self.repeats(&kept, spellings, &is_read)?))?;
             only_in_folders.retain(|field| found(&surveys, &field.name).next().is_none());
             let more = self.candidates(&files, filter, &only_in_folders);
-            if more.len() <= kept.len() {
+            if more.is_empty() || more == kept {
                 let in_folders = only_in_folders.iter().map(|field| field.name.clone()).collect();
                 only_in_folders.into_iter().for_each(|field| self.add_column(field, &mut surveys));
                 return Ok((surveys, Pruning { is_pruned: kept.len() < files.len(), in_folders }));
             }
             kept = more;
         }
+    }
+
+    /// Those of some `files` of which `filter` may keep a row, as far as their folders say.
+    pub fn not_ruled_out<'f>(&self, files: &'f [File], filter: Option<&Filter>) -> Cow<'f, [File]> {
+        self.candidates(files, filter, &self.fields)
     }
 
     /// Gives a folder's column to the survey of the first file that lies in such a folder, or else to the first of all.
@@ -143,9 +151,6 @@ impl Partitions {
             if !is_ruled_out {
                 kept.extend_from_slice(files);
             }
-        }
-        if kept.is_empty() {
-            kept.extend(files.iter().find(|file| file.len > 0).cloned());
         }
         kept.into()
     }

@@ -4,9 +4,11 @@
 //! archive when it is unpacked again. Only their [`Contents`] show those to be the same. A plan finds that of a small input, or
 //! when it is asked to. A load finds it if its nodes hash their copies anyway.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Add;
 
 use phantom_store::at_once;
+use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
 use crate::split::Format;
@@ -68,11 +70,11 @@ impl Plan {
     /// That of its files. Unlike its [`identity`](Self::identity), it may differ from machine to machine. A load may have
     /// `found` the contents of those that [may be copies](Original::may_be_a_copy).
     pub fn proof(&self, found: Option<Contents>) -> Proof {
-        let proof_of = |split: &Split| split.file.proof().map(|proof| Identity::lasting(&proof));
+        let proof_of = |file: &File| file.proof().map(|proof| Identity::lasting(&proof));
         let is_hashed = self.is_hashed();
-        let unhashed = self.first_splits().filter(|split| !split.original().as_ref().is_some_and(&is_hashed));
+        let unhashed = self.files().filter(|file| !Original::of(file).as_ref().is_some_and(&is_hashed));
         let of_unhashed: Option<Vec<_>> = unhashed.map(proof_of).collect();
-        let of_all: Option<Vec<_>> = self.first_splits().map(proof_of).collect();
+        let of_all: Option<Vec<_>> = self.files().map(proof_of).collect();
         // Which of a file's folders give values depends on the path that names it.
         let folders = |split: &Split| Identity::lasting(&split.table.partitions.texts_of(split.path()));
         let folders = Vec::from_iter(self.first_splits().map(folders));
@@ -91,7 +93,10 @@ impl Plan {
         if !is_wanted && !self.is_small() {
             return Ok(None);
         }
-        let files = Vec::from_iter(self.first_splits().filter_map(Split::original).filter(self.is_hashed()));
+        let hashed = || self.files().filter_map(Original::of).filter(self.is_hashed());
+        let mut files = BTreeSet::new();
+        files.extend(hashed());
+        let files = Vec::from_iter(files);
         let notes = Notes::default();
         let hash = |file: &Original| {
             let mut digest = Digest::default();
@@ -100,7 +105,8 @@ impl Plan {
             }
             Ok::<_, Error>(Contents::of(file, digest))
         };
-        Ok(Some(at_once(SURVEY_THREADS, &files, hash)?.into_iter().fold(Contents::default(), Add::add)))
+        let contents = BTreeMap::from_iter(files.iter().zip(at_once(SURVEY_THREADS, &files, hash)?));
+        Ok(Some(hashed().map(|file| contents[&file]).fold(Contents::default(), Add::add)))
     }
 
     /// Whether a file counts among its contents.
@@ -110,8 +116,13 @@ impl Plan {
     }
 
     fn is_small(&self) -> bool {
-        let on_disks = self.first_splits().filter(|split| split.file.stamp.is_some());
-        on_disks.map(|split| split.file.len).fold(0, u64::saturating_add) <= SMALL_BYTES
+        let on_disks = self.files().filter(|file| file.stamp.is_some());
+        on_disks.map(|file| file.len).fold(0, u64::saturating_add) <= SMALL_BYTES
+    }
+
+    /// All that it reads. A file of deletes comes once for each file that it concerns.
+    fn files(&self) -> impl Iterator<Item = &File> {
+        self.first_splits().flat_map(Split::files)
     }
 
     fn first_splits(&self) -> impl Iterator<Item = &Split> {

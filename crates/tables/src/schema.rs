@@ -65,6 +65,16 @@ pub fn of_edges(
         if fields.iter().any(|field| table.overrides(&field.name) && field.kind != Kind::Text) {
             return Err(Error::Options(format!("--type: the `{TYPE}` that a spec gives is text")));
         }
+        if let Some((file, _)) = table.properties().find(|(_, found)| table.overrides(&found.name))
+            && wanted.iter().any(|name| name == TYPE)
+            && !input.types.contains_key(TYPE)
+        {
+            let reason = format!(
+                "it has a column `{TYPE}`, and the spec gives it one too; take that out of the spec to keep the table's own, or \
+                 pass --type {TYPE}=text to replace it"
+            );
+            return Err(Error::at(file, reason));
+        }
         offers.push(fields);
     }
     let mut whole = judge_together(input, tables, &offers)?;

@@ -37,6 +37,16 @@ pub(crate) enum Format {
     Logged(Arc<Entry>),
 }
 
+impl Format {
+    /// The same as any machine would have found it.
+    pub fn without_stamps(&self) -> Self {
+        match self {
+            Self::Logged(entry) if entry.has_deletions() => Self::Logged(entry.without_stamps().into()),
+            other => other.clone(),
+        }
+    }
+}
+
 /// What to read from every file of a table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Table {
@@ -160,13 +170,28 @@ impl Split {
         if let Format::Logged(entry) = &self.format { Some(entry) } else { None }
     }
 
+    /// How many characters the text of a `field` is padded to.
+    pub(crate) fn width_of(&self, field: &Field) -> usize {
+        self.entry().and_then(|entry| entry.widths.get(&field.name)).map_or(0, |&width| width.into())
+    }
+
+    /// Its file, and those that list the deleted rows of that.
+    pub(crate) fn files(&self) -> impl Iterator<Item = &File> {
+        [&self.file].into_iter().chain(self.entry().into_iter().flat_map(Entry::files))
+    }
+
+    /// The proof of each of its [files](Self::files), if all have one.
+    pub(crate) fn proofs(&self) -> Option<Vec<impl Serialize>> {
+        self.files().map(File::proof).collect()
+    }
+
     fn open(&self, allowance: usize, notes: &Notes) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
         let pinned = Self { file: notes.pin(&self.file)?, ..self.clone() };
         let batches: Box<dyn Batches> = match &self.format {
             Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect)?),
             Format::Logged(entry) => {
-                let deleted = entry.deleted_rows(&pinned, allowance)?;
+                let deleted = entry.deleted_rows(&pinned, allowance, notes)?;
                 Box::new(parquet::Reader::open(&pinned, allowance)?.without(deleted))
             }
         };
@@ -306,7 +331,10 @@ impl Plan {
             files.dedup_by_key(|split| (&split.file, split.table_number()));
             let of_spec = crate::identity::of_spec(splits);
             // A log or a spec can change a file's rows and leave the file as it is.
-            let version = |split: &Split| match (split.entry(), of_spec.get(&split.table_number())) {
+            let version = |split: &Split| match (
+                split.entry().map(Entry::without_stamps),
+                of_spec.get(&split.table_number()),
+            ) {
                 (None, None) => split.file.version.clone(),
                 more => format!("{} {:?}", split.file.version, Identity::of(&more)),
             };
@@ -328,10 +356,10 @@ impl Plan {
     /// The plan as any machine would have made it, for comparing with another. It is not fit to be read.
     pub fn without_stamps(&self) -> Self {
         let mut plan = self.clone();
-        plan.edges
-            .iter_mut()
-            .chain(&mut plan.vertices)
-            .for_each(|split| (split.file.stamp, split.file.root) = (None, None));
+        plan.edges.iter_mut().chain(&mut plan.vertices).for_each(|split| {
+            (split.file.stamp, split.file.root) = (None, None);
+            split.format = split.format.without_stamps();
+        });
         plan
     }
 

@@ -3,10 +3,9 @@
 //! A job keeps its drafts in a hidden folder beside the data, and removes that folder before it writes `_SUCCESS`. An
 //! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use phantom_store::file::{File, is_hidden};
@@ -15,9 +14,7 @@ use serde::Deserialize;
 
 use crate::lake;
 
-const SUCCESS: &str = "_SUCCESS";
-/// A copy of a folder gives its files new times in any order, so one that is only this much later shows nothing.
-const COPYING: Duration = Duration::from_secs(10);
+pub const SUCCESS: &str = "_SUCCESS";
 const DRAFTS: &str = "_temporary";
 /// How the folders of other committers' drafts begin.
 const STAGED_DRAFTS: [&str; 3] = [".spark-staging-", ".hive-staging", "__magic"];
@@ -61,46 +58,7 @@ pub fn refuse(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Err
             offset += name.len() + 1;
         }
     }
-    refuse_failed_appends(files)?;
     refuse_unfinished_partition(path, files, drafts)
-}
-
-/// Fails if a folder has parts of one of Spark's jobs from before its table's `_SUCCESS`, and only later ones of another.
-///
-/// A late job that has a partition to itself shows nothing, since a dynamic overwrite leaves just that when it succeeds.
-fn refuse_failed_appends(files: &[File]) -> Result<(), Error> {
-    // By folder and by job, when its first part was written, and which that is.
-    let mut folders = BTreeMap::<&Path, BTreeMap<&str, (SystemTime, &File)>>::new();
-    for file in files.iter().filter(|file| file.stamp.is_some()) {
-        if let Some((job, folder)) = job_of(file).zip(Path::new(&file.path).parent())
-            && let Some(written) = modified(file.path.as_ref())
-        {
-            let first = folders.entry(folder).or_default().entry(job).or_insert((written, file));
-            *first = (written, file).min(*first);
-        }
-    }
-    for (folder, jobs) in folders {
-        let marker = folder.ancestors().find(|it| !is_partition(it)).unwrap_or(folder).join(SUCCESS);
-        let Some(success) = modified(&marker) else { continue };
-        let marker = marker.display();
-        if let Some((_, file)) =
-            jobs.values().find(|(written, _)| written.duration_since(success).is_ok_and(|lag| lag > COPYING))
-            && jobs.values().any(|&(written, _)| written <= success)
-        {
-            let reason = format!(
-                "its job wrote after {marker} was made, so it may have failed halfway; remove that job's files, or if the data \
-                 is complete, touch or remove `{SUCCESS}`"
-            );
-            return Err(Error::at(file, reason));
-        }
-    }
-    Ok(())
-}
-
-/// The id of the job that wrote a `file`, if it is named as Spark's are: `part-00000-UUID-c000.csv`.
-fn job_of(file: &File) -> Option<&str> {
-    let (_task, rest) = file.path.rsplit('/').next()?.strip_prefix("part-")?.split_once('-')?;
-    rest.get(..36).filter(|id| lake::starts_with_uuid(id))
 }
 
 /// Whether Hadoop has left checksums of some bytes of a `file` among the sorted `files`.

@@ -2,12 +2,14 @@
 
 mod engine;
 
+use std::collections::BTreeMap;
+
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
-use delta_kernel::schema::{DataType, PrimitiveType, StructField};
+use delta_kernel::schema::{DataType, MetadataValue, PrimitiveType, StructField};
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::{Engine, KernelError, Snapshot};
-use phantom_format::columns::Kind;
+use phantom_format::columns::{Kind, time};
 use url::Url;
 
 use self::engine::{StoreEngine, path_at, url_of};
@@ -15,6 +17,8 @@ use crate::vectors::FRAME_BYTES;
 use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
 
 pub const LOG_FOLDER: &str = "_delta_log";
+/// Where Spark notes that a column of strings is a `char(n)`.
+const SPARKS_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 
 /// The folder of the table, if `path` is that of its log.
 pub fn table_of(path: &str) -> Option<&str> {
@@ -52,7 +56,7 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
         let id = field.column_mapping_id().filter(|_| is_stored && mapping == ColumnMappingMode::Id);
         Column {
             name: field.name().clone(),
-            declared: type_of(field.data_type()),
+            declared: type_of(field),
             id: id.and_then(|id| id.try_into().ok()),
             stored_names: Vec::from_iter(is_stored.then(|| field.physical_name(mapping).to_owned())),
         }
@@ -63,22 +67,25 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
             let name = field.physical_name(mapping);
             let text = file.partition_values.iter().find(|(key, _)| is_same_name(key, name));
             let text = text.map(|(_, text)| text).filter(|text| !text.is_empty());
-            // The shortest spelling of 32 bits means another number in 64.
-            let narrow = text.filter(|_| type_of(field.data_type()) == Type::Float32);
-            let widened =
-                narrow.and_then(|text| text.parse::<f32>().ok()).map(|it| f64::from(it).to_string());
-            (field.name().clone(), widened.or(text.cloned()))
+            (field.name().clone(), text.map(|text| spelled_out(text, type_of(field))))
         };
+        let partition = BTreeMap::from_iter(schema.fields().filter(is_of_partition).map(value));
+        let times = schema.fields().filter(|field| *field.data_type() == DataType::TIMESTAMP);
+        let is_local = |name: &&String| matches!(partition.get(*name), Some(Some(text)) if lacks_zone(text));
         Ok::<_, Reason>(DataFile {
             path: path_at(&root.join(&file.path)?)?,
             len: file.size.try_into()?,
-            partition: schema.fields().filter(is_of_partition).map(value).collect(),
+            local_times: times.map(StructField::name).filter(is_local).cloned().collect(),
+            partition,
             deletions: Vec::from_iter(deletion(&file.dv_info, &root, &engine)?),
             ..DataFile::default()
         })
     };
     let mut files = Vec::new();
-    for found in snapshot.clone().scan_builder().build()?.scan_metadata(&engine)? {
+    // The kernel parses the partitions that it is asked for, and fails at a date whose column has since become one of times.
+    let stored = Vec::from_iter(schema.fields().filter(|it| !is_of_partition(it)).map(StructField::name));
+    let scan = snapshot.clone().scan_builder().with_schema(schema.project(&stored)?).build()?;
+    for found in scan.scan_metadata(&engine)? {
         for file in found?.visit_scan_files(Vec::new(), Vec::push)? {
             files.push(data_file(file)?);
         }
@@ -89,6 +96,20 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
         files,
         ignores_capitals: true,
     })
+}
+
+/// The `text` of a partition as a text file would have its value.
+fn spelled_out(text: &str, declared: Type) -> String {
+    match declared {
+        // The shortest spelling of 32 bits means another number in 64.
+        Type::Float32 if let Ok(float) = text.parse::<f32>() => f64::from(float).to_string(),
+        Type::Char(width) => format!("{text:0$}", width.into()),
+        _ => text.to_owned(),
+    }
+}
+
+fn lacks_zone(time: &str) -> bool {
+    time::parse_year_first(&format!("{time}Z")).is_some()
 }
 
 fn is_same_name(a: &str, b: &str) -> bool {
@@ -114,15 +135,24 @@ fn deletion(info: &DvInfo, root: &Url, engine: &StoreEngine) -> Result<Option<De
     Ok(Some(Deletion::Inline(bytes)))
 }
 
-fn type_of(declared: &DataType) -> Type {
+/// The n of a `char(n)`.
+fn width_of(field: &StructField) -> Option<u64> {
+    let MetadataValue::String(declared) = field.metadata().get(SPARKS_TYPE)? else { return None };
+    declared.strip_prefix("char(")?.strip_suffix(')')?.parse().ok()
+}
+
+fn type_of(field: &StructField) -> Type {
     use PrimitiveType::*;
-    Type::Plain(match declared.as_primitive_opt() {
+    Type::Plain(match field.data_type().as_primitive_opt() {
         Some(Boolean) => Kind::Bool,
         Some(Byte | Short | Integer | Long) => Kind::Int,
         Some(Decimal(decimal)) if decimal.scale() == 0 => Kind::Int,
         Some(Decimal(decimal)) => return Type::Decimal([decimal.precision(), decimal.scale()]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,
+        Some(String) if let Some(width) = width_of(field) => {
+            return width.try_into().map_or(Type::Unsupported, Type::Char);
+        }
         Some(String) => Kind::Text,
         Some(Binary) => Kind::Bytes,
         Some(Date) => Kind::Date,

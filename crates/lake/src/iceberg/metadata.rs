@@ -6,12 +6,14 @@ use std::io::Read;
 use bytes::Bytes;
 use iceberg::spec::{Schema, TableMetadata};
 use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::storage::LARGEST_WHOLE;
 use crate::{Reason, Storage};
 
 const LATEST_FORMAT: u64 = 3;
+/// The types of that format which the crate does not know.
+const NEW_TYPES: [&str; 4] = ["unknown", "variant", "geometry", "geography"];
 
 /// Whether a name is that of a file of metadata.
 pub fn is_metadata(name: &str) -> bool {
@@ -39,10 +41,11 @@ pub fn read(file: &str, storage: &Storage) -> Result<(TableMetadata, Vec<Schema>
     }
     let mut schemas = Vec::new();
     if let Some(part) = parts.get_mut("schemas") {
-        schemas = serde_json::from_str(part.get())?;
-        let mut bare = serde_json::from_str(part.get())?;
-        remove_defaults(&mut bare);
-        *part = to_raw_value(&bare)?;
+        let mut json = serde_json::from_str(part.get())?;
+        edit_objects(&mut json, replace_new_type);
+        schemas = serde_json::from_str(&json.to_string())?;
+        edit_objects(&mut json, |field| _ = field.remove("initial-default"));
+        *part = to_raw_value(&json)?;
     }
     if let Some(part) = parts.get_mut("partition-specs") {
         // Only writers use the default spec, and the crate refuses one that names a dropped column, as it may in the first format.
@@ -62,14 +65,24 @@ pub fn read(file: &str, storage: &Storage) -> Result<(TableMetadata, Vec<Schema>
     Ok((serde_json::from_slice(&serde_json::to_vec(&parts)?)?, schemas))
 }
 
-fn remove_defaults(json: &mut Value) {
+fn edit_objects(json: &mut Value, edit: fn(&mut Map<String, Value>)) {
     match json {
-        Value::Array(items) => items.iter_mut().for_each(remove_defaults),
+        Value::Array(items) => items.iter_mut().for_each(|item| edit_objects(item, edit)),
         Value::Object(fields) => {
-            fields.remove("initial-default");
-            fields.values_mut().for_each(remove_defaults);
+            edit(fields);
+            fields.values_mut().for_each(|field| edit_objects(field, edit));
         }
         _ => {}
+    }
+}
+
+/// Makes a time of day of any of the [`NEW_TYPES`] in a part of a schema. No property holds either.
+fn replace_new_type(part: &mut Map<String, Value>) {
+    for key in ["type", "element", "key", "value"] {
+        let name = part.get(key).and_then(|declared| declared.as_str()?.split('(').next());
+        if name.is_some_and(|name| NEW_TYPES.contains(&name)) {
+            part.insert(key.into(), "time".into());
+        }
     }
 }
 

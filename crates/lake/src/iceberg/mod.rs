@@ -20,7 +20,7 @@ use phantom_format::columns::Kind;
 pub use self::current::possibly_current;
 use self::manifest::Listed;
 pub use self::metadata::{is_metadata, table_of};
-use self::values::{bounds_of, promoted, text_of, type_of};
+use self::values::{bounds_of, bytes_of, promoted, text_of, type_of};
 use crate::positions::{MOST_PAIRS, SharedPositions};
 use crate::storage::path_of;
 use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, range_at};
@@ -210,7 +210,11 @@ impl Log<'_> {
     fn key(&self, ids: &[i32]) -> Option<Arc<[KeyColumn]>> {
         let column = |&id: &i32| {
             let field = self.schema.as_struct().field_by_id(id)?;
+            let is_decimal =
+                matches!(field.field_type.as_primitive_type(), Some(spec::PrimitiveType::Decimal { .. }));
             let kind = match type_of(&field.field_type) {
+                // A whole decimal may be too wide for an integer.
+                Type::Plain(_) if is_decimal => Kind::Text,
                 Type::Plain(kind) if kind != Kind::Float => kind,
                 Type::Uuid => Kind::Text,
                 _ => return None,
@@ -231,8 +235,7 @@ impl Log<'_> {
         let columns = self.schema.as_struct();
         for column in columns.fields().iter().filter(is_read) {
             if let Some(value) = &column.initial_default {
-                let text = text_of(value, &column.field_type);
-                let text = text.ok_or_else(|| {
+                let text = bytes_of(value, &column.field_type).ok_or_else(|| {
                     format!("the default of `{}` is of a type that is not understood", column.name)
                 })?;
                 file.defaults.insert(column.name.clone(), text);

@@ -57,6 +57,14 @@ pub fn text_of(value: &Literal, declared: &spec::Type) -> Option<String> {
     }
 }
 
+/// The same, or the value itself if it is bytes.
+pub fn bytes_of(value: &Literal, declared: &spec::Type) -> Option<Vec<u8>> {
+    match value.as_primitive_literal()? {
+        PrimitiveLiteral::Binary(bytes) if type_of(declared) == Type::Plain(Kind::Bytes) => Some(bytes),
+        _ => text_of(value, declared).map(String::into_bytes),
+    }
+}
+
 /// The first and the last date or time in a partition, if its `transform` counts hours, days, months or years since 1970.
 pub fn bounds_of(transform: Transform, value: &Literal, declared: &spec::Type) -> Option<[String; 2]> {
     let PrimitiveLiteral::Int(count) = value.as_primitive_literal()? else { return None };

@@ -167,7 +167,7 @@ pub async fn rerun(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Columns {
-    /// Vertex columns to list beside the output, separated by commas.
+    /// Vertex columns to list beside the output, separated by commas. A name that has one goes in double quotes.
     with: Option<String>,
 }
 
@@ -180,8 +180,8 @@ pub async fn result(
     Owned(job): Owned,
     Query(columns): Query<Columns>,
 ) -> Reply<Manifest> {
-    let with: Vec<_> =
-        columns.with.iter().flat_map(|names| names.split_terminator(',')).map(String::from).collect();
+    let mut with = phantom_api::column_list::split(columns.with.as_slice());
+    with.pop_if(|last| last.is_empty());
     let _turn = server.limits.listing(&caller).await;
     let mut manifest = server.service.manifest(job.id, &with, caller.user()).await?;
     manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use phantom_runtime::mounts::MountTable;
@@ -83,6 +84,10 @@ impl Store for Disk {
 
     fn has(&self, path: &str) -> io::Result<bool> {
         Ok(if_there(fs::symlink_metadata(path))?.is_some())
+    }
+
+    fn modified(&self, path: &str) -> io::Result<Option<SystemTime>> {
+        if_there(fs::metadata(path).and_then(|metadata| metadata.modified()))
     }
 
     fn peek(&self, path: &str, _: u64, range: Range<u64>) -> io::Result<Bytes> {

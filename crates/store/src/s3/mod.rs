@@ -17,6 +17,7 @@ mod upload;
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::SystemTime;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -110,6 +111,10 @@ impl Store for S3 {
 
     fn has(&self, url: &str) -> io::Result<bool> {
         Ok(Object::at(url)?.head()?.is_some())
+    }
+
+    fn modified(&self, url: &str) -> io::Result<Option<SystemTime>> {
+        Ok(Object::at(url)?.head()?.map(|object| object.last_modified.into()))
     }
 
     fn peek(&self, url: &str, len: u64, range: Range<u64>) -> io::Result<Bytes> {

@@ -82,6 +82,8 @@ pub struct Dialect {
     has_sampled_rows: bool,
     /// Present if the file says that each of its rows stands for an edge both ways.
     mirror: Option<Mirror>,
+    /// How many rows it says that it has, if the survey has not counted them. It is then one split.
+    uncounted_entries: Option<u64>,
     /// Whether the user has said, or some file of the table has shown, that quotes are no part of a field's text.
     means_quotes: bool,
     /// Whether its first line has every field in quotes.

@@ -137,6 +137,15 @@ impl Preface {
     }
 }
 
+/// Fails unless the `count` of a matrix's entries is what its `file` says.
+pub fn check_entries(file: &File, entries: u64, count: u64) -> Result<(), Error> {
+    if count == entries {
+        return Ok(());
+    }
+    let advice = "write it again, or correct the line that gives its size";
+    Err(Error::at(file, format!("it should have {entries} entries, and has {count}; {advice}")))
+}
+
 fn two_sets(what: &str) -> String {
     format!(
         "it is {what}, whose two sides are each numbered from 1; give them different ids, or pass --comment % \

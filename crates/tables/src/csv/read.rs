@@ -11,7 +11,7 @@ use super::line::Shape;
 use super::nulls::Nulls;
 use super::plain::{RUN_BYTES, Run};
 use super::records::{BYTE_ORDER_MARK, Cell, Records};
-use super::{Dialect, boundary, doubts, value};
+use super::{Dialect, boundary, doubts, preface, value};
 use crate::split::{Batches, Table};
 use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
@@ -60,6 +60,8 @@ pub struct Reader {
     shape: Shape,
     end: u64,
     is_finished: bool,
+    /// How many records have been read.
+    count: u64,
     /// Memory for a [`Run`].
     starts: Vec<u32>,
 }
@@ -93,6 +95,7 @@ impl Reader {
             shape,
             end: range.end,
             is_finished: false,
+            count: 0,
             starts: Vec::new(),
         })
     }
@@ -238,6 +241,7 @@ impl Reader {
                 .records
                 .error(reason.as_deref().unwrap_or("a field of this row cannot be read")));
         }
+        self.count += rows as u64;
         Ok(rows > 0)
     }
 
@@ -251,7 +255,9 @@ impl Reader {
                 "a quoted field near here has lines that cannot be told from rows, so the file must be read in one piece",
             ));
         }
-        Ok(())
+        self.dialect
+            .uncounted_entries
+            .map_or(Ok(()), |entries| preface::check_entries(&self.file, entries, self.count))
     }
 
     fn read_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
@@ -268,6 +274,7 @@ impl Reader {
                 until_run = if self.push_run(&mut batch)? { 0 } else { RECORDS_AFTER_MISS };
             } else if self.records.advance(self.end)? {
                 self.push_rows(&mut batch).map_err(|reason| self.records.error(reason))?;
+                self.count += 1;
                 until_run = until_run.saturating_sub(1);
             } else {
                 self.finish()?;

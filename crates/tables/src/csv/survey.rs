@@ -22,7 +22,7 @@ const SPLIT_BYTES: u64 = 8 << 20;
 const PLACES_SAMPLED: u64 = 16;
 /// More than a compressor needs for the first of a file's text.
 const COMPRESSION_SLACK: u64 = 128 << 10;
-/// The entries of a matrix are counted unless its text is longer than this.
+/// The entries of a matrix whose text is longer than this are counted by its reader, since a survey must be short.
 const COUNTED_BYTES: u64 = 1 << 30;
 /// The survey of a file with more columns is not light.
 const LIGHT_COLUMNS: usize = 4096;
@@ -152,21 +152,20 @@ impl<'a> Surveyor<'a> {
         Ok(Some(sampler))
     }
 
-    /// Fails unless a matrix has so many `entries` from `start` on, as it says.
-    fn check_count(&self, start: u64, entries: u64) -> Result<(), Error> {
+    /// Fails unless a matrix has so many `entries` from `start` on, as it says. Returns them if it is too long to count.
+    fn check_count(&self, start: u64, entries: u64) -> Result<Option<u64>, Error> {
         if self.file.len > COUNTED_BYTES {
-            return Ok(());
+            return Ok(Some(entries));
         }
         let mut records = self.open(start)?;
         let mut count = 0;
         while let Some(line) = records.next_line(COUNTED_BYTES)? {
             count += u64::from(!matches!(line.trim_ascii(), [b'%' | b'#', ..]));
         }
-        if count == entries || records.end >= COUNTED_BYTES {
-            return Ok(());
+        if records.end >= COUNTED_BYTES {
+            return Ok(Some(entries));
         }
-        let advice = "write it again, or correct the line that gives its size";
-        Err(Error::at(self.file, format!("it should have {entries} entries, and has {count}; {advice}")))
+        preface::check_entries(self.file, entries, count).map(|()| None)
     }
 
     fn conclude(&self, mut sampler: Sampler, preface: &Preface) -> Result<Survey, Error> {
@@ -204,7 +203,8 @@ impl<'a> Surveyor<'a> {
         };
         let is_renamed = spelled.iter().zip(&names).all(|(own, name)| !own.eq_ignore_ascii_case(name));
         let id_names = if is_renamed && spelled.first() != spelled.get(1) { spelled } else { Vec::new() };
-        preface.entries.map_or(Ok(()), |entries| self.check_count(first.start, entries))?;
+        let uncounted_entries =
+            preface.entries.map_or(Ok(None), |entries| self.check_count(first.start, entries))?;
         let dialect = Dialect {
             syntax,
             has_header,
@@ -215,6 +215,7 @@ impl<'a> Surveyor<'a> {
             names: Arc::new(names),
             has_sampled_rows: sampler.rows > 0,
             mirror: preface.mirror,
+            uncounted_entries,
             means_quotes: sampler.saw_needed_quotes
                 || first.is_quoted
                 || reading.marks.quote.or(reading.marks.escape).is_some(),
@@ -354,7 +355,7 @@ impl<'a> Sampler<'a> {
 
     fn into_survey(mut self, file: &File, dialect: Dialect) -> Survey {
         let is_compressed = dialect.syntax.compression.is_some();
-        let ranges = if is_compressed || self.saw_open_quote {
+        let ranges = if is_compressed || self.saw_open_quote || dialect.uncounted_entries.is_some() {
             std::iter::once(dialect.first_row..u64::MAX).collect()
         } else {
             let starts = (dialect.first_row..file.len).step_by(SPLIT_BYTES as usize);

@@ -171,11 +171,8 @@ fn is_vast_and_rounded(text: &[u8]) -> bool {
 }
 
 /// Whether the number `text` has no exponent, more significant digits than a float is sure to keep, and not those of a float.
-/// Some programs print the last of a float's 17 digits loosely, so up to there only the few places of an amount are doubted.
 #[inline]
 fn is_longer_than_its_float(text: &[u8]) -> bool {
-    const PRINTED_DIGITS: usize = 17;
-    const AMOUNT_PLACES: usize = 8;
     let significant = || {
         let is_significant = |byte: &u8| (b'1'..=b'9').contains(byte);
         let digits = &text[text.iter().position(is_significant)?..=text.iter().rposition(is_significant)?];
@@ -185,11 +182,10 @@ fn is_longer_than_its_float(text: &[u8]) -> bool {
         let plain = decimal::plain(str::from_utf8(text).ok()?)?;
         let places = plain.split_once('.').map_or(0, |(_, fraction)| fraction.len()).min(u16::MAX.into());
         let float: f64 = plain.parse().ok()?;
-        Some(format!("{float:.places$}") == plain || decimal::spelling(float) == plain)
+        Some(decimal::spelling(float) == plain || format!("{float:.places$}") == plain)
     };
-    let is_amount = || text.iter().rev().take(AMOUNT_PLACES + 1).any(|&byte| byte == b'.');
     text.len() > decimal::FLOAT_DIGITS
         && !text.iter().any(u8::is_ascii_alphabetic)
-        && significant() > Some(if is_amount() { decimal::FLOAT_DIGITS } else { PRINTED_DIGITS })
+        && significant() > Some(decimal::FLOAT_DIGITS)
         && is_printed_float() == Some(false)
 }

@@ -1,6 +1,7 @@
 //! What a table's log says of one of its files.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use phantom_format::columns::{Column, Field, Value, decimal};
@@ -9,16 +10,18 @@ use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
 use crate::csv::value;
-use crate::{Error, Split};
+use crate::{Error, Notes, Split};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entry {
     /// What the table calls each of the file's columns. Most files share one list.
     pub names: Arc<Vec<String>>,
     /// Those in which any 16 bytes are a UUID, whatever the file says.
     pub uuids: Vec<String>,
+    /// By column, how many characters its text is padded to.
+    pub widths: BTreeMap<String, u16>,
     /// By column, the value of every row if the file lacks that column.
-    constants: BTreeMap<String, Option<String>>,
+    constants: BTreeMap<String, Option<Vec<u8>>>,
     deletions: Vec<Deletion>,
 }
 
@@ -26,23 +29,26 @@ impl Entry {
     pub fn new(
         names: Arc<Vec<String>>,
         uuids: Vec<String>,
+        widths: BTreeMap<String, u16>,
         listed: &DataFile,
         storage: &Storage,
     ) -> Result<Self, Error> {
         let defaults = listed.defaults.iter().map(|(name, text)| (name.clone(), Some(text.clone())));
-        // A stamp differs from machine to machine, and would make an unchanged file look new.
-        let find = |path: &String| storage.find(path).map(|file| File { stamp: None, ..file });
+        let partition =
+            listed.partition.iter().map(|(name, text)| (name.clone(), text.clone().map(Vec::from)));
+        let find = |path: &String| storage.find(path);
         Ok(Self {
             names,
             uuids,
-            constants: defaults.chain(listed.partition.clone()).collect(),
+            widths,
+            constants: defaults.chain(partition).collect(),
             deletions: listed.deletions.iter().map(|it| it.try_map(find)).collect::<Result<_, _>>()?,
         })
     }
 
     /// That of a file whose columns have these `names`, and to which nothing else is added.
     pub fn renaming(names: Vec<String>, uuids: Vec<String>) -> Self {
-        Self { names: Arc::new(names), uuids, constants: BTreeMap::new(), deletions: Vec::new() }
+        Self { names: Arc::new(names), uuids, ..Self::default() }
     }
 
     /// The value of a `field` that its `file` lacks, as one row, if the log gives one.
@@ -50,7 +56,7 @@ impl Entry {
         let name = decimal::owner(&field.name).unwrap_or(&field.name);
         let Some(text) = self.constants.get(name) else { return Ok(None) };
         let misfit = || {
-            let text = text.as_deref().unwrap_or_default();
+            let text = String::from_utf8_lossy(text.as_deref().unwrap_or_default());
             Error::at(
                 file,
                 format!("its table's log gives `{name}` the value {text:?}, which is no {}", field.kind),
@@ -63,29 +69,41 @@ impl Entry {
         !self.deletions.is_empty()
     }
 
+    /// The files that list its deleted rows.
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        self.deletions.iter().filter_map(Deletion::file)
+    }
+
+    /// The same as any machine would have made it.
+    pub fn without_stamps(&self) -> Self {
+        let bare = |file: &File| Ok::<_, Infallible>(File { stamp: None, ..file.clone() });
+        let Ok(deletions) = self.deletions.iter().map(|it| it.try_map(bare)).collect();
+        Self { deletions, ..self.clone() }
+    }
+
     /// The numbers in the file of those rows of one `split` that do not count, and perhaps of others.
-    pub fn deleted_rows(&self, split: &Split, allowance: usize) -> Result<RowSet, Error> {
+    pub fn deleted_rows(&self, split: &Split, allowance: usize, notes: &Notes) -> Result<RowSet, Error> {
         let mut rows = RowSet::new();
         let mut by_key = BTreeMap::<_, Vec<_>>::new();
         for deletion in &self.deletions {
-            match deletion {
-                Deletion::Inline(bytes) => rows |= read_inline_vector(bytes),
-                Deletion::Vector(file, range) => rows |= read_vector(file, *range)?,
-                Deletion::Positions(file, of) => rows |= super::positions::rows(file.clone(), of, allowance)?,
+            match deletion.try_map(|file| notes.pin(file))? {
+                Deletion::Inline(bytes) => rows |= read_inline_vector(&bytes),
+                Deletion::Vector(file, range) => rows |= read_vector(&file, range)?,
+                Deletion::Positions(file, of) => rows |= super::positions::rows(file, &of, allowance)?,
                 Deletion::Equal(file, key) => by_key.entry(key).or_default().push(file),
             }
         }
         for (key, files) in by_key {
-            rows |= super::equality::deleted_rows(split, self, key, &files, allowance)?;
+            rows |= super::equality::deleted_rows(split, self, &key, &files, allowance)?;
         }
         Ok(rows)
     }
 }
 
 /// A value that a log gives as `text`, as one row of a `field`, if it fits.
-pub fn value_of(text: Option<&str>, field: &Field) -> Option<Column> {
-    let digits = text.filter(|_| !field.is_visible()).map(decimal::digits);
-    let text = digits.as_ref().map_or(text, Option::as_deref);
-    let value = text.map_or(Some(Value::Null), |text| value::parse(text.as_bytes(), field.kind))?;
+pub fn value_of(text: Option<&[u8]>, field: &Field) -> Option<Column> {
+    let digits = text.filter(|_| !field.is_visible()).map(|text| decimal::digits(str::from_utf8(text).ok()?));
+    let text = digits.as_ref().map_or(text, |digits| digits.as_ref().map(String::as_bytes));
+    let value = text.map_or(Some(Value::Null), |text| value::parse(text, field.kind))?;
     Some(Column::from_values(field.kind, [value]))
 }

@@ -23,7 +23,7 @@ pub fn deleted_rows(
     split: &Split,
     entry: &Entry,
     key: &[KeyColumn],
-    files: &[&File],
+    files: &[File],
     allowance: usize,
 ) -> Result<RowSet, Error> {
     let fields = Vec::from_iter(key.iter().map(|column| Field::new(&column.name, column.kind)));
@@ -54,7 +54,7 @@ fn open_deletes(
     fields: &[Field],
     allowance: usize,
 ) -> Result<parquet::Reader, Error> {
-    let (survey, ids) = parquet::survey_with_ids(file, &Weight::any())?;
+    let parquet::Described { survey, ids, .. } = parquet::describe(file, &Weight::any())?;
     if let Some(KeyColumn { name, .. }) = key.iter().find(|column| !ids.contains(&Some(column.id))) {
         return Err(Error::at(file, format!("it should list deleted rows by `{name}`, and does not")));
     }

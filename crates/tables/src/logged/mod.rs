@@ -5,6 +5,7 @@
 
 mod entry;
 mod equality;
+mod local_times;
 mod naming;
 mod positions;
 
@@ -20,8 +21,10 @@ use phantom_store::file::File;
 
 pub use self::entry::Entry;
 use self::entry::value_of;
+use self::local_times::Known;
 use self::naming::Naming;
 use crate::finds::identity;
+use crate::parquet::Described;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Survey, Weight};
 use crate::surveys::{SURVEY_THREADS, check_names, lacks_filtered};
@@ -53,9 +56,6 @@ impl Mention {
         Self { log, folder: identity(Log::folder_of(path)), named_by, version }
     }
 }
-
-/// The survey of a file, and the field id of each of its columns.
-type Footer = (Survey, Vec<Option<i32>>);
 
 impl LoggedTable {
     /// Reads the log of the table at `path`, at or below which these `files` are.
@@ -100,8 +100,8 @@ impl LoggedTable {
     /// Leaves out the files that `filter` rules out by their partitions, and says whether there were any.
     pub fn prune(&mut self, filter: &Filter, types: &BTreeMap<String, Kind>) -> bool {
         let named = filter.columns();
-        let field = |column: &phantom_lake::Column| match column.declared {
-            Type::Plain(kind)
+        let field = |column: &phantom_lake::Column| match evidence(column.declared) {
+            Evidence::Declared(kind)
                 if named.contains(&&*column.name) && types.get(&column.name).is_none_or(|it| *it == kind) =>
             {
                 Some(Field::new(&column.name, kind))
@@ -112,14 +112,20 @@ impl LoggedTable {
         let before = self.table.files.len();
         let mut verdicts = BTreeMap::new();
         self.table.files.retain(|file| {
-            let verdict = verdicts.entry((file.partition.clone(), file.bounds.clone()));
-            !*verdict.or_insert_with(|| is_ruled_out(file, filter, &fields))
+            let verdict = verdicts.entry(local_times::in_any_zone(file, types));
+            !*verdict.or_insert_with_key(|known| is_ruled_out(known, filter, &fields))
         });
         self.table.files.len() < before
     }
 
     /// A survey with the table's columns and no rows, and then one for each file. It must have the `ids` and what is `needed`.
-    pub fn survey(&mut self, ids: &[IdColumn], needed: &[&str]) -> Result<Vec<Survey>, Error> {
+    /// A column `must_be_exact` if it is read, and its kind was not chosen.
+    pub fn survey(
+        &mut self,
+        ids: &[IdColumn],
+        needed: &[&str],
+        must_be_exact: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Survey>, Error> {
         let whole = File::unpinned(self.path.clone(), 0);
         check_names(&whole, self.names(), ids)?;
         if let Some(name) = needed.iter().find(|&name| !self.names().any(|own| own == name)) {
@@ -143,6 +149,11 @@ impl LoggedTable {
         self.table
             .place_positions(|path, is_wanted| positions::paths(self.storage.find(path)?, is_wanted))?;
         let naming = Naming::of(&self.table);
+        let widths =
+            BTreeMap::from_iter(self.table.columns.iter().filter_map(|column| match column.declared {
+                Type::Char(width) => Some((column.name.clone(), width)),
+                _ => None,
+            }));
         let mut lists = BTreeSet::<Arc<Vec<String>>>::new();
         let survey_if_light = |listed: &DataFile| {
             let weight = Weight::light();
@@ -151,22 +162,23 @@ impl LoggedTable {
         for files in self.table.files.chunks(SURVEY_THREADS) {
             for (listed, outcome) in files.iter().zip(at_once(SURVEY_THREADS, files, survey_if_light)?) {
                 let footer = outcome.unwrap_or_else(|| self.footer(listed, &Weight::any()))?;
+                local_times::refuse(&footer, listed, &must_be_exact)?;
                 let names = Arc::new(naming.present_names(&footer, listed)?);
-                let uuids = naming.bare_uuids(&footer.0, &names);
+                let uuids = naming.bare_uuids(&footer.survey, &names);
                 lists.insert(names.clone());
-                let entry =
-                    Entry::new(lists.get(&names).cloned().unwrap_or(names), uuids, listed, &self.storage)?;
+                let names = lists.get(&names).cloned().unwrap_or(names);
+                let entry = Entry::new(names, uuids, widths.clone(), listed, &self.storage)?;
                 surveys.push(Survey {
                     format: Format::Logged(entry.into()),
                     columns: Vec::new(),
-                    ..footer.0
+                    ..footer.survey
                 });
             }
         }
         Ok(surveys)
     }
 
-    fn footer(&self, listed: &DataFile, weight: &Weight) -> Result<Footer, Error> {
+    fn footer(&self, listed: &DataFile, weight: &Weight) -> Result<Described, Error> {
         let file = self.storage.find(&listed.path)?.with_ends();
         if file.len != listed.len {
             return Err(Error::at(
@@ -174,7 +186,7 @@ impl LoggedTable {
                 format!("it has {} bytes, but its table's log says {}", file.len, listed.len),
             ));
         }
-        parquet::survey_with_ids(&file, weight)
+        parquet::describe(&file, weight)
     }
 }
 
@@ -183,25 +195,26 @@ fn evidence(declared: Type) -> Evidence {
         Type::Plain(kind) => Evidence::Declared(kind),
         Type::Float32 => Evidence::Float32,
         Type::Decimal(precision) => Evidence::Decimal(precision),
+        Type::Char(_) => Evidence::Declared(Kind::Text),
         Type::Uuid => Evidence::Uuid,
         Type::Unsupported => Evidence::Unsupported,
     }
 }
 
 /// A mistake in the filter or in a value rules nothing out, and is reported once the file is read.
-fn is_ruled_out(file: &DataFile, filter: &Filter, fields: &[Field]) -> bool {
+fn is_ruled_out(file: &Known, filter: &Filter, fields: &[Field]) -> bool {
     let mut bounds = BTreeMap::new();
     let mut constants = BTreeMap::new();
     for field @ Field { name, kind, .. } in fields {
         if let Some([Some(least), Some(most)]) =
-            file.bounds.get(name).map(|it| it.each_ref().map(|text| value_of(Some(text), field)))
+            file.bounds.get(name).map(|it| it.each_ref().map(|text| value_of(Some(text.as_bytes()), field)))
         {
             bounds.insert(name.as_str(), Column::concat(*kind, &[least, most]));
         }
         constants.extend(
-            file.partition
-                .get(name)
-                .and_then(|text| Some((name.as_str(), value_of(text.as_deref(), field)?))),
+            file.partition.get(name).and_then(|text| {
+                Some((name.as_str(), value_of(text.as_ref().map(String::as_bytes), field)?))
+            }),
         );
     }
     let constant_fields =

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use phantom_format::columns::Kind;
 use phantom_lake::{DataFile, Table, Type};
 
-use super::Footer;
 use crate::Error;
+use crate::parquet::Described;
 use crate::survey::{Evidence, Found, Survey};
 
 /// The present name of a column, by its field id and by its name in a file.
@@ -32,7 +32,11 @@ impl<'t> Naming<'t> {
     }
 
     /// That of each column of the file that is `listed` so. One that is not to be read has the empty name.
-    pub fn present_names(&self, (survey, ids): &Footer, listed: &DataFile) -> Result<Vec<String>, Error> {
+    pub fn present_names(
+        &self,
+        Described { survey, ids, .. }: &Described,
+        listed: &DataFile,
+    ) -> Result<Vec<String>, Error> {
         let spell = |name: Option<&str>| name.unwrap_or_default().to_owned();
         if !self.by_id.is_empty() && ids.iter().any(Option::is_some) {
             return Ok(ids.iter().map(|id| spell(id.and_then(|id| self.by_id.get(&id).copied()))).collect());

@@ -16,6 +16,7 @@ use super::calendar;
 use super::contain::damaged;
 use super::convert::{self, Misfit, Target};
 use super::pages::ColumnChunk;
+use super::wide_deltas;
 use crate::{Error, memory};
 
 /// What a decoded row takes in any column, apart from a string's own bytes.
@@ -76,7 +77,11 @@ impl Widths {
 
     /// The widths of the same chunk of numbers when it is read as their digits, a sign, a zero and a point.
     pub fn with_digits(self, chunk: &ColumnChunk) -> Self {
-        let letters = convert::most_digits(chunk.layout.chunk.column_descr()) + 3;
+        self.with_more(convert::most_digits(chunk.layout.chunk.column_descr()) + 3)
+    }
+
+    /// The widths of the same chunk if each row gains so many `letters`.
+    pub fn with_more(self, letters: usize) -> Self {
         Self { usual: self.usual + letters, widest: self.widest + letters, ..self }
     }
 }
@@ -116,7 +121,8 @@ pub struct ColumnReader {
     /// How many rows of the file come before the row group, for messages.
     rows_before: usize,
     target: Target,
-    is_julian_refused: bool,
+    /// Present if early times are refused.
+    first_sound_day: Option<i64>,
     residence: Residence,
     quota: usize,
     batch_rows: usize,
@@ -149,13 +155,13 @@ impl ColumnReader {
         let most_rows = if widths.is_uncertain { CAUTIOUS_BATCH } else { usize::MAX };
         let batch_rows = (quota / widths.widest).clamp(1, full_rows.min(most_rows));
         let buffer = Column::new(target.kind);
-        let is_julian_refused = !target.is_chosen
-            && calendar::is_hybrid(chunk.footer.file_metadata(), chunk.layout.chunk.column_type());
+        let first_sound_day =
+            calendar::first_sound_day(chunk.footer.file_metadata(), chunk.layout.chunk.column_type());
         Self {
             chunk,
             rows_before,
             target,
-            is_julian_refused,
+            first_sound_day: first_sound_day.filter(|_| !target.is_chosen),
             residence,
             quota,
             batch_rows,
@@ -211,12 +217,12 @@ impl ColumnReader {
     }
 
     fn check_calendar(&self, column: Column) -> Result<Column, Misfit> {
-        let Some(row) = self.is_julian_refused.then(|| calendar::first_julian(&column)).flatten() else {
+        let Some(row) = self.first_sound_day.and_then(|day| calendar::first_unsound(&column, day)) else {
             return Ok(column);
         };
         let reason = format!(
-            "is before 1582, and Spark wrote it in the Julian calendar; write it again with Spark's rebase modes set to \
-             CORRECTED, or pass --type {}={} to read such values some days off",
+            "is before 1582, or a time before 1900, and Spark wrote it in its old calendar; write it again \
+             with Spark's rebase modes set to CORRECTED, or pass --type {}={} to read such values some minutes or days off",
             self.chunk.name(),
             self.target.kind
         );
@@ -236,12 +242,24 @@ impl ColumnReader {
         else {
             return Err(damaged(&chunk.file, "a column does not hold the rows that its pages count"));
         };
-        let column = convert::from_arrow(batch.column(0), chunk.layout.chunk.column_descr(), self.target);
+        let array = wide_deltas::narrowed(&chunk.layout, batch.column(0));
+        let column = convert::from_arrow(&array, chunk.layout.chunk.column_descr(), self.target);
+        let column = column.map(|column| padded(column, self.target.width));
         let column = column.and_then(|column| self.check_calendar(column)).map_err(|misfit| {
             let row = self.rows_before.saturating_add(self.decoded + misfit.row + 1);
             Error::at(format!("{}, row {row}", chunk.file), format!("`{}` {}", chunk.name(), misfit.reason))
         })?;
         self.decoded += column.len();
         Ok(column)
+    }
+}
+
+/// A `column` with spaces after any text that has fewer characters than `width`.
+fn padded(column: Column, width: usize) -> Column {
+    match column {
+        Column::Text(texts) if width > 0 => {
+            Column::Text(texts.iter().map(|text| Some(format!("{:width$}", text?))).collect())
+        }
+        other => other,
     }
 }

@@ -171,11 +171,18 @@ fn outline<'a>(file: &File, footer: &'a Bytes) -> Result<Outline<'a>, Error> {
 
 /// Surveys a file from its footer alone. A coordinator does this, so only the schema is ever held in parsed form.
 pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
-    survey_with_ids(file, weight).map(|(survey, _)| survey)
+    describe(file, weight).map(|described| described.survey)
 }
 
-/// The same, with the field id of each column that has one.
-pub fn survey_with_ids(file: &File, weight: &Weight) -> Result<(Survey, Vec<Option<i32>>), Error> {
+/// A file's survey, and what else a table with a log must know of it.
+pub struct Described {
+    pub survey: Survey,
+    /// The field id of each column that has one.
+    pub ids: Vec<Option<i32>>,
+    pub is_by_spark: bool,
+}
+
+pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
     let handle = file.open()?;
     let place = locate(file, &handle)?;
     if place.end - place.start > LIGHT_BYTES as u64 {
@@ -257,7 +264,8 @@ pub fn survey_with_ids(file: &File, weight: &Weight) -> Result<(Survey, Vec<Opti
         rows,
         bytes,
     };
-    Ok((survey, ids))
+    let is_by_spark = memchr::memmem::find(&footer, super::calendar::SPARK_VERSION.as_bytes()).is_some();
+    Ok(Described { survey, ids, is_by_spark })
 }
 
 /// The label and the columns' names of a file that Phantom wrote as a result, or `None` for any other file.

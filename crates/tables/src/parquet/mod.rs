@@ -28,9 +28,10 @@ mod pages;
 mod read;
 mod slicer;
 mod verbatim;
+mod wide_deltas;
 mod write;
 
-pub use footer::{LABEL_KEY, result_label, survey, survey_with_ids};
+pub use footer::{Described, LABEL_KEY, describe, result_label, survey};
 pub use read::{Reader, read_whole};
 pub use verbatim::{Excerpt, Excerpts, decode_excerpt};
 pub use write::{ColumnwiseWriter, ParquetWriter, RowGroup};

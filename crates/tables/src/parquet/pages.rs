@@ -18,6 +18,7 @@ use super::delta;
 use super::inflate::{self, Inflater};
 use super::layout::{Layout, Levels, PageSpan};
 use super::slicer::Slicer;
+use super::wide_deltas;
 use crate::{Error, memory};
 use phantom_store::file::{File, Handle};
 
@@ -71,6 +72,9 @@ impl ColumnChunk {
             let bytes = Type::primitive_type_builder(self.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY)
                 .with_length(INT96_BYTES as i32);
             column = Arc::new(bytes.with_repetition(column.get_basic_info().repetition()).build()?);
+        } else if wide_deltas::is_widened(&self.layout) {
+            let wide = Type::primitive_type_builder(self.name(), PhysicalType::INT64);
+            column = Arc::new(wide.with_repetition(column.get_basic_info().repetition()).build()?);
         }
         Ok(SchemaDescriptor::new(Arc::new(
             Type::group_type_builder("schema").with_fields(vec![column]).build()?,

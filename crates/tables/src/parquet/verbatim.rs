@@ -97,7 +97,9 @@ impl Excerpts {
     /// Divides a field's pages among excerpts, unless it has to be decoded.
     fn plan(&self, field: usize) -> Result<Option<Vec<Vec<Stretch>>>, Error> {
         let OpenSplit { split, footer, positions, .. } = &self.open;
-        let is_safe = |&position: &usize| takes_any_value(footer, position, &split.table.fields[field]);
+        let wanted = &split.table.fields[field];
+        let is_safe =
+            |&position: &usize| takes_any_value(footer, position, wanted) && split.width_of(wanted) == 0;
         let Some(position) = positions[field].filter(is_safe) else { return Ok(None) };
         let mut excerpts: Vec<Vec<Stretch>> = Vec::new();
         let mut bytes = EXCERPT_BYTES;
@@ -140,7 +142,7 @@ fn takes_any_value(footer: &Footer, position: usize, field: &Field) -> bool {
     use DataType::*;
     let file = footer.metadata.file_metadata();
     let column = file.schema_descr().column(position);
-    let is_gregorian = !calendar::is_hybrid(file, column.physical_type());
+    let is_gregorian = calendar::first_sound_day(file, column.physical_type()).is_none();
     match (footer.schema.field(file.schema_descr().get_column_root_idx(position)).data_type(), field.kind) {
         _ if !field.is_visible() => false,
         (stored, _) if field.is_float32 => matches!(stored, Float16 | Float32),

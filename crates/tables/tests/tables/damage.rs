@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
+use phantom_tables::Input;
+
 use crate::{Files, assert_refused, rows};
 
 #[test]
@@ -41,18 +43,41 @@ fn the_parts_of_a_job_that_made_no_marker_are_refused() {
 }
 
 #[test]
-fn a_late_job_is_doubted_in_a_partition_only_if_it_shares_that() {
-    let part = |day: u8, job: u8| {
-        format!("e/day={day}/part-00000-{job}0000000-0000-4000-8000-000000000000.c000.csv")
+fn a_late_job_is_doubted_unless_its_partition_was_moved_into_place_whole() {
+    let part = |folder: &str, job: u8| {
+        format!("{folder}/part-00000-{job}0000000-0000-4000-8000-000000000000.c000.csv")
     };
-    for day in [1, 2] {
-        let files = Files::new(&[(&part(1, 1), b"1,2"), (&part(day, 2), b"2,3"), ("e/_SUCCESS", b"")]);
-        for old in [&part(1, 1), "e/_SUCCESS"] {
+    for folder in ["e/day=1", "e/day=2", "staged"] {
+        let first = part("e/day=1", 1);
+        let files = Files::new(&[(&first, b"1,2"), (&part(folder, 2), b"2,3"), ("e/_SUCCESS", b"")]);
+        for old in [&first, "e/_SUCCESS"] {
             fs::File::open(files.path(old)).unwrap().set_modified(UNIX_EPOCH).unwrap();
         }
-        for path in ["e", "e/day=*", "e/**/*.csv"] {
-            let input = phantom_tables::Input { edges: vec![files.path(path)], ..files.input() };
-            assert_eq!(rows(&input).is_ok(), day == 2, "{path}");
+        let is_moved = folder == "staged";
+        if is_moved {
+            // The kernel's clock for files moves in ticks.
+            std::thread::sleep(Duration::from_millis(100));
+            fs::rename(files.path(folder), files.path("e/day=2")).unwrap();
+        }
+        for path in ["e", "e/day=*", "e/**/*.csv", if is_moved { "e/day=2" } else { folder }] {
+            let input = Input { edges: vec![files.path(path)], ..files.input() };
+            assert_eq!(rows(&input).is_ok(), is_moved, "{path} with {folder}");
+            assert!(rows(&Input { allow_unmarked: true, ..input }).is_ok());
+        }
+    }
+}
+
+#[test]
+fn a_matrix_that_is_too_long_for_a_survey_must_be_whole_too() {
+    let packed = |text: &[u8]| zstd::encode_all(text, 1).unwrap();
+    let comments = packed(format!("%{}\n", "-".repeat(1 << 20)).as_bytes()).repeat(1025);
+    for entries in [3, 4] {
+        let head = format!("%%MatrixMarket matrix coordinate pattern general\n9 9 {entries}\n1 2\n2 3\n");
+        let files =
+            Files::new(&[("e", &[packed(head.as_bytes()), comments.clone(), packed(b"3 4\n")].concat())]);
+        match entries {
+            3 => assert_eq!(rows(&files.input()).unwrap().len(), 3),
+            _ => assert_refused(&files.input(), "should have 4 entries, and has 3"),
         }
     }
 }

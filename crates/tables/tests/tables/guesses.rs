@@ -367,8 +367,14 @@ fn a_comment_that_may_name_the_ids_in_other_places_is_refused() {
 fn a_hidden_file_that_is_named_like_data_is_not_passed_over_in_silence() {
     let files =
         Files::new(&[("e/a.csv", b"1,2"), ("e/_b.csv", b"3,4"), ("e/_SUCCESS", b""), ("e/._a.csv", b"x")]);
-    let warnings = files.input().plan().unwrap().warnings;
-    assert!(matches!(&warnings[..], [only] if only.contains("/e/_b.csv was passed over")), "{warnings:?}");
+    let at = |path| Input { edges: vec![files.path(path)], ..Input::default() };
+    for path in ["e", "e/*.csv"] {
+        assert_refused(&at(path), "_b.csv: it has rows like its table's");
+    }
+    assert_eq!(rows(&at("e/[!_]*")).unwrap(), ["1 2"]);
+    let noted =
+        Files::new(&[("e/a.csv", b"1,2"), ("e/_schema.csv", b"name,kind\nx,int"), ("e/_counts.txt", b"1 2")]);
+    assert!(noted.input().plan().unwrap().warnings[0].contains("_counts.txt was passed over"));
     let both = Input { edges: vec![files.path("e"), files.path("e/_b.csv")], ..Input::default() };
     assert_eq!(rows(&both).unwrap(), ["1 2", "3 4"]);
     assert_eq!(both.plan().unwrap().warnings, [""; 0]);

@@ -95,6 +95,22 @@ fn a_day_that_spark_counted_in_the_julian_calendar_is_refused() {
 }
 
 #[test]
+fn a_time_before_1900_in_sparks_old_calendar_is_refused_outside_utc() {
+    for zone in [None, Some("America/New_York"), Some("UTC")] {
+        let pairs = [("legacyINT96", "")].into_iter().chain(zone.map(|zone| ("timeZone", zone)));
+        let pairs =
+            pairs.map(|(key, value)| KeyValue::new(format!("org.apache.spark.{key}"), value.to_owned()));
+        let properties = WriterProperties::builder().set_key_value_metadata(Some(pairs.collect())).build();
+        let files =
+            table_with::<Int96Type>("int96 x", &[int96(2_415_021, 0), int96(2_415_020, 0)], properties);
+        match zone {
+            Some("UTC") => assert!(rows(&files.input()).is_ok()),
+            _ => assert_refused(&files.input(), "row 2: `x` is before 1582, or a time before 1900"),
+        }
+    }
+}
+
+#[test]
 fn nanoseconds_are_dropped_only_when_asked() {
     let old = table::<Int96Type>("int96 x", &[int96(2_440_588, 2_000), int96(2_440_588, 1_500)], true);
     let new = table::<Int64Type>("int64 x (TIMESTAMP(NANOS,true))", &[2_000, 1_500], true);

@@ -76,3 +76,11 @@ fn a_folder_that_two_tables_name_is_listed_once() {
         }
     });
 }
+
+#[test]
+fn a_type_replaces_a_tables_own_only_when_asked() {
+    let files = Files::new(&[("e", b"src,dst,type\n1,2,card")]);
+    let spec = vec![SpecTable { edge_type: Some("payment".into()), ..edges(&files, "e", None) }];
+    let input = Input { spec, edge_columns: vec!["type".into()], ..Input::default() };
+    assert_settled(input, "--type=type=text", &["1 2 'payment'"]);
+}
