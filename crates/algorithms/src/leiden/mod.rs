@@ -37,13 +37,28 @@ const MOST_WEIGHTED_SEARCHES: u64 = 64;
 /// Beyond [`MOST_SEARCHES`], that goes on only as far as this many ends of edges allow.
 const SEARCHED_WEIGHTED_ENDS: u64 = 1 << 22;
 
+/// So it does if there are only a few communities, since one wrong merger then costs hundredths. Such a graph is searched once for
+/// each time that their number goes into this, up to [`MOST_SEARCHES`].
+const SEARCHED_COMMUNITIES: f64 = 48.0;
+
 /// How often a graph with so many `ends` is searched. `squares` is as in the [`Score`] of its vertices, or 0 without weights.
-fn searches(ends: u64, squares: u64) -> u64 {
-    let by_size = (SEARCHED_ENDS / ends.max(1)).clamp(1, MOST_SEARCHES);
+fn searches(ends: u64, squares: u64, [_, Sum(of_communities)]: Score) -> u64 {
+    let by_communities = (SEARCHED_COMMUNITIES * of_communities as f64 * SQUARE_UNIT) as u64;
+    let by_size = (SEARCHED_ENDS / ends.max(1)).max(by_communities).clamp(1, MOST_SEARCHES);
     let affordable = (SEARCHED_WEIGHTED_ENDS / ends.max(1)).clamp(MOST_SEARCHES, MOST_WEIGHTED_SEARCHES);
     // The squares of n equal shares add up to 1/n.
     let by_weights = (SEARCHED_HEAVY_VERTICES * squares as f64 * SQUARE_UNIT) as u64;
     by_size.max(by_weights.min(affordable))
+}
+
+/// By how much an iteration raises the job's `resolution`.
+///
+/// The first moves can spread one community over several groups, and nothing parts those again. So most searches after the first
+/// begin with smaller communities, and let them merge over a few iterations.
+fn excess(resolution: f64, Progress { searches, iterations, .. }: Progress) -> f64 {
+    const STEPS: [f64; 3] = [2.0, 1.0, 0.25];
+    let steps = &STEPS[STEPS.len() - searches as usize % (STEPS.len() + 1)..];
+    steps.get(iterations as usize).map_or(0.0, |step| step * resolution.max(1.0))
 }
 
 #[derive(Deserialize)]
@@ -89,10 +104,12 @@ impl Algorithm for Leiden {
                 graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
             }
             let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
-            let iteration = Iteration { resolution, draw, is_weighted: self.weight.is_some() };
+            let excess = excess(resolution, *progress);
+            let iteration =
+                Iteration { resolution: resolution + excess, draw, is_weighted: self.weight.is_some() };
             let [score, [Sum(volume), Sum(ends)], [_, Sum(squares)]] =
                 graph.multilevel(&mut hierarchy, &iteration, &leader).await?;
-            let modularity = iteration.objective(volume).modularity(score);
+            let modularity = Objective { resolution, ..iteration.objective(volume) }.modularity(score);
             if modularity > progress.highest {
                 graph.vertex_map(&vertices, |v| best.set(v, leader.get(v)));
                 progress.highest = modularity;
@@ -102,10 +119,10 @@ impl Algorithm for Leiden {
                 || progress.iterations == MOST_ITERATIONS
             {
                 *progress = Progress { searches: progress.searches + 1, highest: progress.highest, ..start };
-            } else {
+            } else if excess == 0.0 {
                 progress.latest = modularity;
             }
-            if progress.searches >= searches(ends, squares) {
+            if progress.searches >= searches(ends, squares, score) {
                 break;
             }
             graph.next_round(&progress)?;

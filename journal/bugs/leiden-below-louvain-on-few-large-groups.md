@@ -1,0 +1,19 @@
+# `leiden` fell below Louvain on graphs of a few large groups
+
+**State:** mended, but for rare misses.
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `verify` rejected some of four jobs on 20 of 200 graphs, each with 70,000 edges in 6 to 13 planted groups. One was 0.11 below.
+
+**Cause.** The first level's moves spread one community over several groups. Refinement then made parts that mix them, so no later move parted them. Such a graph was searched once.
+
+**Fix.** A graph is searched up to eight times if its communities are few. Most of the later searches begin at a higher resolution, which falls to the job's over up to three iterations.
+`verify` is unchanged. It now rejects jobs on one of those 200 graphs, which are 0.011 below.
+
+Searching only the coarsest levels again, 16 times, helped on none of the 20. One search that begins at a higher resolution left two of them.
+No number of searches makes the bound certain, since the reference's one search may be luckier than all.
+
+**Test.** `test_a_few_large_groups_are_not_left_merged` in `python/tests/test_heavy_vertices.py`, whose last case is expected to fail.
+
+**Cost.** A graph with fewer than about 24 communities of equal volume takes 2 to 8 times as many searches, each with up to three more iterations. Small graphs get those iterations too.
