@@ -22,6 +22,7 @@ from .errors import (
     OverQuota,
     PhantomError,
     Refused,
+    TimedOut,
     Unavailable,
     WrongResult,
 )
@@ -49,6 +50,7 @@ __all__ = [
     "OverQuota",
     "PhantomError",
     "Refused",
+    "TimedOut",
     "Unavailable",
     "WrongResult",
     "command",

@@ -100,7 +100,9 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
 def _since_1970(text: str, unit: timedelta) -> int:
     """A printed date or time in some unit. Python's years end at 9999, but the calendar repeats every 400."""
     text = text.removesuffix("Z")
-    # One that is beyond any calendar, as DuckDB's infinity is, is printed as that number.
+    if text.endswith("infinity"):
+        return int(text.replace("infinity", str(2**31 - 1 if unit.days else 2**63 - 1)))
+    # Any other that is beyond the calendar is printed as its number.
     if text.removeprefix("-").isdigit():
         return int(text)
     year, month, rest = text.rsplit("-", 2)

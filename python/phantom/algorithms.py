@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Literal
 
 from .jobs import Job
-from .options import Direction, Scope, ScopeWithSources, Sources
+from .options import Direction, Scope, ScopeWithSources, Sources, as_dict
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -185,10 +185,12 @@ class Algorithms(abc.ABC):
         **scope: Unpack[Scope],
     ) -> Job:
         """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
-        return self._run("aggregate", scope, values=dict(values), direction=direction, over=over)
+        return self._run(
+            "aggregate", scope, values=as_dict(values, "`values`"), direction=direction, over=over
+        )
 
     def summary(
         self, by: str, values: Mapping[str, str], *, one_row: bool | None = None, **scope: Unpack[Scope]
     ) -> Job:
         """`id` and the `values`, such as `{"size": "count(*)"}`, of the vertices that have the same `by`."""
-        return self._run("summary", scope, by=by, values=dict(values), one_row=one_row)
+        return self._run("summary", scope, by=by, values=as_dict(values, "`values`"), one_row=one_row)

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 
 from . import _html, _tables
 from ._command import Command, StrPath
-from .errors import Conflict, InvalidInput, JobFailed, NotFound
+from .errors import Conflict, InvalidInput, JobFailed, NotFound, NotInBatch
 from .jobs import Job, JobStatus, _poll, _statuses
 from .options import column_list, listed
 
@@ -36,6 +36,8 @@ class Batch(Mapping[str, Job]):
         return _html.table(map(_html.summary, self.status()), f"Batch {self.id}")
 
     def __getitem__(self, name: str) -> Job:
+        if not isinstance(name, str) or name not in self._jobs:
+            raise NotInBatch(f"batch {self.id} has no job named {name!r}")
         return self._jobs[name]
 
     def __iter__(self) -> Iterator[str]:

@@ -21,6 +21,16 @@ class NotFound(PhantomError, LookupError):
     """There is no such snapshot, job or batch."""
 
 
+class NotInBatch(NotFound, KeyError):
+    """A batch has no job of this name."""
+
+    __str__ = NotFound.__str__
+
+
+class TimedOut(PhantomError, TimeoutError):
+    """A wait has run out of its `timeout`. The jobs go on."""
+
+
 class Conflict(PhantomError):
     """The name is taken, or the thing is in the wrong state."""
 

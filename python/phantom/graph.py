@@ -19,7 +19,7 @@ from .algorithms import Algorithms
 from .batch import Batch
 from .errors import InvalidInput, NotFound
 from .jobs import Job, _ids
-from .options import Mirroring, Scheduling, Scope, ScopeWithSources, Sources, check_filter, checked
+from .options import Mirroring, Scheduling, Scope, ScopeWithSources, Sources, as_dict, check_filter, checked
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -163,6 +163,8 @@ def _batch_file(command: Command, jobs: Jobs | None) -> Iterator[StrPath | None]
     if jobs is None or isinstance(jobs, str | os.PathLike):
         yield jobs
         return
+    if not isinstance(jobs, Iterable):
+        raise InvalidInput(f"a batch is a path or a list of dicts, not a {type(jobs).__name__}")
     id_of = functools.cache(lambda used: used._id_at(command))
     with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
         file.writelines(json.dumps(_with_ids(job, id_of), default=_plain) + "\n" for job in jobs)
@@ -172,7 +174,7 @@ def _batch_file(command: Command, jobs: Jobs | None) -> Iterator[StrPath | None]
 
 def _with_ids(job: Mapping[str, Any], id_of: Callable[[Job], int]) -> dict[str, Any]:
     """The same job with an id for each `Job` that it uses."""
-    line = dict(job)
+    line = as_dict(job, "each job of a batch")
     if isinstance(line.get("uses"), Mapping):
         line["uses"] = {
             alias: id_of(used) if isinstance(used, Job) else used for alias, used in line["uses"].items()

@@ -18,7 +18,7 @@ import pyarrow.parquet as pq
 from . import _html, _tables
 from ._command import Command, StrPath
 from ._wording import in_python
-from .errors import InvalidInput, JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
+from .errors import InvalidInput, JobCancelled, JobFailed, NotFound, PhantomError, TimedOut, Unavailable
 from .options import Id, Rows, checked, column_list
 
 if TYPE_CHECKING:
@@ -245,7 +245,10 @@ def _poll(
     progress: Callable[[_T], object] | None,
 ) -> _T:
     start = answered_at = time.monotonic()
-    deadline = start + (math.inf if timeout is None else timeout)
+    try:
+        deadline = start + (math.inf if timeout is None else timeout)
+    except TypeError as error:
+        raise InvalidInput(f"`timeout` is a number of seconds, not a {type(timeout).__name__}") from error
     previous = None
     while True:
         try:
@@ -261,6 +264,6 @@ def _poll(
             previous, answered_at = answer, time.monotonic()
         now = time.monotonic()
         if now >= deadline:
-            raise TimeoutError(f"still not ended after {timeout} seconds; it goes on unless it is cancelled")
+            raise TimedOut(f"still not ended after {timeout} seconds; it goes on unless it is cancelled")
         # Sleeping a tenth of the time so far adds at most a tenth to any wait.
         time.sleep(min((now - start) / 10, 1.0, deadline - now))

@@ -104,7 +104,18 @@ def checked(given: Mapping[str, Any], kind: Any) -> dict[str, Any]:
 
 
 def listed(names: str | Iterable[str] | None) -> list[str]:
-    return [names] if isinstance(names, str) else list(() if names is None else names)
+    if names is None or isinstance(names, str):
+        return [] if names is None else [names]
+    if not isinstance(names, Iterable) or isinstance(names, bytes):
+        raise InvalidInput(f"give a string or a list of strings, not a {type(names).__name__}")
+    return list(names)
+
+
+def as_dict(given: Any, what: str) -> dict[str, Any]:
+    try:
+        return dict(given)
+    except (TypeError, ValueError) as error:
+        raise InvalidInput(f"{what} must be a dict, not a {type(given).__name__}") from error
 
 
 def column_list(names: str | Iterable[str] | None) -> list[str]:
@@ -127,6 +138,7 @@ def reading_flags(reading: Reading) -> dict[str, Any]:
     flags = checked(reading, Reading)
     check_filter(flags.get("edge_where"))
     header = flags.get("header")
-    flags["type"] = [f"{column}={kind}" for column, kind in (flags.pop("types", None) or {}).items()]
+    types = as_dict(flags.pop("types", None) or {}, "`types`")
+    flags["type"] = [f"{column}={kind}" for column, kind in types.items()]
     lists = {"edge_columns": column_list(flags.get("edge_columns")), "null": listed(flags.get("null"))}
     return {**flags, **lists, "header": bool(header), "no_header": header is not None and not header}

@@ -181,3 +181,35 @@ def test_a_missing_date_leaves_the_others_dates(cluster, name):
         graph = cluster.load(f"{name}-{number}", edges, edge_columns="day")
         assert graph.edge_columns == {"day": "date"}
         assert graph.edges_at([2]).sort_by("src")["day"].to_pylist() == [days[0], None]
+
+
+def test_every_failure_is_a_phantom_error(cluster, graph):
+    batch = graph.submit([{"name": "endless", "algorithm": "pagerank", "iterations": 10**9}])
+    with pytest.raises(phantom.PhantomError, match="still not ended"):
+        batch.wait(timeout=0)
+    batch["endless"].cancel()
+    with pytest.raises(phantom.NotFound, match="no job named 'other'"):
+        batch.to_arrow("other")
+    assert "other" not in batch
+    edges = {"src": [1], "dst": [2]}
+    for mistake in [
+        lambda: cluster.load("g", edges, types="src=text"),
+        lambda: cluster.load("g", edges, null=-999),
+        lambda: graph.submit({"name": "lone", "algorithm": "cc"}),
+        lambda: graph.submit(1),
+        lambda: graph.aggregate("count(*)"),
+        lambda: batch.wait(timeout="1m"),
+    ]:
+        with pytest.raises(phantom.InvalidInput):
+            mistake()
+
+
+@pytest.mark.parametrize(
+    ("of_type", "day", "infinity"),
+    [(pa.date32(), 1, 2**31 - 1), (pa.timestamp("us", "UTC"), 86_400 * 10**6, 2**63 - 1)],
+)
+def test_a_cycle_may_pass_through_any_time(cluster, name, of_type, day, infinity):
+    times = pa.array([-infinity, -800_000 * day, 3_000_000 * day, infinity], of_type)
+    graph = cluster.load(name, {"src": [1, 2, 3, 4], "dst": [2, 3, 4, 1], "ts": times}, edge_columns="ts")
+    assert graph.cycles(4, sources=[1], time="ts").to_arrow(path_to=1)["ts"].combine_chunks() == times
+    assert {row["ts"] for row in cluster._command("edges", name, at=1)} == {"-infinity", "infinity"}

@@ -169,7 +169,8 @@ async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Resul
 
 /// A timestamp as rows of edges show it.
 pub fn iso_8601(micros: i64) -> String {
-    format!("{}Z", format_timestamp(micros).replace(' ', "T"))
+    let text = format_timestamp(micros);
+    text.split_once(' ').map_or(text.clone(), |(date, time)| format!("{date}T{time}Z"))
 }
 
 /// Prints rows as a table, or as a list of objects.

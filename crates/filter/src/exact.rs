@@ -34,7 +34,7 @@ impl Exact {
     /// The microseconds since 1970 of the ISO 8601 time `text`.
     pub fn of_time(text: &str) -> Option<Self> {
         Some(Self {
-            floor: time::parse_timestamp(text)?.into(),
+            floor: time::parse_printed(text)?.into(),
             has_fraction: time::is_finer_than_micros(text),
         })
     }

@@ -47,7 +47,13 @@ pub fn refuse_properties(
 
 /// Why the column `name` may not be text, if only a few words make it so.
 fn stray_words(name: &str, sample: Sample) -> Option<String> {
-    let Sample { numbers, others, stray, spelled_null, has_code, .. } = sample;
+    let Sample { numbers, others, stray, spelled_null, has_code, has_word, .. } = sample;
+    if let Some(number) = stray.as_ref().filter(|_| numbers > 0 && !has_word && !has_code) {
+        return Some(format!(
+            "`{name:.200}` has {number:?} among its numbers, which would make all of them text; write it as plainly as \
+             -1234.5, or pass --type {name:.200}=text"
+        ));
+    }
     let is_stray = |word: &String| {
         let may_be_null = word == "?" || nulls::may_mean_null(word.as_bytes());
         !has_code && numbers >= others * if may_be_null { 1 } else { NUMBERS_FOR_A_STRAY }

@@ -4,7 +4,7 @@
 //! chrono's RFC 3339 parser, which is several times as fast as its general one, does the rest.
 
 use arrayvec::ArrayString;
-use chrono::{DateTime, NaiveDate};
+use chrono::{DateTime, NaiveDate, NaiveDateTime};
 
 /// Microseconds in a day.
 pub const DAY: i64 = 86_400_000_000;
@@ -90,6 +90,19 @@ pub fn parse_year_first(text: &str) -> Option<i64> {
     })
 }
 
+/// As [`parse_timestamp`], and also for any year that is [printed](format_timestamp), such as `-0044` or `+10000`.
+pub fn parse_printed(text: &str) -> Option<i64> {
+    let time = || NaiveDateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S%.f").ok();
+    let midnight = || Some(text.parse::<NaiveDate>().ok()?.into());
+    match text.starts_with(['-', '+']) {
+        true => Some(time().or_else(midnight)?.and_utc().timestamp_micros()),
+        false => parse_timestamp(text),
+    }
+}
+
+/// The first and the last day of the calendar. DuckDB's infinite dates and times lie beyond them.
+pub const CALENDAR: [i64; 2] = [NaiveDate::MIN.to_epoch_days() as i64, NaiveDate::MAX.to_epoch_days() as i64];
+
 /// Whether the time `text` lies between two microseconds. It is then parsed as the earlier one.
 pub fn is_finer_than_micros(text: &str) -> bool {
     let fraction = text.split_once(':').and_then(|(_, clock)| clock.split_once('.'));
@@ -100,12 +113,21 @@ pub fn is_finer_than_micros(text: &str) -> bool {
 /// `days` since 1970-01-01 as `YYYY-MM-DD`, or as the number if it is beyond the calendar.
 pub fn format_date(days: i64) -> String {
     let date = i32::try_from(days).ok().and_then(NaiveDate::from_epoch_days);
-    date.map_or_else(|| days.to_string(), |date| date.to_string())
+    date.map_or_else(|| beyond(days, i32::MAX.into()), |date| date.to_string())
 }
 
 /// `micros` since 1970-01-01 00:00 UTC as `YYYY-MM-DD hh:mm:ss[.ffffff]`, or as the number if it is beyond the calendar.
 pub fn format_timestamp(micros: i64) -> String {
     let pattern = if micros % 1_000_000 == 0 { "%Y-%m-%d %H:%M:%S" } else { "%Y-%m-%d %H:%M:%S%.6f" };
     DateTime::from_timestamp_micros(micros)
-        .map_or_else(|| micros.to_string(), |time| time.format(pattern).to_string())
+        .map_or_else(|| beyond(micros, i64::MAX), |time| time.format(pattern).to_string())
+}
+
+/// A `number` that is beyond the calendar. The `greatest` stands for infinity in DuckDB and Postgres.
+fn beyond(number: i64, greatest: i64) -> String {
+    match number {
+        _ if number == greatest => "infinity".into(),
+        _ if number == -greatest => "-infinity".into(),
+        _ => number.to_string(),
+    }
 }

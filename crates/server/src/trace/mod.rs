@@ -10,7 +10,7 @@ use phantom_api::{
     EdgesRequest, ErrorKind, Graph, JobStatus, MAX_STEP_ROWS, MAX_TRACE_STEPS, Result, Rows, RowsRequest,
     Service, Trace, TraceRequest, TraceStep,
 };
-use phantom_format::columns::time::{format_date, format_timestamp};
+use phantom_format::columns::time::{CALENDAR, DAY, format_date, format_timestamp};
 use serde_json::Value;
 
 use ring::Search;
@@ -31,7 +31,7 @@ pub(crate) struct Tracer<'a> {
 struct Hop {
     from: Value,
     to: Value,
-    /// The time that its rows must have, in SQL.
+    /// What the time of its rows must be, as the end of a comparison in SQL.
     time: Option<String>,
 }
 
@@ -41,9 +41,9 @@ impl Hop {
         let time = rows.columns.iter().find(|it| it.name == "time").and_then(|times| {
             let time = times.values.get(row)?.as_i64()?;
             Some(match times.kind.as_str() {
-                "date" => format!("DATE '{}'", format_date(time)),
-                "timestamp" => format!("TIMESTAMP '{}'", format_timestamp(time)),
-                _ => time.to_string(),
+                "date" => equal_to("DATE", time, &format_date(time)),
+                "timestamp" => equal_to("TIMESTAMP", time.div_euclid(DAY), &format_timestamp(time)),
+                _ => format!("= {time}"),
             })
         });
         let from = cell(rows, from, row).filter(|id| !id.is_null())?.clone();
@@ -52,6 +52,15 @@ impl Hop {
 
     fn without_rows(self) -> TraceStep {
         TraceStep { from: self.from, to: self.to, columns: Vec::new(), has_more: false }
+    }
+}
+
+/// The end of a comparison with a `time` of some `kind` on this `day`. No literal spells one beyond the calendar.
+fn equal_to(kind: &str, day: i64, time: &str) -> String {
+    match CALENDAR {
+        [first, _] if day < first => format!("< {kind} '{}'", format_date(first)),
+        [_, last] if day > last => format!("> {kind} '{}'", format_date(last)),
+        _ => format!("= {kind} '{time}'"),
     }
 }
 
@@ -114,7 +123,7 @@ impl<'a> Tracer<'a> {
             let is_unquoted = graph.edge_columns.iter().any(|it| it.name == column);
             let column =
                 if is_unquoted { format!("\"{}\"", column.replace('"', "\"\"")) } else { enclosed(column) };
-            conditions.push(format!("{column} = {time}"));
+            conditions.push(format!("{column} {time}"));
         }
         let request = EdgesRequest {
             among: Some(vec![from.clone(), to.clone()]),

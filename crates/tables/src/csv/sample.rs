@@ -5,7 +5,9 @@ use phantom_format::columns::{Kind, time};
 use super::floats::Floats;
 use super::nulls::spells_null;
 use super::records::excerpt;
-use super::value::{is_plain_integer, is_whole, is_zero_padded, parse, parse_int, whole_float};
+use super::value::{
+    is_formatted_number, is_plain_integer, is_whole, is_zero_padded, parse, parse_int, whole_float,
+};
 use crate::IdKind;
 
 /// What the sampled fields of a column looked like.
@@ -16,6 +18,8 @@ pub struct Sample {
     pub numbers: u64,
     /// How many were neither numbers nor NULL.
     pub others: u64,
+    /// Whether one of those was not even a [formatted number](is_formatted_number).
+    pub has_word: bool,
     /// The first that was not a number.
     pub stray: Option<String>,
     /// The first word that would be NULL outside a column of text.
@@ -58,6 +62,7 @@ impl Sample {
             }
         } else {
             self.others += 1;
+            self.has_word = self.has_word || !is_formatted_number(text);
             self.floats.add_word(text);
             self.stray.get_or_insert_with(|| excerpt(text));
         }
@@ -81,6 +86,7 @@ impl Sample {
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         self.spelled_null = self.spelled_null.take().or_else(|| other.spelled_null.clone());
         self.floats.merge(&other.floats);
+        self.has_word |= other.has_word;
         self.has_code |= other.has_code;
         self.has_integer |= other.has_integer;
         self.has_fraction |= other.has_fraction;

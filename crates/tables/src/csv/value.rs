@@ -119,6 +119,14 @@ pub fn is_number(text: &[u8]) -> bool {
     text.iter().any(u8::is_ascii_digit) && parse(text, Kind::Float).is_some()
 }
 
+/// Whether `text` is a number as people and spreadsheets show one, such as `−5`, `(0.25)`, `7-`, `$3`, `0,5` or `１２`.
+pub fn is_formatted_number(text: &[u8]) -> bool {
+    let Ok(text) = str::from_utf8(text) else { return false };
+    let digits = text.trim_matches(|mark| "-−–+()$€£¥% \u{a0}".contains(mark));
+    digits.ends_with(char::is_numeric)
+        && digits.chars().all(|it| it.is_numeric() || ".,'’．\u{a0}\u{202f}".contains(it))
+}
+
 /// Whether `text` could stand in a column of numbers.
 pub fn may_be_number(text: &[u8]) -> bool {
     parse(text, Kind::Float).is_some()

@@ -63,3 +63,12 @@ fn a_number_of_many_places_is_rounded_only_when_asked() {
     let floats = vertices("id,x\n1,0.10000000000000001\n2,0.30000000000000004");
     assert_eq!(rows(&floats.input()).unwrap(), ["1 0.1", "2 0.30000000000000004"]);
 }
+
+#[test]
+fn a_formatted_number_does_not_make_text_of_the_others_in_silence() {
+    for number in ["−0.25", "(0.25)", "0.25-", "$3", "0,5", "1,234.50", "１２"] {
+        let files = vertices(&format!("id\tx\n1\t{number}\n2\t7"));
+        assert_settled(files.input(), "--type=x=text", &[&format!("1 '{number}'"), "2 '7'"]);
+    }
+    assert_eq!(rows(&vertices("id,x\n1,3-4\n2,7").input()).unwrap(), ["1 '3-4'", "2 '7'"]);
+}
