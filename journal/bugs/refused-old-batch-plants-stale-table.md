@@ -9,8 +9,8 @@ published Monday's `b` beside it.
 
 **Cause.** Each job's folder was judged alone.
 
-**Fix.** A later table in the folder of any job that may have a result refuses the whole download, before it writes anything, as
-it does an export. A command that was already running when the later batch came still judges each folder as its job ends.
+**Fix.** A later table in the folder of any job refuses the whole download, before it writes anything, as
+it does an export. A command that was already running when the later batch came [is told of the failure](waiting-submit-fills-emptied-folder.md).
 
 **Test.** `tests/cluster/replacing.rs`, `an_earlier_batch_does_not_fill_the_folder_of_a_later_job_that_has_failed`.
 

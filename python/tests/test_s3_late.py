@@ -17,11 +17,14 @@ def graph(s3):
         yield cluster.load("g", "s3://graphs/small.csv")
 
 
+def start(of_cluster, *words):
+    aim = {name: value for name, value in of_cluster._command.environment.items() if value is not None}
+    return subprocess.Popen([binary(), *words], env=os.environ | aim)
+
+
 def save_until(job, folder, is_held):
     """Starts a download, and kills it once the server holds one of its requests."""
-    aim = {name: value for name, value in job._command.environment.items() if value is not None}
-    words = [binary(), "result", str(job.wait().id), "--out", folder]
-    with subprocess.Popen(words, env=os.environ | aim) as command:
+    with start(job, "result", str(job.wait().id), "--out", folder) as command:
         was_held = is_held.wait(120)
         command.kill()
     assert was_held
@@ -105,3 +108,25 @@ def test_a_server_that_takes_an_upload_for_another_call_gets_plain_copies(s3, gr
     graph.cc().save("s3://graphs/plain")
     listing = s3.list_objects_v2(Bucket="graphs", Prefix="plain/")["Contents"]
     assert [it["Key"] for it in listing] == ["plain/_SUCCESS", "plain/result.parquet"]
+
+
+def test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside(s3, graph, monkeypatch, tmp_path):
+    jobs = tmp_path / "jobs.jsonl"
+    jobs.write_text('{"name": "a", "algorithm": "cc"}')
+    graph.submit(jobs).save("s3://graphs/stopped")
+    batches = len(graph._command("batches"))
+    is_held, is_signalled = threading.Event(), threading.Event()
+    serve = S3Response._key_response
+
+    def hold_once_accepted(response, *arguments):
+        if not is_held.is_set() and len(graph._command("batches")) > batches:
+            is_held.set()
+            is_signalled.wait(120)
+        return serve(response, *arguments)
+
+    monkeypatch.setattr(S3Response, "_key_response", hold_once_accepted)
+    with start(graph, "submit", "g", jobs, "--key=night", "--out=s3://graphs/stopped") as command:
+        was_held = is_held.wait(120)
+        command.terminate()
+        is_signalled.set()
+    assert was_held and "Contents" not in s3.list_objects_v2(Bucket="graphs", Prefix="stopped/a/")

@@ -39,18 +39,24 @@ impl JobFolders<'_> {
     /// Fails if the `rows` of none of these `jobs` may be saved. Any other obstacle fails only its own job.
     pub async fn prepare_for(self, jobs: &[JobStatus], rows: &RowsRequest) -> Result<()> {
         in_folder(self.parent, output::create_parent).await?;
+        let may_have_a_result = !jobs.iter().all(has_no_result);
         let check = async |job: &JobStatus| {
             let publisher = self.replace.publisher(job, rows);
-            let may_have_a_result = !has_no_result(job);
             let check = move |folder: &str| output::check_for_batch(folder, publisher, may_have_a_result);
             in_folder(&self.parent.join(&job.name), check).await
         };
         all(jobs.iter().filter(|job| check_name(&job.name).is_ok()).map(check)).await.into_iter().collect()
     }
 
-    /// Sets aside the earlier table under each job's name, and leaves word that the job is awaited.
-    pub async fn empty(self, jobs: &[JobStatus], console: &Console) -> Result<()> {
+    /// Sets aside the earlier table under each job's name, and leaves word that the job is awaited. A batch that `may_be_old` is
+    /// first checked against later ones.
+    pub async fn empty(self, jobs: &[JobStatus], may_be_old: bool, console: &Console) -> Result<()> {
+        let held = HeldSignals::begin();
+        if may_be_old {
+            self.prepare_for(jobs, &RowsRequest::default()).await?;
+        }
         self.set_aside(jobs.iter().map(|job| (job.name.as_str(), self.publisher(job))), console).await;
+        drop(held);
         self.note(jobs, |folder, table, _| awaited::begin(folder, table)).await
     }
 
@@ -78,7 +84,6 @@ impl JobFolders<'_> {
         publishers: impl Iterator<Item = (&'n str, Publisher)>,
         console: &Console,
     ) -> Vec<&'n str> {
-        let _held = HeldSignals::begin();
         let set_aside = async |(name, publisher)| match in_folder(&self.parent.join(name), move |folder| {
             output::set_aside(folder, publisher)
         })
@@ -101,7 +106,9 @@ impl JobFolders<'_> {
         names: impl Iterator<Item = &str>,
         console: &Console,
     ) -> Result<T> {
+        let held = HeldSignals::begin();
         let moved = self.set_aside(names.map(|name| (name, self.next_publisher())), console).await;
+        drop(held);
         accepted.await.inspect_err(|_| {
             for name in moved {
                 let aside = output::aside(&self.parent.join(name).to_string_lossy());

@@ -11,7 +11,7 @@ use clap::value_parser;
 use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use phantom_api::{Batch, ErrorKind, JobState, JobStatus, RowsRequest, Submission};
+use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
 
 use super::batch_file::{BatchFile, has_no_result};
@@ -102,10 +102,7 @@ impl Args {
         let waits = self.wait || self.out.is_some();
         if waits {
             if let Some(folders) = folders {
-                if may_be_repeat {
-                    folders.prepare_for(&batch.jobs, &RowsRequest::default()).await?;
-                }
-                folders.empty(&batch.jobs, console).await?;
+                folders.empty(&batch.jobs, may_be_repeat, console).await?;
             }
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             batch = follow(client, batch, folders, console).await?;

@@ -143,3 +143,18 @@ fn a_batch_that_has_lost_a_job_is_not_downloaded_as_if_it_were_whole() -> Result
     ensure!(fixture.path("out/near/_SUCCESS").exists());
     Ok(())
 }
+
+#[test]
+fn a_later_table_refuses_an_earlier_batch_even_where_that_has_no_result() -> Result<()> {
+    let fixture = start()?;
+    for sources in [[77, 1], [1, 77]] {
+        let job = |(name, source)| json!({"name": name, "algorithm": "bfs", "sources": [source]});
+        let night = fixture.submit("g", &Vec::from_iter(["a", "b"].into_iter().zip(sources).map(job)))?;
+        into(&fixture, night.words("--replace --out"), "").fail(&["no result"])?;
+    }
+    for words in ["result --batch 1 --out", "export --batch 1 --to", "export --batch 1 --replace --to"] {
+        into(&fixture, fixture.command(words), "").fail(&["a later batch"])?;
+        ensure!(!fixture.path("out/b/_SUCCESS").exists());
+    }
+    Ok(())
+}

@@ -125,7 +125,8 @@ impl Exporter {
         if let (Some(user), Some(root)) = (&request.user, &request.root) {
             self.claim(user, root).await?;
         }
-        let checked = self.for_each_folder(|folder| self.call(Check(folder))).await.map(drop);
+        let has_a_result = self.plan.tables.iter().any(|table| table.folder.shards > 0);
+        let checked = self.for_each_folder(|folder| self.call(Check(folder, has_a_result))).await.map(drop);
         if request.check_only || (checked.is_err() && !request.replace) {
             return checked;
         }

@@ -65,8 +65,8 @@ pub fn check(folder: &str, publisher: Publisher) -> Result<(), Error> {
     publisher.admit(&place, &survey(&place)?)
 }
 
-/// Fails if the table in one job's `folder` refuses its whole batch: it would have to be deleted unasked, or the job
-/// `may_have_a_result` and a later batch has been there. That batch may have left another job's folder empty on purpose.
+/// Fails if the table in one job's `folder` refuses its whole batch: it would have to be deleted unasked, or the batch
+/// `may_have_a_result` and a later one has been there. That may have left another job's folder empty on purpose.
 pub fn check_for_batch(folder: &str, publisher: Publisher, may_have_a_result: bool) -> Result<(), Error> {
     let place = Place::at(folder);
     let contents = survey(&place)?;
