@@ -19,17 +19,17 @@ const FOLDED_AT_ONCE: u64 = 1 << 22;
 const HUB_MESSAGE_BYTES: usize = 20;
 
 /// What some jobs take on a node.
-pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
+pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census, copies: Copies) -> u64 {
     let queries = BTreeSet::from_iter(jobs.iter().flat_map(|job| (entry.edge_query)(job)));
     let Some(job) = jobs.first().filter(|_| !queries.is_empty()) else { return 0 };
-    let rows_of = |edges| rows_of(job, edges);
+    let rows_of = |edges| rows_of(job, edges, census, copies);
     // An edge within a node has one value, and a census does not say how many of those there are.
     let edges = if census.slots == 0 { census.edges } else { census.edge_ends };
     let word = size_of::<u64>() as u64;
     let values = queries.iter().map(|query| match query.wanted {
         Wanted::Presence => edges / 8,
         Wanted::Sum(_) | Wanted::Least(_) => word * edges,
-        // An edge's word holds its only time. The times of a very long edge are held twice while they are joined.
+        // An edge's word holds its only time, so its second takes two more words.
         Wanted::Times(_) => word * (edges + 2 * rows_of(edges).saturating_sub(edges)),
     });
     values.sum::<u64>()
@@ -38,8 +38,17 @@ pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
         + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
 }
 
-fn rows_of(job: &Job, edges: u64) -> u64 {
-    edges.saturating_mul(job.rows_per_hundred_edges.unwrap_or(100)) / 100
+/// How many rows so many of a node's edges have. Many of a busy pair's may repeat a time or fail an `edge_where`. So if memory is
+/// so short that copies are streamed, a job is tried with room for no more than the snapshot's average, and is not refused.
+fn rows_of(job: &Job, edges: u64, census: &Census, copies: Copies) -> u64 {
+    let average = job.rows_per_hundred_edges.unwrap_or(100);
+    let counted = census.row_ends.saturating_mul(100).div_ceil(census.edge_ends.max(1));
+    let density = match copies {
+        _ if counted == 0 => average,
+        Copies::Stored => counted,
+        Copies::Streamed => counted.min(average),
+    };
+    edges.saturating_mul(density) / 100
 }
 
 /// What a program is promised for its timelines, and what it could use beyond that.
@@ -60,7 +69,7 @@ pub fn timeline_bytes(entry: &Entry, jobs: &[&Job], census: &Census, copies: Cop
     };
     // They take half of what is spare.
     let optional = 2 * all.saturating_sub(promised);
-    [promised, optional].map(|bytes| bytes as u64 * rows_of(job, census.edge_ends))
+    [promised, optional].map(|bytes| bytes as u64 * rows_of(job, census.edge_ends, census, copies))
 }
 
 /// What it takes to aggregate some jobs' measures over the stored rows, in the largest of their sweeps.

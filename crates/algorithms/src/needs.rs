@@ -41,10 +41,11 @@ fn joining_bytes(jobs: &[&Job], census: &Census) -> u64 {
     /// An entry of the index, in a list that has doubled.
     const INDEXED: usize = 48;
     let foreign = jobs.iter().flat_map(|job| &job.used).filter(|used| used.snapshot.is_some());
+    let one_shard = foreign.clone().map(|used| used.shard_bytes).max();
     let widths = BTreeMap::from_iter(foreign.map(|used| ((used.run, used.lane), 1 + used.columns.len())));
     // A result is held twice while it is lined up.
     let words = widths.values().sum::<usize>() + widths.values().max().unwrap_or(&0);
-    if widths.is_empty() { 0 } else { census.vertices * (INDEXED + words * size_of::<u64>()) as u64 }
+    one_shard.map_or(0, |bytes| bytes + census.vertices * (INDEXED + words * size_of::<u64>()) as u64)
 }
 
 /// Adds the inputs of some jobs to their program's footprint. They have been made before the program takes any memory.
@@ -59,7 +60,7 @@ fn with_inputs(
         + joining_bytes(jobs, census)
         + folding_bytes(entry, jobs, census))
     .saturating_sub(footprint.total());
-    let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census);
+    let fixed = footprint.fixed + input_bytes(entry, jobs, census) + edge_bytes(entry, jobs, census, copies);
     let state = footprint.state + bytes_beside_lists(entry, jobs, census);
     let [timelines, more_timelines] = timeline_bytes(entry, jobs, census, copies);
     let optional = footprint.optional + more_timelines;

@@ -288,9 +288,12 @@ impl Service for Coordinator {
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
+        let used = admission::ids_used_by(&request.jobs);
         let (nodes, graph) = self
             .leadership()?
-            .query(|view, _| snapshots::sizing_of(view, request.graph.as_deref(), request.user.as_deref()))
+            .query(|view, _| {
+                snapshots::sizing_of(view, request.graph.as_deref(), request.user.as_deref(), &used)
+            })
             .await?;
         let algorithms = self.algorithms;
         self.workers.blocking(move || sizing::estimate_on(request, graph, nodes, algorithms)).await
@@ -306,7 +309,7 @@ impl Service for Coordinator {
         }
         let ticket = self.ticket(Subject::Submission, &request.key);
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
-        let used = admission::ids_used_by(&request);
+        let used = admission::ids_used_by(&request.jobs);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
         let algorithms = self.algorithms;
         let check = move || admission::check_granted_batch(request, snapshot, &earlier, algorithms);

@@ -3,15 +3,19 @@
 //! Admission goes by the census of a layout. Where that layout has been built before, its census is used here too.
 //! Otherwise the peak is predicted for a power-law graph, and the limit is a bound for any graph.
 
+use std::collections::BTreeMap;
+
 use phantom_algorithms::{Copies, Registry};
-use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, MAX_BATCH_JOBS, Result};
-use phantom_format::jobs::Job;
+use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, JobId, MAX_BATCH_JOBS, Result};
+use phantom_format::jobs::{Job, Target, UsedResult};
 use phantom_ingest::Source;
 use phantom_layout::{Census, Fullest, Mirroring};
+use phantom_protocol::ShardSize;
 use phantom_protocol::memory::{FILTER_WINDOW, PROCESS, SHARDS_FOR_ONE_AT_ONCE, Shares};
 use serde_json::json;
 
 use crate::admission::{rehearse, shorten};
+use crate::tables::records::SnapshotRecord;
 
 /// How much of its reservation a job makes resident. The rest is room for a checkpoint's copy, and pages of
 /// vertices that never take part. Fitted to the runs in `journal/estimate.md`.
@@ -43,6 +47,10 @@ const MOST_SHARES: f64 = 2.1;
 const LOCATED_BLOB: u64 = 64;
 const TABLE_IN_SLACK: u64 = 4 << 20;
 
+/// What a row of another snapshot's result takes while it is joined, beside its values: its id or the offset of that, as stored, as
+/// decoded and as filtered, and its key as listed, as sent and as received.
+const JOINED_ROW: u64 = 80;
+
 /// What is known of a snapshot that has been loaded.
 pub(crate) struct Stored {
     pub graph: Graph,
@@ -55,12 +63,50 @@ pub(crate) struct Stored {
     pub id_bytes: u64,
     /// The fullest node's census on the ring as it is, and each shard's rank there.
     pub counted: Option<(Census, Vec<u32>)>,
+    /// By shard. It is empty unless the rows of its edge columns were counted.
+    pub row_ends: Vec<u64>,
+    pub has_edge_columns: bool,
+    /// The results of earlier jobs that the request uses.
+    pub results: BTreeMap<JobId, UsedResult>,
+}
+
+/// Tells a job what its footprint needs to know of its snapshot. Every job that is queued or estimated has come through here.
+pub(crate) fn fit(job: &mut Job, graph: &Graph, has_edge_columns: bool, algorithms: Registry) {
+    job.reads_stored_rows = algorithms.needs_stored_rows(job, has_edge_columns);
+    let density = (100 * graph.rows).div_ceil(graph.edges.max(1));
+    job.rows_per_hundred_edges = algorithms.edge_query(job).map(|_| density.max(100));
+}
+
+/// The most that a node holds while it joins one shard of a result of this snapshot, which has so many columns.
+pub(crate) fn joined_shard(snapshot: &SnapshotRecord, columns: usize) -> u64 {
+    let rows = snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices)).max();
+    // Values are held as stored, as decoded, as sent and as received. A column that names vertices is as long as the ids.
+    let values = (4 * size_of::<u64>() * columns) as u64;
+    rows.unwrap_or(0) * (JOINED_ROW + values) + 4 * snapshot.id_bytes
+}
+
+/// The sum of the counts of the fullest of so many nodes, whichever shards it is given.
+fn of_largest_shards(by_shard: &[u64], nodes: usize) -> u64 {
+    let mut sorted = by_shard.to_vec();
+    sorted.sort_unstable();
+    sorted.iter().rev().take(sorted.len().div_ceil(nodes)).sum()
 }
 
 impl Stored {
+    /// Makes a job what it would be in the queue.
+    fn fit(&self, job: &mut Job, algorithms: Registry) {
+        fit(job, &self.graph, self.has_edge_columns, algorithms);
+        let result = |target: &Target| match *target {
+            Target::Id(id) => self.results.get(&JobId(id)).cloned(),
+            Target::Name(_) => None,
+        };
+        job.bind(job.uses.values().filter_map(result).collect());
+    }
+
     /// What one of so many nodes holds of ids and properties, as stored and as decoded, while it finds a job's vertices.
     fn for_looking_up(&self, job: &Job, nodes: usize, algorithms: Registry) -> u64 {
         let may_read_ids = job.sources.is_some()
+            || job.used.iter().any(|used| used.snapshot.is_some())
             || job.params.contains_key("samples")
             || job.filters().any(|filter| filter.to_lowercase().contains("id"))
             || algorithms.measures(job).iter().any(|measure| measure.text.contains("id"));
@@ -87,11 +133,7 @@ impl Stored {
 
     /// The fullest of so many nodes, whichever shards it is given.
     fn fullest(&self, nodes: usize) -> Fullest {
-        let largest = |by_shard: &[u64]| {
-            let mut sorted = by_shard.to_vec();
-            sorted.sort_unstable();
-            sorted.iter().rev().take(sorted.len().div_ceil(nodes)).sum()
-        };
+        let largest = |by_shard| of_largest_shards(by_shard, nodes);
         self.with(largest(&self.vertices), largest(&self.links), nodes)
     }
 
@@ -194,20 +236,23 @@ pub(crate) fn estimate_on(
     }
 
     let figures = |graph: &Graph| (graph.vertices, graph.edges, graph.mirroring.clone());
-    let stored = snapshot.filter(|stored| figures(&stored.graph) == figures(&graph));
-    let Layouts { usual, most } = Layouts::of(&graph, stored.as_ref(), nodes, up);
+    let stored = snapshot.as_ref().filter(|stored| figures(&stored.graph) == figures(&graph));
+    let Layouts { usual, most } = Layouts::of(&graph, stored, nodes, up);
     let mut reserved = 0;
     let mut most_reserved = 0;
     for line in &jobs {
         let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
         let job = phantom_format::jobs::parse_job(line).and_then(check);
-        let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
-        let inputs = stored.as_ref().map_or(0, |stored| stored.for_looking_up(&job, nodes, algorithms));
+        let mut job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
+        if let Some(snapshot) = &snapshot {
+            snapshot.fit(&mut job, algorithms);
+        }
+        let inputs = stored.map_or(0, |stored| stored.for_looking_up(&job, nodes, algorithms));
         reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored)).max(inputs);
         most_reserved =
             most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored)).max(inputs);
     }
-    let table = stored.as_ref().map_or(0, |stored| stored.for_locating(nodes));
+    let table = stored.map_or(0, |stored| stored.for_locating(nodes));
     let limit = |layout: phantom_layout::Estimate, reserved| {
         Shares::limit_for(table + layout.build_peak.max(layout.census.bytes + reserved))
     };
@@ -260,7 +305,11 @@ impl Layouts {
                 let counted = admitted(phantom_layout::Estimate { census: *census, build_peak });
                 return Self { usual: counted, most: counted };
             }
-            Some(stored) => layout_at_most(graph, nodes_in_use, stored.fullest(nodes_in_use)),
+            Some(stored) => {
+                let mut most = layout_at_most(graph, nodes_in_use, stored.fullest(nodes_in_use));
+                most.census.row_ends = of_largest_shards(&stored.row_ends, nodes_in_use);
+                most
+            }
             None => {
                 let fullest = fullest_of_any(graph, nodes);
                 let mut most = layout_at_most(graph, nodes, fullest);

@@ -233,6 +233,7 @@ async fn summarise(
     tallies: Vec<Tally>,
     packed: &blocks::Packed,
 ) -> Result<Summary> {
+    let Sums(row_ends) = rounds.reduce(Sums(packed.row_ends.clone())).await?;
     let local_shards = loader.shards.local().iter().zip(&packed.links).map(|(&shard, &links)| {
         let stored = loader.output.stored(shard);
         let vertices = numbering.size(shard) as u32;
@@ -241,6 +242,7 @@ async fn summarise(
             ShardSummary {
                 vertices,
                 links,
+                row_ends: row_ends[shard],
                 pieces: stored.pieces,
                 bytes: stored.bytes,
                 id_bytes: stored.id_bytes,

@@ -38,6 +38,8 @@ pub struct ShardSummary {
     pub vertices: u32,
     /// How many linked pairs of vertices have an end in it.
     pub links: u64,
+    /// How many ends of stored rows it has. It is 0 without edge columns.
+    pub row_ends: u64,
     /// How many pieces it has, besides those of its edge columns.
     pub pieces: u64,
     /// The size of those pieces.

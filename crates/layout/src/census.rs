@@ -17,6 +17,9 @@ pub struct Census {
     pub edges: u64,
     /// Those edges, and the ones that arrive at those masters. Summed over the nodes, each edge is counted twice.
     pub edge_ends: u64,
+    /// The ends that stored rows have at those masters. It is 0 unless the snapshot has counted them.
+    #[serde(default)]
+    pub row_ends: u64,
     /// Those of the masters that are [hubs](Self::is_hub).
     pub hubs: u64,
     /// Copies of remote vertices.
@@ -46,6 +49,7 @@ impl Census {
             vertices: both(self.vertices, other.vertices),
             edges: both(self.edges, other.edges),
             edge_ends: both(self.edge_ends, other.edge_ends),
+            row_ends: both(self.row_ends, other.row_ends),
             hubs: both(self.hubs, other.hubs),
             mirrors: both(self.mirrors, other.mirrors),
             read_copies: both(self.read_copies, other.read_copies),
@@ -83,6 +87,7 @@ impl Layout {
             vertices: vertices as u64,
             edges: self.degrees.edges(),
             edge_ends: self.degrees.edge_ends,
+            row_ends: 0,
             hubs: degrees.filter(|&degree| Census::is_hub(degree)).count() as u64,
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,

@@ -203,6 +203,7 @@ impl Counts {
             + lists(members, mirrors, masters);
         let bytes = masters * of_master + attached + phantoms * 2.0 * terminal + mirror_bytes;
         let census = Census {
+            row_ends: 0,
             vertices: masters as u64,
             edges: held as u64,
             edge_ends: 2 * held as u64,

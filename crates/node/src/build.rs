@@ -9,7 +9,7 @@ use bytes::Bytes;
 use phantom_engine::replicate_records;
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Topology, decode_keys};
-use phantom_layout::{Assignment, Builder, Mirroring, TooLarge};
+use phantom_layout::{Assignment, Builder, Census, Mirroring, TooLarge};
 use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -90,10 +90,12 @@ fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Faul
     let layout = Arc::new(builder.finish(&affordable_workers(&run.node)).map_err(no_room)?);
     run.node.workers.release_memory();
     debug!("a layout is built");
+    let shards = order.snapshot.row_ends.iter().zip(&*order.peers.ranks);
+    let row_ends = shards.filter(|&(_, &rank)| rank as usize == order.peers.rank).map(|(ends, _)| ends).sum();
     Ok(LocalGraph {
         snapshot: order.snapshot.clone(),
         peers: order.peers.clone(),
-        census: layout.census(),
+        census: Census { row_ends, ..layout.census() },
         layout,
         fetched_bytes: 0,
         records: None,

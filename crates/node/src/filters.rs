@@ -209,6 +209,7 @@ mod tests {
             text_ids: false,
             edge_fields: Vec::new(),
             row_pieces: Vec::new(),
+            row_ends: Vec::new(),
             chunks: Vec::new(),
             mirroring: Default::default(),
         };
@@ -232,6 +233,7 @@ mod tests {
         assert!(Filter::parse(&text).is_ok() && Filter::parse(&format!("{text} ")).is_err());
         let mut job = Job { filter: Some(text), ..Job::default() };
         job.bind(vec![UsedResult {
+            shard_bytes: 0,
             alias: "d".into(),
             run: 1,
             lane: 0,

@@ -58,6 +58,7 @@ pub async fn load(
     open: Arc<OpenLoad>,
     input: Reader,
 ) -> Result<(Option<LocalGraph>, Option<Summary>), Fault> {
+    crate::memory::hold_to_grant(&run.node, order.memory.unwrap_or(u64::MAX));
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;

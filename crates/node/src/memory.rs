@@ -48,6 +48,12 @@ pub fn affordable_workers(node: &Context) -> Workers {
     node.workers.at_most(Shares::of(node.config.memory).threads())
 }
 
+/// Has the run on this driver stopped before any other, if it takes more than it was `granted`. Its messages count against it
+/// too, though the node has a share for those.
+pub fn hold_to_grant(node: &Context, granted: u64) {
+    memory::hold_to_promise(granted.saturating_add(Shares::of(node.config.memory).buffers));
+}
+
 /// Runs a load, a build, a pass or an export on a driver of its own.
 pub async fn run_within_budget<T: Send + 'static>(
     node: &Context,

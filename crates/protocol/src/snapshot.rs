@@ -28,6 +28,9 @@ pub struct Snapshot {
     /// By shard, how many pieces those are stored as. It is empty if there are none.
     #[serde(default)]
     pub row_pieces: Vec<u32>,
+    /// By shard, how many ends of those rows it has. It is empty if there are none, or if an earlier build loaded them.
+    #[serde(default)]
+    pub row_ends: Vec<u64>,
     /// By shard, how many chunks a property is reshaped into. It is empty if the shards store their chunks.
     #[serde(default)]
     pub chunks: Vec<u32>,
@@ -48,6 +51,8 @@ impl Snapshot {
         let edge_fields = source.edge_fields().to_vec();
         let row_pieces = summary.shards.iter().map(|shard| shard.row_pieces as u32);
         let row_pieces = row_pieces.filter(|_| !edge_fields.is_empty()).collect();
+        let row_ends = summary.shards.iter().map(|shard| shard.row_ends);
+        let row_ends = row_ends.filter(|_| !edge_fields.is_empty()).collect();
         Self {
             id,
             fields: source.fields().to_vec(),
@@ -56,6 +61,7 @@ impl Snapshot {
             shards,
             edge_fields,
             row_pieces,
+            row_ends,
             chunks: summary.shards.iter().map(|shard| shard.chunks).collect(),
         }
     }

@@ -217,6 +217,44 @@ fn work_in_spare_memory_is_stopped_in_place_of_work_that_fits_without_it() {
 }
 
 #[test]
+fn the_work_that_is_beyond_its_promise_is_stopped_whichever_reaches_the_limit() {
+    let _turn = take_turn();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let workers = Workers::new(2);
+    for (is_mapped, holder_overdraws) in [(false, true), (true, true), (false, false)] {
+        let promise = |overdraws| if overdraws { MIB as u64 } else { LIMIT as u64 * 3 / 4 };
+        let (holding, is_holding) = tokio::sync::oneshot::channel();
+        let (growing, has_grown) = tokio::sync::oneshot::channel::<()>();
+        let (running, ended) = std::sync::mpsc::channel::<()>();
+        let (helpers, is_running) = (workers.clone(), running.clone());
+        let holder = workers.drive_within_budget(async move {
+            let _running = is_running;
+            memory::hold_to_promise(promise(holder_overdraws));
+            let _mapped = is_mapped.then(|| Pages::<u8>::resident(LIMIT / 2, LIMIT / 2, &helpers));
+            let _heap = (!is_mapped).then(|| black_box(vec![1u8; LIMIT / 2]));
+            holding.send(()).unwrap();
+            has_grown.await.unwrap_err();
+        });
+        let helpers = workers.clone();
+        let grower = workers.drive_within_budget(async move {
+            let _alive = (running, growing);
+            memory::hold_to_promise(promise(!holder_overdraws));
+            // What another thread has freed no longer counts.
+            for _ in 0..8 {
+                let buffer = black_box(Vec::<u8>::with_capacity(LIMIT / 4));
+                std::thread::spawn(|| drop(buffer)).join().unwrap();
+            }
+            is_holding.await.unwrap();
+            fill_heap(&helpers, LIMIT / 2);
+        });
+        let (held, grown) = runtime.block_on(async { tokio::join!(holder, grower) });
+        ended.recv().unwrap_err();
+        workers.release_memory();
+        assert_eq!([held.is_err(), grown.is_err()], [holder_overdraws, !holder_overdraws]);
+    }
+}
+
+#[test]
 fn a_request_that_takes_the_place_of_a_stopped_one_gives_way_too() {
     let _turn = take_turn();
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();

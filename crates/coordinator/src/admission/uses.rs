@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_algorithms::Registry;
-use phantom_api::{JobId, Submission};
+use phantom_api::JobId;
 use phantom_format::jobs::{Job, MAX_USES, Target};
+use serde_json::Value;
 
 use crate::job_line::JobLine;
 use crate::tables::records::Use;
@@ -46,9 +47,9 @@ impl PlannedUse {
     }
 }
 
-/// The jobs that a submission names by id.
-pub fn ids_used_by(submission: &Submission) -> BTreeSet<JobId> {
-    let uses = submission.jobs.iter().filter_map(|job| job["uses"].as_object());
+/// The jobs that the lines of a batch name by id.
+pub fn ids_used_by(lines: &[Value]) -> BTreeSet<JobId> {
+    let uses = lines.iter().filter_map(|job| job["uses"].as_object());
     uses.flat_map(|uses| uses.values().take(MAX_USES)).filter_map(|id| id.as_u64().map(JobId)).collect()
 }
 

@@ -24,8 +24,8 @@ impl Cluster {
     pub(super) fn carry_out(&mut self, decision: Decision) {
         match decision {
             Decision::StartLoad { load, replicas, memory } => self.start_load(load, replicas, memory),
-            Decision::BuildLayout { snapshot, assignment, memory } => {
-                self.start_build(snapshot, &assignment, memory)
+            Decision::BuildLayout { snapshot, assignment, memory, spans_ring } => {
+                self.start_build(snapshot, &assignment, memory, spans_ring)
             }
             Decision::StartExport { export, assignment, writers, memory } => {
                 self.start_export(&export, &assignment, writers, memory)
@@ -53,6 +53,7 @@ impl Cluster {
             Decision::Suspend(run) => self.suspend(run),
             Decision::EnlargeGroups(snapshot, nodes) => self.scheduler.require_larger_groups(snapshot, nodes),
             Decision::RecallSlowNodes(jobs) => self.recall_slow_nodes(jobs.into_iter().map(Need::Job)),
+            Decision::Refit(refit) => self.refit(refit),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
             Decision::DividePass(id, lanes) => self.divide_pass(id, lanes),
             Decision::SplitPass(id) => self.split_pass(id),
@@ -170,10 +171,14 @@ impl Cluster {
         info!(%run, snapshot = load.name, nodes, "a load starts");
     }
 
-    fn start_build(&mut self, snapshot: RunId, assignment: &[NodeId], memory: u64) {
+    fn start_build(&mut self, snapshot: RunId, assignment: &[NodeId], memory: u64, spans_ring: bool) {
+        let mut group = Group::new(assignment, &self.members);
+        if spans_ring {
+            group.stand_for_ring();
+        }
         let launch = Launch {
             work: Work::Layout(snapshot),
-            group: Arc::new(Group::new(assignment, &self.members)),
+            group: Arc::new(group),
             inputs: self.inputs(snapshot, []),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory,

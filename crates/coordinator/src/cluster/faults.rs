@@ -84,7 +84,13 @@ impl Cluster {
                 warn!(%run, reason, "a layout reached the memory limit beside repair, and will be tried again");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
-            _ if self.runs.count_fault(run, fault, self.cx.now()) => self.give_up(work, fault),
+            _ if self.runs.count_fault(run, fault, self.cx.now()) => {
+                if !(matches!(fault, Fault::OutOfMemory(_) | Fault::NoRoom(_))
+                    && self.retry_on_other_nodes(run))
+                {
+                    self.give_up(work, fault);
+                }
+            }
             (_, Fault::OutOfMemory(reason)) => {
                 warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
@@ -214,7 +220,10 @@ impl Cluster {
             let layout = self.runs.layouts().find(|layout| Some(layout.id) == attempt.layout());
             let shortfall = layout.and_then(|layout| leeway::shortfall(self.view(), pass, layout));
             let reason = shortfall.as_deref().unwrap_or(reason);
-            return self.fail_pass(id, &format!("the job does not fit: {reason}"));
+            if !self.retry_on_other_nodes(run) {
+                self.fail_pass(id, &format!("the job does not fit: {reason}"));
+            }
+            return;
         }
         warn!(pass = %id, lanes, reason, "a pass reached the memory limit, and its jobs will run one by one");
         self.runs.stop(run, self.members.roster(), &mut self.cx);

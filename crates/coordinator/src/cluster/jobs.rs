@@ -212,10 +212,12 @@ impl Cluster {
     /// Queues a job that has nothing to wait for but its turn.
     pub(super) fn hand_to_scheduler(&mut self, id: JobId, mut job: Job) {
         let snapshot = &self.tables.snapshots[self.tables.jobs[id].snapshot];
-        job.reads_stored_rows =
-            self.algorithms.needs_stored_rows(&job, !snapshot.shape.edge_fields.is_empty());
-        let density = (100 * snapshot.graph.rows).div_ceil(snapshot.graph.edges.max(1));
-        job.rows_per_hundred_edges = self.algorithms.edge_query(&job).map(|_| density.max(100));
+        crate::sizing::fit(
+            &mut job,
+            &snapshot.graph,
+            !snapshot.shape.edge_fields.is_empty(),
+            self.algorithms,
+        );
         self.queue_pieces(id, &job);
         self.cx.wake_scheduler();
     }

@@ -40,6 +40,7 @@ mod history;
 mod jobs;
 mod loads;
 mod losses;
+mod misfits;
 mod moves;
 mod nodes;
 mod pieces;

@@ -77,6 +77,8 @@ struct Evidence {
     with_its_pass: Series,
     /// The latest superstep that its pass had reached at any of those.
     furthest: u64,
+    /// Whether a node has stopped its pass at the memory limit.
+    has_reached_limit: bool,
     /// How often it has reached the memory limit just after other work was stopped.
     excuses: u32,
     /// The latest pass in whose only lane it has reached the limit. It may run again as another pass.
@@ -107,7 +109,7 @@ pub struct CrashLog {
     /// For each node that is down, the incident in which it failed.
     by_node: BTreeMap<NodeId, Arc<Incident>>,
     evidence: BTreeMap<Suspect, Evidence>,
-    /// Jobs whose pass a node has stopped at its memory limit. They run alone until they end.
+    /// Jobs whose pass a node has stopped at its memory limit. They share no pass until they end.
     over_memory: BTreeSet<JobId>,
 }
 
@@ -181,6 +183,7 @@ impl CrashLog {
 
     /// Notes that a job's pass reached a node's memory limit, and says whether it had done so before.
     pub fn note_over_memory(&mut self, job: JobId) -> bool {
+        self.evidence.entry(Suspect::Job(job)).or_default().has_reached_limit = true;
         !self.over_memory.insert(job)
     }
 
@@ -201,11 +204,15 @@ impl CrashLog {
         evidence.excuses <= MOST_EXCUSES
     }
 
-    /// Whether a job may run only with no other pass beside it.
-    pub fn is_isolated(&self, job: JobId) -> bool {
+    /// Whether a job may run only with no other pass beside it. That ends with its next checkpoint.
+    pub fn must_run_alone(&self, job: JobId) -> bool {
         let evidence = self.evidence.get(&Suspect::Job(job));
-        self.over_memory.contains(&job)
-            || evidence.is_some_and(|evidence| evidence.incidents.len() >= CRASHES_TO_ISOLATE)
+        evidence.is_some_and(|it| it.has_reached_limit || it.incidents.len() >= CRASHES_TO_ISOLATE)
+    }
+
+    /// Whether a job may not share its pass with another.
+    pub fn is_isolated(&self, job: JobId) -> bool {
+        self.has_overrun(job) || self.must_run_alone(job)
     }
 
     /// Whether a job's pass has crashed nodes so surely that its jobs must go on apart, to show the bad one.

@@ -7,6 +7,7 @@
 use super::Membership;
 use super::node::Node;
 use crate::ids::NodeId;
+use crate::placement::Ring;
 
 /// What must fail for all the copies of a shard to be lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +76,11 @@ impl Membership {
     /// Whether a shard that is whole on these nodes is on too few machines, or in one rack while two are up.
     pub fn are_short(&self, nodes: &[NodeId]) -> bool {
         !self.reach(nodes.iter(), self.holders.wanted)
+    }
+
+    /// Whether a part of the ring can keep copies as far apart as all of it can.
+    pub fn stores_as_safely(&self, part: &Ring) -> bool {
+        self.spread(part.nodes()) >= self.holders.attainable
     }
 
     /// Whether two racks are up, even if one of them takes no new copies.

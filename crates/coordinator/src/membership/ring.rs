@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use phantom_protocol::memory::Shares;
+
 use super::Membership;
 use crate::ids::NodeId;
 use crate::placement::Ring;
@@ -43,6 +45,13 @@ impl Membership {
     /// For how long the ring has been as it is.
     pub fn ring_age(&self) -> Duration {
         self.now.saturating_sub(self.ring_changed_at)
+    }
+
+    /// The part of the ring whose nodes have at least so many bytes for work, or all of it if none has.
+    pub fn ring_from(&self, floor: u64) -> Ring {
+        let has_enough = |&node: &NodeId| Shares::of(self.roster.memory_limit(node)).work >= floor;
+        let larger = self.roster.ring_of(self.ring.nodes().iter().copied().filter(has_enough));
+        if larger.nodes().is_empty() { self.ring.clone() } else { larger }
     }
 
     /// Also returns the nodes that are shunned.

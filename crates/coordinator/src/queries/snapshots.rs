@@ -1,9 +1,10 @@
 //! How snapshots and loads stand, and whether a load may go ahead.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_api::{
-    self as api, ErrorKind, Graph, LoadRequest, LoadStatus, NOT_LOADED_LATELY, NOT_YOURS, Result,
+    self as api, ErrorKind, Graph, JobId, LoadRequest, LoadStatus, NOT_LOADED_LATELY, NOT_YOURS, Result,
 };
 use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
@@ -36,8 +37,16 @@ pub fn graphs(view: View, user: Option<&str>) -> Vec<Graph> {
     granted.map(|snapshot| graph(view, snapshot, user)).collect()
 }
 
-/// How many nodes would share a graph, and the snapshot with this name, which `user` must be able to use.
-pub fn sizing_of(view: View, name: Option<&str>, user: Option<&str>) -> Result<(usize, Option<Stored>)> {
+/// How many nodes would share a graph, and the snapshot with this name, which `user` must be able to use. Of the `used`
+/// results, it knows those that they may read.
+pub fn sizing_of(
+    view: View,
+    name: Option<&str>,
+    user: Option<&str>,
+    used: &BTreeSet<JobId>,
+) -> Result<(usize, Option<Stored>)> {
+    let used =
+        used.iter().filter_map(|&id| view.tables.jobs.job(id).ok()).filter(|job| rights::owns(user, job));
     let snapshot =
         name.map(|name| rights::named(view, user, name)).transpose()?.map(|(snapshot, _)| snapshot);
     let stored = |snapshot: &SnapshotRecord| Stored {
@@ -52,6 +61,9 @@ pub fn sizing_of(view: View, name: Option<&str>, user: Option<&str>) -> Result<(
             .sum(),
         id_bytes: snapshot.id_bytes,
         counted: census_on_ring(view, snapshot),
+        row_ends: snapshot.shape.row_ends.clone(),
+        has_edge_columns: !snapshot.shape.edge_fields.is_empty(),
+        results: used.map(|job| (job.id, super::uses::shape_of_result(view, job, snapshot.id()))).collect(),
     };
     Ok((view.members.ring().nodes().len(), snapshot.map(stored)))
 }
@@ -294,7 +306,12 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
     // Repeated edges collapse, so only a graph that is many times too large is refused unseen.
     let fewest_edges = plan.edge_rows / 8;
     let layout = phantom_layout::estimate(plan.vertex_rows, fewest_edges, roster.count().max(1), mirroring);
-    if layout.build_peak > memory::budget(ring, roster) {
+    if ring
+        .iter()
+        .map(|&node| memory::budget(&[node], roster))
+        .max()
+        .is_some_and(|most| layout.build_peak > most)
+    {
         let shortfall = memory::shortfall(layout.build_peak, ring, roster);
         return Err(ErrorKind::Refused.because(format!("the graph does not fit: {shortfall}")));
     }

@@ -1,11 +1,13 @@
 //! Whether the results that a job uses can be read.
 
 use phantom_format::jobs::UsedResult;
+use phantom_protocol::RunId;
 use phantom_storage::Object;
 
 use super::presence::Presence;
 use super::results;
 use crate::replication::Survey;
+use crate::sizing;
 use crate::tables::records::{End, JobRecord, Use};
 use crate::view::View;
 
@@ -63,13 +65,26 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
     }
     let bind = |used: &Use| {
         let (output, _) = view.tables.jobs[used.job].output().expect("nothing is lacking");
-        let alias = used.alias.clone();
-        let columns = view.tables.jobs[used.job].line.columns(view.algorithms).unwrap_or_default();
-        let snapshot =
-            Some(view.tables.jobs[used.job].snapshot).filter(|&it| it != job.snapshot).map(|it| it.0);
-        UsedResult { alias, run: output.run, lane: output.number, columns, snapshot }
+        let shape = shape_of_result(view, &view.tables.jobs[used.job], job.snapshot);
+        UsedResult { alias: used.alias.clone(), run: output.run, lane: output.number, ..shape }
     };
     Ok(job.uses.iter().map(bind).collect())
+}
+
+/// All that sizing needs to know of a job's result, for a job on the snapshot `reader` that uses it. It names no output.
+pub fn shape_of_result(view: View, job: &JobRecord, reader: RunId) -> UsedResult {
+    let columns = job.line.columns(view.algorithms).unwrap_or_default();
+    let snapshot = Some(job.snapshot).filter(|&it| it != reader);
+    let record = snapshot.and_then(|it| view.tables.snapshots.get(it));
+    let shard_bytes = record.map_or(0, |record| sizing::joined_shard(record, columns.len()));
+    UsedResult {
+        alias: String::new(),
+        run: job.id.0,
+        lane: 0,
+        columns,
+        snapshot: snapshot.map(|it| it.0),
+        shard_bytes,
+    }
 }
 
 fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use) -> Result<Object, Cause> {

@@ -49,6 +49,11 @@ impl Group {
         }
     }
 
+    /// Has it count as the whole ring, though it may lack the nodes that are [too small](super::misfits).
+    pub fn stand_for_ring(&mut self) {
+        self.spans_ring = true;
+    }
+
     /// By rank.
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes

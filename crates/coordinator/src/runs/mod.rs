@@ -16,6 +16,7 @@ mod attempt;
 mod group;
 mod layout;
 pub mod memory;
+pub mod misfits;
 mod setbacks;
 mod stored;
 
@@ -62,6 +63,7 @@ pub struct Runs {
     attempts: BTreeMap<RunId, Attempt>,
     layouts: BTreeMap<LayoutId, Layout>,
     ledger: Ledger,
+    pub floors: misfits::Floors,
     /// The faults that each piece of work has met since it last made progress, and when the last was counted.
     faults: BTreeMap<Work, (u32, Duration)>,
     setbacks: BTreeMap<Work, Setbacks>,

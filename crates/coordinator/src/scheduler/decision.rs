@@ -10,6 +10,7 @@ use phantom_protocol::RunId;
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::runs::Work;
+use crate::runs::misfits::Refit;
 use crate::tables::records::Options;
 use crate::view::View;
 
@@ -28,6 +29,8 @@ pub enum Decision {
         assignment: Vec<NodeId>,
         /// On each of them, at the peak.
         memory: u64,
+        /// Whether it is for all of the snapshot's work, instead of for one of several groups.
+        spans_ring: bool,
     },
     /// Starts an export that is overdue. Each shard is written by its node of the `assignment`.
     StartExport {
@@ -43,6 +46,8 @@ pub enum Decision {
     EnlargeGroups(RunId, usize),
     /// These jobs do not fit on the ring, so the nodes that were left out for being slow must join it again.
     RecallSlowNodes(Vec<JobId>),
+    /// A job does not fit on the nodes of its snapshot's layout, and may on others of the ring.
+    Refit(Refit),
     /// Starts a new pass, whose jobs have been taken from the queue.
     StartPass(NewPass, Grant),
     /// Starts another attempt at a pass, from its checkpoint if it has one.

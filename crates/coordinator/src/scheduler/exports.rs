@@ -109,11 +109,14 @@ fn try_to_start(view: View, export: &Export) -> Step {
             false => Step::Wait(reason.into(), None),
         };
     }
-    let Some(assignment) = assign(view, export) else {
+    // Nodes that are too small for a writer are left out, if others are much larger.
+    let budgets = members.ring().nodes().iter().map(|&node| memory::budget(&[node], members.roster()));
+    let ring = members.ring_from((budgets.max().unwrap_or(0) / 2).min(2 * writer_bytes(&export.plan)));
+    let nodes = ring.nodes();
+    let Some(assignment) = assign(view, export, nodes) else {
         return Step::Wait("no node takes work".into(), None);
     };
 
-    let nodes = members.ring().nodes();
     let roster = members.roster();
     // The estimate is generous, and a node stops an export that does not fit, so a tight limit is no reason to refuse.
     let each = writer_bytes(&export.plan).min(memory::budget(nodes, roster) / 2);
@@ -139,8 +142,8 @@ fn try_to_start(view: View, export: &Export) -> Step {
 }
 
 /// Gives each shard to the less busy of the nodes that hold it, or to any node if neither takes work and can write there.
-fn assign(view: View, export: &Export) -> Option<Vec<NodeId>> {
-    let writers = export.cut_off.usable(view.members.ring().nodes(), view.members);
+fn assign(view: View, export: &Export, nodes: &[NodeId]) -> Option<Vec<NodeId>> {
+    let writers = export.cut_off.usable(nodes, view.members);
     let is_writer = BTreeSet::from_iter(&writers);
     let mut shards_of = BTreeMap::<NodeId, usize>::new();
     let choose = |mut holders: Vec<NodeId>| {

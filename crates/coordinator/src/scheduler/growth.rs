@@ -32,6 +32,7 @@ pub fn decide(view: View, queue: &Queue, snapshot: RunId, plan: &Plan) -> Option
     let ring = view.members.ring().nodes();
     let is_far_behind = |layout: &&Layout| {
         layout.group.spans_ring()
+            && super::layouts::is_outgrown(view, layout)
             && layout.vacated_since.is_none()
             && ring.len() as f64 >= MUCH * layout.group.nodes().len() as f64
     };

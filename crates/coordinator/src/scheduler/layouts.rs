@@ -11,7 +11,9 @@ use phantom_protocol::memory::mebibytes;
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::measurements::{Measurements, Shape};
 use crate::ids::{LayoutId, NodeId};
+use crate::placement::Ring;
 use crate::queries::presence::Presence;
+use crate::runs::misfits::{Misfit, Refit, ring_for};
 use crate::runs::{Layout, memory};
 use crate::view::View;
 use crate::{placement, sizing};
@@ -44,7 +46,7 @@ pub fn whole(view: View<'_>, snapshot: RunId) -> Result<&Layout, Verdict> {
         |it: &&Layout| it.group.spans_ring() && is_outgrown(view, it) && !view.runs.is_in_use(it.id);
     match view.runs.layouts_of(snapshot).find(is_spent) {
         Some(spent) => Err(Decision::DropLayout(spent.id).into()),
-        None => over_ring(view, snapshot).ok_or_else(|| build(view, snapshot, view.members.ring().nodes())),
+        None => over_ring(view, snapshot).ok_or_else(|| build_whole(view, snapshot)),
     }
 }
 
@@ -70,7 +72,7 @@ pub fn nearly_whole<'a>(view: View<'a>, snapshot: RunId, measured: &Measurements
 /// The next step towards a layout that takes in the nodes which have joined, beside one that is still in use.
 pub fn regrow(view: View, snapshot: RunId) -> Verdict {
     match whole(view, snapshot) {
-        Ok(_) => build(view, snapshot, view.members.ring().nodes()),
+        Ok(_) => build_whole(view, snapshot),
         Err(verdict) => verdict,
     }
 }
@@ -92,7 +94,7 @@ pub fn form_groups(
         } else if view.runs.builds_of(snapshot).any(|attempt| attempt.group.nodes() == nodes) {
             is_any_forming = true;
         } else {
-            match build(view, snapshot, nodes) {
+            match build(view, snapshot, nodes, view.members.ring()) {
                 Verdict::Do(decision) => return Err(decision.into()),
                 Verdict::Wait(reason) => obstacle = obstacle.or(Some(reason)),
             }
@@ -154,10 +156,14 @@ fn idle<'a>(view: View<'a>, nodes: &[NodeId], spared: Option<LayoutId>) -> Vec<&
     idle
 }
 
-/// The next step towards a layout on these nodes.
-fn build(view: View, snapshot: RunId, nodes: &[NodeId]) -> Verdict {
+fn build_whole(view: View, snapshot: RunId) -> Verdict {
+    let ring = ring_for(view, snapshot);
+    build(view, snapshot, ring.nodes(), &ring)
+}
+
+/// The next step towards a layout on these nodes of a ring.
+fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict {
     let roster = view.members.roster();
-    let ring = view.members.ring();
     let spans_ring = nodes == ring.nodes();
     if !view.replication.is_reachable(snapshot.body(), roster) {
         return wait("a shard is only on nodes that the others cannot reach");
@@ -170,6 +176,10 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId]) -> Verdict {
         }
         if view.members.shuns_nodes() {
             return Decision::RecallSlowNodes(view.open_jobs_on(snapshot)).into();
+        }
+        let refit = |&job| Refit::after(view, job, Misfit::new(memory, nodes, roster));
+        if let Some(refit) = view.open_jobs_on(snapshot).first().and_then(refit) {
+            return Decision::Refit(refit).into();
         }
         let shortfall = memory::shortfall(memory, nodes, roster);
         let reason = format!("snapshot {} does not fit: {shortfall}", stored.graph.name);
@@ -188,7 +198,7 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId]) -> Verdict {
             } else {
                 placement::assign_in_runs(stored.shape.shards.len(), nodes)
             };
-            Decision::BuildLayout { snapshot, assignment, memory }.into()
+            Decision::BuildLayout { snapshot, assignment, memory, spans_ring }.into()
         }
         Ok(false) => {
             let reason =

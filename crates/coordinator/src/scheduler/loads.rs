@@ -75,7 +75,8 @@ pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verd
         return Err(Obstacle::Own(Wait::for_time("it waits for its turn, while another load runs")).into());
     }
 
-    let nodes = members.ring().nodes();
+    let ring = &load.ring(members);
+    let nodes = ring.nodes();
     let budget = memory::budget(nodes, members.roster());
     let has_limit = memory::limit(nodes, members.roster()).is_some();
     let ample = match load.has_outgrown_estimate && has_limit {
@@ -91,13 +92,13 @@ pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verd
         return Err(Obstacle::Own(Wait { reason, need: Some(need) }).into());
     }
     // What the nodes have saved fits only the last attempt's shards. They are kept unless the ring has outgrown them.
-    let fitting = placement::shard_count(members.ring());
+    let fitting = placement::shard_count(ring);
     let earlier =
         load.division.as_ref().map(|division| division.shards).filter(|&shards| 2 * shards > fitting);
     let unplaced = vec![Vec::new(); earlier.or_else(|| like::shards(view, load)).unwrap_or(fitting)];
     Ok(Decision::StartLoad {
         load: load.key.clone(),
-        replicas: placement::replicas(&unplaced, members.ring(), members.copies()),
+        replicas: placement::replicas(&unplaced, ring, members.copies()),
         memory: has_limit.then_some(bytes),
     })
 }

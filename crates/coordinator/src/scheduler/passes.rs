@@ -9,8 +9,8 @@ use super::measurements::Measurements;
 use super::portions::{NARROWING, Share};
 use super::queue::{Queue, Queued, came_together};
 use super::waits::{
-    enlarge, free_memory, may_fit_with_slow_nodes, shortfall, wait_for_a_place, wait_for_memory,
-    wait_for_nodes, wait_for_running_passes,
+    enlarge, free_memory, may_fit_with_slow_nodes, shortfall, try_other_nodes, wait_for_a_place,
+    wait_for_memory, wait_for_nodes, wait_for_running_passes,
 };
 use super::{layouts, leeway, slots};
 use crate::effort::MANY_SWEEPS;
@@ -131,6 +131,9 @@ fn admit(view: View, first: &Queued, layout: &Layout, alone: Grant) -> Result<Gr
     wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
     if !fits && may_fit_with_slow_nodes(view, layout, alone) {
         return Err(Decision::RecallSlowNodes(vec![first.id]).into());
+    }
+    if !fits {
+        try_other_nodes(view, layout, first.id, alone)?;
     }
     if !fits && view.members.expects_nodes() {
         return Err(wait_for_nodes(view, layout, alone));

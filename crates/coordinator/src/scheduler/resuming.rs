@@ -5,8 +5,8 @@ use super::lanes::Room;
 use super::narrowing::{self, Narrower};
 use super::portions::Share;
 use super::waits::{
-    enlarge, free_memory, may_fit_with_slow_nodes, wait_for_a_place, wait_for_memory, wait_for_nodes,
-    wait_for_running_passes,
+    enlarge, free_memory, may_fit_with_slow_nodes, try_other_nodes, wait_for_a_place, wait_for_memory,
+    wait_for_nodes, wait_for_running_passes,
 };
 use super::{layouts, leeway};
 use crate::effort::Demand;
@@ -65,6 +65,9 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
         return Ok(Decision::RecallSlowNodes(pass.jobs().collect()));
     }
     wait_for_running_passes(view, layout, pass.jobs(), fits)?;
+    if !fits && record.checkpoint.is_some() && narrower.is_none() {
+        try_other_nodes(view, layout, pass.jobs().next().expect("a pass has a job"), grant)?;
+    }
 
     let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());
     let is_stranded = record.checkpoint.is_some_and(|checkpoint| !is_reachable(checkpoint));

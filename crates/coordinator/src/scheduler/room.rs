@@ -106,8 +106,8 @@ fn is_met_without(view: View, need: &Need, leaving: &[&Attempt]) -> bool {
     match need.lack {
         Lack::Solitude => passes.next().is_none(),
         Lack::Place => {
-            let is_isolated = |job| view.members.crashes().is_isolated(job);
-            !passes.any(|pass| pass.jobs().any(is_isolated))
+            let must_run_alone = |job| view.members.crashes().must_run_alone(job);
+            !passes.any(|pass| pass.jobs().any(must_run_alone))
                 && slots::has_place(&need.nodes, staying.iter().copied())
         }
         Lack::Memory(bytes) => {

@@ -6,6 +6,7 @@ use phantom_protocol::memory::mebibytes;
 use super::decision::{Decision, Grant, Lack, Need, Obstacle, Verdict, Wait};
 use super::leeway::LEEWAY;
 use super::{layouts, slots};
+use crate::runs::misfits::{Misfit, Refit};
 use crate::runs::{Layout, memory};
 use crate::view::View;
 
@@ -16,17 +17,14 @@ pub fn wait_for_running_passes(
     mut jobs: impl Iterator<Item = JobId>,
     fits: bool,
 ) -> Result<(), Obstacle> {
-    let is_isolated = |job| view.members.crashes().is_isolated(job);
-    let until_idle = |reason: &str| {
-        let need = Need { nodes: layout.group.nodes().to_vec(), lack: Lack::Solitude, layout: None };
-        Err(Obstacle::Own(Wait { reason: reason.into(), need: Some(need) }))
-    };
+    let must_run_alone = |job| view.members.crashes().must_run_alone(job);
+    let until_idle = |reason| Err(for_solitude(layout, reason));
     let mut beside =
         view.running_passes().filter(|(_, attempt)| attempt.group.overlaps(layout.group.nodes()));
-    if beside.clone().next().is_some() && jobs.any(is_isolated) {
+    if beside.clone().next().is_some() && jobs.any(must_run_alone) {
         return until_idle("nodes crashed or ran out of memory under it, so it waits to run alone");
     }
-    if beside.any(|(pass, _)| pass.jobs().any(is_isolated)) {
+    if beside.any(|(pass, _)| pass.jobs().any(must_run_alone)) {
         let reason = "a job under which nodes crashed or ran out of memory is running alone";
         return Err(for_a_place(layout, reason));
     }
@@ -34,6 +32,23 @@ pub fn wait_for_running_passes(
         return until_idle("it needs the nodes that have joined, which the running passes do not use");
     }
     Ok(())
+}
+
+/// Fails if a job that does not fit a layout over the ring may fit [on another floor](crate::runs::misfits).
+pub fn try_other_nodes(view: View, layout: &Layout, job: JobId, grant: Grant) -> Result<(), Verdict> {
+    let misfit = Misfit::new(layout.memory() + grant.bytes, layout.group.nodes(), view.members.roster());
+    match Refit::after(view, job, misfit) {
+        None => Ok(()),
+        Some(_) if view.runs.is_in_use(layout.id) => {
+            Err(for_solitude(layout, "it fits only on other nodes than the running passes use").into())
+        }
+        Some(refit) => Err(Decision::Refit(refit).into()),
+    }
+}
+
+fn for_solitude(layout: &Layout, reason: &str) -> Obstacle {
+    let need = Need { nodes: layout.group.nodes().to_vec(), lack: Lack::Solitude, layout: None };
+    Obstacle::Own(Wait { reason: reason.into(), need: Some(need) })
 }
 
 /// Fails if any node of a layout has the most passes that it takes.

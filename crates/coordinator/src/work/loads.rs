@@ -24,7 +24,8 @@ use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Membership;
 use crate::origin::{Asked, Origin};
-use crate::placement::ByShard;
+use crate::placement::{ByShard, Ring};
+use crate::runs::misfits::{Misfit, Misfits};
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::Ticket;
@@ -95,6 +96,9 @@ pub struct Load {
     pub has_outgrown_estimate: bool,
     /// The size of a ring on which one has not fitted, while more nodes were expected.
     pub outgrown_ring: Option<usize>,
+    /// The [floor](crate::runs::misfits) of its next attempt, and those on which it has not fitted.
+    pub floor: u64,
+    pub misfits: Misfits,
 }
 
 /// The snapshot of an attempt that has stored its topology, while jobs run on it ahead of its commit.
@@ -163,6 +167,8 @@ impl Load {
             needs_all_memory: false,
             has_outgrown_estimate: false,
             outgrown_ring: None,
+            floor: 0,
+            misfits: Default::default(),
         }
     }
 
@@ -229,6 +235,20 @@ impl Load {
         limit.is_some()
             && ample_for_load(&self.source, nodes) < Shares::of(limit).work
             && !std::mem::replace(&mut self.has_outgrown_estimate, true)
+    }
+
+    /// The nodes of its next attempt.
+    pub fn ring(&self, members: &Membership) -> Ring {
+        let larger = members.ring_from(self.floor);
+        if members.stores_as_safely(&larger) { larger } else { members.ring().clone() }
+    }
+
+    /// Takes in that it has not fitted on those nodes, and says whether it may on others.
+    pub fn change_floor(&mut self, members: &Membership) -> bool {
+        self.misfits.add(Misfit::overrun(self.ring(members).nodes(), members.roster()));
+        let floor = self.misfits.next_floor(members, |_, ring| members.stores_as_safely(ring));
+        self.floor = floor.unwrap_or(0);
+        floor.is_some()
     }
 
     /// Has it wait for all the memory from now on, if an attempt may have met this fault only because of other work.

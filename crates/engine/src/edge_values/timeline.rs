@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use phantom_layout::Address;
-use phantom_runtime::Pages;
+use phantom_runtime::{Pages, Workers};
 
 use super::slices::{SLICED_ONE_IN, Slice};
 use crate::edge::EdgeInput;
@@ -50,8 +50,10 @@ impl Graph {
         let Some(input) = self.edge_input() else { return timelines };
         let context = &self.engine.context;
         let sizes = context.layout.numbering.sizes().enumerate();
-        for sides in
-            context.workers.map(sizes, |(local_shard, size)| list_rows(&input, slice, local_shard, size))
+        let alone = context.workers.at_most(1);
+        for sides in context
+            .workers
+            .map(sizes, |(local_shard, size)| list_rows(&input, slice, local_shard, size, &alone))
         {
             timelines.iter_mut().zip(sides).for_each(|(timeline, side)| timeline.shards.push(side));
         }
@@ -64,6 +66,7 @@ fn list_rows(
     slice: &Slice,
     local_shard: usize,
     size: usize,
+    workers: &Workers,
 ) -> [(Vec<usize>, Pages<TimedRow>); 2] {
     let EdgeInput { values, order, .. } = input;
     let (first, last) = slice.times().into_inner();
@@ -76,7 +79,8 @@ fn list_rows(
     });
     let mut sides = starts.map(|mut starts| {
         (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
-        let rows = Pages::<TimedRow>::zeroed(starts[size + 1]);
+        // Filling them passes no safe point, so they are refused here if they do not fit.
+        let rows = Pages::<TimedRow>::resident(starts[size + 1], starts[size + 1], workers);
         (starts, rows)
     });
     order.for_wanted_ends(local_shard, has_rows, |index, side, to, edge| {

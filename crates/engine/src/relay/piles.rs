@@ -3,6 +3,7 @@
 //! Masters are dealt to *buckets* 64 at a time, which spreads the hubs. One thread at a time works on a bucket.
 
 use bytemuck::{Pod, Zeroable};
+use phantom_runtime::memory::with_room;
 
 use crate::channel::WORTH_FORKING;
 use crate::vertex::{Context, PassId, Vertex};
@@ -111,11 +112,13 @@ impl<T: Pod + Send + Sync> Piles<T> {
                 ends.push((master as u32, end));
             }
             let mut messages = bytemuck::zeroed_vec(end);
-            for Addressed { master, message } in parcels.into_iter().flatten() {
-                let cursor = &mut cursors[place_of(master as usize, buckets)];
-                messages[*cursor] = message;
-                *cursor += 1;
-            }
+            with_room(end * size_of::<T>(), || {
+                for Addressed { master, message } in parcels.into_iter().flatten() {
+                    let cursor = &mut cursors[place_of(master as usize, buckets)];
+                    messages[*cursor] = message;
+                    *cursor += 1;
+                }
+            });
             Bucket::new(ends, messages, buckets)
         };
         let workers = context.workers.at_most(1 + parcels / 32);

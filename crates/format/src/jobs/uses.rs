@@ -40,6 +40,9 @@ pub struct UsedResult {
     /// The snapshot that it is of, if that is not the job's own. It is then joined by the users' ids.
     #[serde(default)]
     pub snapshot: Option<u64>,
+    /// If so, the most that a node holds while it joins one shard of it. It is 0 in a pass that an earlier build began.
+    #[serde(default)]
+    pub shard_bytes: u64,
 }
 
 impl Job {

@@ -26,6 +26,8 @@ pub struct Packed {
     pub distinct_edges: u64,
     /// By local shard, how many links its topology has.
     pub links: Vec<u64>,
+    /// For every shard, how many ends it has of the rows that this node has stored.
+    pub row_ends: Vec<u64>,
 }
 
 /// The packed blocks that have come to one shard.
@@ -46,6 +48,10 @@ pub async fn store(
 ) -> Result<Packed> {
     let received = loader.budget.spill_buffer(Portion::Blocks);
     let nothing = Arrivals { sizes: vec![0; loader.shards.count()], links: 0 };
+    let row_ends = match &held {
+        Held::Edges(_) => vec![0; loader.shards.count()],
+        Held::Rows(rows) => rows.ends_by_shard(loader),
+    };
     let round = PackBlocks {
         loader,
         origins,
@@ -69,7 +75,7 @@ pub async fn store(
     let arrivals = Vec::from_iter(arrivals.into_iter().map(Mutex::into_inner));
     store_topologies(loader, numbering, &received, &arrivals).await?;
     let links = arrivals.iter().map(|arrivals| arrivals.links).collect();
-    Ok(Packed { distinct_edges: distinct_edges.into_inner(), links })
+    Ok(Packed { distinct_edges: distinct_edges.into_inner(), links, row_ends })
 }
 
 async fn store_topologies(

@@ -105,6 +105,18 @@ impl BlockRows {
         Ok(())
     }
 
+    /// For each shard, how many ends of these rows are in it.
+    pub fn ends_by_shard(&self, loader: &Loader) -> Vec<u64> {
+        let mut ends = vec![0; loader.shards.count()];
+        for (sizes, &holder) in self.sizes.iter().zip(loader.shards.local()) {
+            for (other, size) in sizes.lock().iter().enumerate() {
+                ends[holder] += size.rows as u64;
+                ends[other] += size.rows as u64;
+            }
+        }
+        ends
+    }
+
     /// The rows of one block, if it has any and this shard holds it.
     pub fn block(&self, local: usize, other: usize) -> Option<List> {
         let size = self.sizes[local].lock()[other];

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use phantom_format::columns::Kind;
 use phantom_format::jobs::Wanted;
+use phantom_runtime::memory::with_room;
 use phantom_runtime::{Pages, Workers};
 
 use super::exact_sum::ExactSum;
@@ -144,8 +145,9 @@ impl Filling<'_> {
                 let sums = parts.iter().map(|part| bytemuck::cast_slice(part)[0]);
                 weight_word(sums.fold(ExactSum::default(), ExactSum::plus).value())
             } else {
-                let mut times = parts.concat();
-                drop(parts);
+                // Each part is freed as its copy is touched, so the times of a very long edge are not held twice.
+                let mut times = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+                parts.into_iter().for_each(|part| with_room(size_of_val(&*part), || times.extend(part)));
                 times.sort_unstable_by_key(|&time| time as i64);
                 times.dedup();
                 let mut arrays = self.arrays.lock();

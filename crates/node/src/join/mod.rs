@@ -58,7 +58,8 @@ pub async fn join(
     let index = join.index(&routes).await?;
     for result in order.foreign.iter() {
         let wanted = wanted_columns(order, result.output, run.node.config.algorithms);
-        let (empty, mut arrived) = join.fetch(result, &wanted, &index).await?;
+        let at_once = affordable_shards(order, result.output);
+        let (empty, mut arrived) = join.fetch(result, &wanted, &index, at_once).await?;
         let pieces =
             routes.iter().map(|route| (route.shard, arrived.remove(&route.shard).unwrap_or_default()));
         joined.extend(run.node.workers.map(Vec::from_iter(pieces), |(shard, pieces)| {
@@ -67,6 +68,13 @@ pub async fn join(
         }));
     }
     Ok(joined)
+}
+
+/// How many shards of a result a member has room to read at once. A footprint has one, and more may take a part of what the
+/// pass does not need yet.
+fn affordable_shards(order: &Pass, output: Object) -> usize {
+    let used = order.jobs.iter().flat_map(|job| &job.used).find(|used| used_output(used) == output);
+    used.and_then(|used| (order.memory / 4).checked_div(used.shard_bytes)).unwrap_or(1) as usize
 }
 
 /// The positions of those of a result's columns that any open lane names.
@@ -108,7 +116,7 @@ impl Join<'_> {
         let mut counts = vec![0; nodes];
         peers.ranks.iter().for_each(|&rank| counts[rank as usize] += 1);
         let index = Unsorted::new();
-        for routes in in_turns(routes, counts.into_iter().max().unwrap_or(0)) {
+        for routes in in_turns(routes, counts.into_iter().max().unwrap_or(0), usize::MAX) {
             let mut shards = Vec::new();
             for route in routes {
                 let (node, snapshot) = (&*self.run.node, &*self.graph.snapshot);
@@ -137,12 +145,13 @@ impl Join<'_> {
         result: &ForeignResult,
         wanted: &[usize],
         index: &Index,
+        affordable: usize,
     ) -> Result<(Vec<Column>, BTreeMap<u32, Vec<Rows<u32>>>), Fault> {
         let (nodes, peers) = (self.nodes(), &self.graph.peers);
         let routes = Vec::from_iter(result.routes.iter().skip(peers.rank).step_by(nodes).cloned());
         let empty = Mutex::new(Vec::new());
         let arrived = Mutex::new(BTreeMap::<u32, Vec<Rows<u32>>>::new());
-        for routes in in_turns(&routes, result.routes.len().div_ceil(nodes)) {
+        for routes in in_turns(&routes, result.routes.len().div_ceil(nodes), affordable) {
             let mut shards = Vec::new();
             for route in routes {
                 let shard =
@@ -193,9 +202,10 @@ impl Join<'_> {
     }
 }
 
-/// Cuts a node's shards into as many turns as the node with the `most` takes. The last turns may be empty.
-fn in_turns(routes: &[Route], most: usize) -> impl Iterator<Item = &[Route]> {
-    let at_once = most.div_ceil(SHARDS_FOR_ONE_AT_ONCE).max(1);
+/// Cuts a node's shards into as many turns as the node with the `most` takes, of no more shards than are `affordable`.
+/// The last turns may be empty.
+fn in_turns(routes: &[Route], most: usize, affordable: usize) -> impl Iterator<Item = &[Route]> {
+    let at_once = most.div_ceil(SHARDS_FOR_ONE_AT_ONCE).min(affordable).max(1);
     routes.chunks(at_once).chain(std::iter::repeat(&[][..])).take(most.div_ceil(at_once))
 }
 

@@ -22,7 +22,7 @@ use crate::gauges;
 use crate::inputs::{InputReader, Lookups};
 use crate::join::join;
 use crate::local_graph::LocalGraph;
-use crate::memory::affordable_workers;
+use crate::memory::{affordable_workers, hold_to_grant};
 use crate::routes::LatestRoutes;
 use crate::row_reader::RowReader;
 use crate::run::{Channel, Run};
@@ -44,6 +44,7 @@ pub async fn run(
     routes: LatestRoutes,
     requests: watch::Receiver<Requests>,
 ) -> Result<Event, Fault> {
+    hold_to_grant(&run.node, order.memory);
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
     // All members take part in these rounds, so new routes cannot begin them again.

@@ -6,13 +6,15 @@
 //!   allocated and never touched is not resident, and memory that was freed may still be.
 //! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
 //!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
-//! - `spare` lists the work that was promised no memory, which is stopped before any that was.
+//! - `spare` lists the work that was promised no memory, which is stopped before any that was. Next goes the work whose
+//!   `account` is furthest beyond its promise.
 //! - `freed` holds the pages of large arrays until new ones want them, while there is room to spare.
 //! - `heap` keeps the C library from holding on to freed memory, and `code` lets go of unused pages of the program.
 //!
 //! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
 //! allocation whose size an input decides should therefore call [`check`] first.
 
+mod account;
 mod allocator;
 mod budget;
 mod code;
@@ -33,5 +35,5 @@ pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
-pub use spare::Precedence;
+pub use spare::{Precedence, hold_to_promise};
 pub use stop::{is_abandoned, is_overdue, keep_until_freed, room_for_task, safe_point, with_room};

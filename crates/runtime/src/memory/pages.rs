@@ -7,6 +7,7 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::Pod;
 use memmap2::MmapMut;
 
+use super::account::Charge;
 use super::freed::{self, HUGE_PAGE, Memory};
 use super::{budget, count, stop};
 use crate::Workers;
@@ -26,6 +27,8 @@ pub struct Pages<T> {
     len: usize,
     /// The bytes that [`reach`](Self::reach) has made resident.
     reached: usize,
+    /// Only for as much as is sure to be touched.
+    charge: Charge,
     item: PhantomData<T>,
 }
 
@@ -36,6 +39,7 @@ impl<T: Pod> Pages<T> {
     /// If its size does not fit in the address space.
     pub fn zeroed(len: usize) -> Self {
         let pages = Self::mapped(len, true);
+        pages.charge.raise_to(size_of_val(&*pages));
         pages.make_way_for(size_of_val(&*pages));
         pages
     }
@@ -69,7 +73,8 @@ impl<T: Pod> Pages<T> {
             let _ = map.advise_range(advice, 0, whole);
         }
         count::add(bytes as i64);
-        let pages = Self { map: ManuallyDrop::new(map), len, reached: 0, item: PhantomData };
+        let pages =
+            Self { map: ManuallyDrop::new(map), len, reached: 0, charge: Charge::of(0), item: PhantomData };
         stop::safe_point();
         pages
     }
@@ -128,6 +133,7 @@ impl<T: Pod> Pages<T> {
         self.make_way_for(bytes - first);
         // An array that cannot fit is refused before any of it is touched.
         stop::reserve(bytes - first);
+        self.charge.raise_to(bytes);
         #[cfg(target_os = "linux")]
         if TAKES_ADVICE {
             let map = &self.map;

@@ -3,6 +3,7 @@
 //!
 //! The limit stops whatever comes to a safe point next, and that is most often a pass that is well within its grant. So
 //! before promised work is stopped, all work in spare memory is, and the promised work waits to see whether that makes room.
+//! If it does not, the work that is furthest beyond its promise is stopped in the same way.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -10,10 +11,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::budget::{self, OutOfMemory, Reservation};
-use super::stop::{Signal, StopSignal};
+use super::stop::{self, Signal, StopSignal};
 
 /// Stopped work may need a lock that a waiting thread holds before it can free its memory. So the wait has an end.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A pass may have to finish a long task first.
+const PATIENCE_WITH_OVERDRAWN: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(1);
 
 /// Which work gives way to which, the first to all the others.
@@ -31,10 +34,13 @@ pub enum Precedence {
 
 type Work = Weak<Signal>;
 
-static SPARE: Mutex<Spare> = Mutex::new(Spare { work: Vec::new(), waiting: Vec::new() });
+static SPARE: Mutex<Spare> =
+    Mutex::new(Spare { work: Vec::new(), promises: Vec::new(), waiting: Vec::new() });
 
 struct Spare {
     work: Vec<(Work, Precedence)>,
+    /// The bytes that other work was promised, where that is known.
+    promises: Vec<(Work, u64)>,
     /// The refusals of the threads that are waiting for room.
     waiting: Vec<OutOfMemory>,
 }
@@ -48,6 +54,14 @@ pub(crate) fn admit(signal: &StopSignal, precedence: Precedence) -> Result<(), O
     spare.work.retain(|(work, _)| work.strong_count() > 0);
     spare.work.push((Arc::downgrade(signal), precedence));
     Ok(())
+}
+
+/// Has this thread's work give way to other work at the limit, whenever it holds more than so many bytes.
+pub fn hold_to_promise(bytes: u64) {
+    let Some(signal) = stop::signal() else { return };
+    let mut spare = SPARE.lock();
+    spare.promises.retain(|(work, _)| work.strong_count() > 0);
+    spare.promises.push((Arc::downgrade(&signal), bytes));
 }
 
 /// Whether some thread is waiting for stopped work to free its memory.
@@ -95,6 +109,49 @@ pub(super) fn reclaim(
             break room;
         }
     };
+    let room = match room {
+        Err(error) if own >= Precedence::ForRun => take_from_overdrawn(signal, bytes, error),
+        room => room,
+    };
     SPARE.lock().waiting.pop();
     room
+}
+
+/// Stops other work that is beyond its promise, the furthest first, until there is room or it is this work's own turn.
+fn take_from_overdrawn(
+    signal: &StopSignal,
+    bytes: usize,
+    error: OutOfMemory,
+) -> Result<Reservation, OutOfMemory> {
+    let deadline = Instant::now() + PATIENCE_WITH_OVERDRAWN;
+    let may_wait = || Instant::now() < deadline && signal.stop.borrow().is_none();
+    while may_wait()
+        && let Some(other) = most_overdrawn(signal, bytes).filter(|other| !Arc::ptr_eq(other, signal))
+    {
+        other.stop.send_replace(Some(error));
+        let stopped = Arc::downgrade(&other);
+        drop(other);
+        loop {
+            let is_gone = stopped.strong_count() == 0;
+            // It may need this very thread to free the last of its memory.
+            match budget::reserve(bytes) {
+                Ok(room) => return Ok(room),
+                Err(_) if is_gone || !may_wait() => break,
+                Err(_) => std::thread::sleep(10 * POLL),
+            }
+        }
+    }
+    Err(error)
+}
+
+/// The work that would be furthest beyond its promise if the one with this signal had `bytes` more.
+fn most_overdrawn(signal: &StopSignal, bytes: usize) -> Option<StopSignal> {
+    let promises = SPARE.lock().promises.clone();
+    let excesses = promises.into_iter().filter_map(|(work, promised)| {
+        let work = work.upgrade()?;
+        let wanted = if Arc::ptr_eq(&work, signal) { bytes as u64 } else { 0 };
+        let excess = work.account.held().saturating_add(wanted).saturating_sub(promised);
+        (excess > 0).then_some((excess, work))
+    });
+    excesses.max_by_key(|&(excess, _)| excess).map(|(_, work)| work)
 }

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::account::{self, Account};
 use super::budget::{self, OutOfMemory, Reservation};
 use super::spare;
 
@@ -24,6 +25,7 @@ pub type StopSignal = Arc<Signal>;
 #[derive(Default)]
 pub struct Signal {
     pub stop: watch::Sender<Option<OutOfMemory>>,
+    pub(super) account: Account,
     kept: Mutex<Vec<Box<dyn Send>>>,
 }
 
@@ -67,11 +69,13 @@ pub fn is_overdue() -> bool {
 
 /// Runs `work`. Given a signal, it ends with an error at the first safe point that finds no room.
 pub fn catching<T>(signal: Option<StopSignal>, work: impl FnOnce() -> T) -> Result<T, OutOfMemory> {
+    let account = account::switch_to(signal.as_ref().map(|signal| signal.account.clone()));
     let before = SIGNAL.replace(signal);
     ABANDONED_AT.set(None);
     // Stopped work is abandoned together with all its state, so nobody sees what it left half done.
     let outcome = catch_unwind(AssertUnwindSafe(work));
     SIGNAL.set(before);
+    account::switch_to(account);
     outcome.map_err(|payload| *payload.downcast::<OutOfMemory>().unwrap_or_else(|panic| resume_unwind(panic)))
 }
 

@@ -13,8 +13,11 @@ use crate::source::Request;
 impl Cluster {
     pub fn submit(&mut self, submission: Submission) -> Result<BatchId> {
         let snapshot = jobs::snapshot_for(self.view(), &submission);
-        let earlier =
-            jobs::readable(self.view(), &admission::ids_used_by(&submission), submission.user.as_deref());
+        let earlier = jobs::readable(
+            self.view(),
+            &admission::ids_used_by(&submission.jobs),
+            submission.user.as_deref(),
+        );
         self.accept(admission::check_granted_batch(submission, snapshot, &earlier, self.algorithms)?)
     }
 

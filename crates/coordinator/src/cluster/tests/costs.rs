@@ -30,6 +30,7 @@ pub fn census_of(edges: u64, times: f64, peers: &Peers) -> Census {
     let [fewer, more] = [doublings.floor(), doublings.ceil()].map(|it| SLOTS_AN_EDGE[it as usize]);
     let slots = held * times * (fewer + (more - fewer) * doublings.fract());
     Census {
+        row_ends: 0,
         vertices: (held / 19.0) as u64,
         edges: held as u64,
         edge_ends: 2 * held as u64,

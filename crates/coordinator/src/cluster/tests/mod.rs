@@ -37,6 +37,7 @@ mod late_tries;
 mod leeway;
 mod losses;
 mod lost_catalogue;
+mod misfits;
 mod modelled;
 mod moves;
 mod narrowing;

@@ -122,6 +122,18 @@ fn a_job_that_must_run_alone_takes_turns_with_the_others() {
 }
 
 #[test]
+fn a_job_that_reached_the_limit_shuts_nobody_out_once_it_has_saved_alone() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", vec![small(0, "ann")], 0);
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    rig.submit_to("g", vec![small(1, "cy")], 0);
+    assert_eq!(rig.running(), [1]);
+    rig.checkpoint(3, 0..2);
+    rig.wait(1);
+    assert_eq!(rig.running(), [1, 2]);
+}
+
+#[test]
 fn a_job_that_does_not_fit_is_not_excused_by_the_pass_that_saved_and_made_room_for_it() {
     let mut working = Working::new(Rig::new(2, None));
     working.submit("g", vec![(small(0, "greedy"), ENDLESS)], 0);
