@@ -1,14 +1,11 @@
 """A job reads the times of payments, of which one pair of accounts has millions."""
 
-import pytest
-
 from .rigs import Cluster, peak_mib
 from .rigs.sizing import SPREAD, load_busy_pair, restart_with_mib
 
 LIMIT = 136
 
 
-@pytest.mark.known_issue("busy-pair-passes-memory-limit")
 def test_the_node_of_a_busy_pair_keeps_to_its_memory() -> None:
     cluster = Cluster(12, "--memory", "600MiB", "--failure-timeout", "30s")
     load_busy_pair(cluster, "payments", 11_000_000)

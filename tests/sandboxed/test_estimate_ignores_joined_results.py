@@ -3,7 +3,6 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pytest
 
 from .rigs import Cluster
 from .rigs.sizing import estimated_mib, load_table, restart_with_mib
@@ -15,7 +14,6 @@ def pairs(count: int) -> pa.Table:
     return pa.table({"src": ids[:count], "dst": ids[count:]})
 
 
-@pytest.mark.known_issue("estimate-ignores-joined-results")
 def test_the_estimate_suffices_for_a_job_that_uses_a_large_result() -> None:
     cluster = Cluster(3, "--memory", "1GiB", "--failure-timeout", "30s")
     load_table(cluster, "case", pairs(1000))

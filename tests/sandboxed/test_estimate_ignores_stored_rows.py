@@ -2,13 +2,11 @@
 
 import numpy as np
 import pyarrow as pa
-import pytest
 
 from .rigs import Cluster
 from .rigs.sizing import SPREAD, estimated_mib, load_table, restart_with_mib
 
 
-@pytest.mark.known_issue("estimate-ignores-stored-rows")
 def test_the_estimate_admits_a_job_that_reads_stored_rows() -> None:
     cluster = Cluster(3, "--memory", "512MiB", "--failure-timeout", "30s")
     src = np.repeat(np.arange(100_000) // 5, 30)

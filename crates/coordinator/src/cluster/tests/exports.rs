@@ -46,6 +46,15 @@ fn an_export_is_not_started_on_a_node_that_has_no_memory_to_promise() {
     let mut rig = with_a_tiny_node();
     let key = export_one_file(&mut rig);
     rig.wait(1);
+    let writers = rig.cluster.runs.attempt_at(&Work::Export(key)).unwrap().group.nodes();
+    assert_eq!(writers, [rig.cluster.members.roster().named("n0").unwrap()]);
+
+    let mut rig = with_a_tiny_node();
+    rig.kill(0);
+    rig.start(0);
+    rig.wait(10);
+    let key = export_one_file(&mut rig);
+    rig.wait(1);
     assert!(rig.cluster.runs.attempt_at(&Work::Export(key.clone())).is_none());
     let refusal = rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err();
     assert!(refusal.message.contains("the limit is 24 MiB; raise --memory"), "{refusal}");

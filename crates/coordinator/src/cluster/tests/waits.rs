@@ -137,8 +137,9 @@ fn a_job_that_reached_the_limit_shuts_nobody_out_once_it_has_saved_alone() {
 fn a_job_that_does_not_fit_is_not_excused_by_the_pass_that_saved_and_made_room_for_it() {
     let mut working = Working::new(Rig::new(2, None));
     working.submit("g", vec![(small(0, "greedy"), ENDLESS)], 0);
-    working.rig.fail(0, Fault::OutOfMemory("too much".into()));
+    let greedy = *working.rig.passes.keys().next().unwrap();
     let other = working.submit("g", vec![(small(1, "analyst"), ENDLESS)], 0);
+    working.rig.tell(0, Report::Run(greedy, Event::Failed(Fault::OutOfMemory("too much".into()))));
     for job in [other, 1] {
         assert!(working.seconds_until(600, |working| working.rig.running() == [job]).is_some());
     }
