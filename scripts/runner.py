@@ -9,6 +9,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 
 CORES = len(os.sched_getaffinity(0))
+REPEATED_CHARACTERS = 5000
 
 
 @dataclass
@@ -81,6 +82,9 @@ def describe(name: str, ending: Ending) -> str:
 
 def summarise(endings: dict[str, Ending], not_run: list[Stage], seconds: float) -> None:
     failed = [name for name, ending in endings.items() if not ending.has_passed]
+    # A long log is often cut to its end, and a failure that comes only now and then may never be seen again.
+    for name in failed:
+        print(f"\n==> The end of {name}, again:\n{endings[name].output[-REPEATED_CHARACTERS:]}")
     slowest = sorted(endings, key=lambda name: -endings[name].seconds)[:5]
     print(f"\n==> The stages took {seconds:.0f} s. The slowest, and those that failed:")
     for name in dict.fromkeys([*slowest, *failed]):

@@ -58,6 +58,6 @@ def report(binary: Path, folder: Path) -> bool:
     for name, found in breaches.items():
         print(f"BROKEN {len(found)} times: {name}" if found else f"kept: {name}")
         for breach in found[:5]:
-            print(f"    {breach[:400]}")
+            print(f"    {breach if len(breach) < 800 else breach[:400] + ' … ' + breach[-400:]}")
     (folder / "verdict.json").write_text(json.dumps({"coverage": counts, "breaches": breaches}, indent=1))
     return not any(breaches.values())

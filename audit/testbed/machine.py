@@ -6,6 +6,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+from ..client import until
 from ..record import Record
 from . import network
 from .clock import Clock
@@ -113,6 +114,8 @@ class Machine:
         self.system.empty()
 
     def back_up(self):
+        """The processes must have been paused or killed. `cp` fails if a file goes after its folder was listed."""
+        until(f"{self.name} to stand still", lambda: all(each.is_still() for each in self.processes))
         self._backup.empty()
         network.shell(f"cd '{self._backup.path}'; cp -a ../disk ../system .; rm -rf system/etcd")
 

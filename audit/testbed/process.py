@@ -70,6 +70,15 @@ class Process:
                 if number == signal.SIGCONT:
                     self.end_absence()
 
+    def is_still(self) -> bool:
+        """Whether every thread has stopped. After SIGSTOP, each first ends its system call."""
+        with self._lock:
+            try:
+                threads = [(each / "status").read_text() for each in Path(f"/proc/{self.pid}").glob("task/*")]
+            except (FileNotFoundError, ProcessLookupError):
+                return False
+        return all(re.search(r"State:\t[TZ]", status) for status in threads)
+
     @contextmanager
     def starved(self):
         """It is never stopped for long, and so does not count as away."""
