@@ -104,7 +104,11 @@ class History:
 
 def results_in(call: dict) -> dict[str, str]:
     """The digest of each file that a download left, by its path, without the markers."""
-    return {path: digest for path, digest in call.get("files", {}).items() if Path(path).name != MARKER}
+    # A `submit` that ends before its batch leaves the notes of what it awaited.
+    files = {
+        path: digest for path, digest in call.get("files", {}).items() if not path.startswith(".awaited-")
+    }
+    return {path: digest for path, digest in files.items() if Path(path).name != MARKER}
 
 
 def jobs_in(call: dict) -> list[dict]:
