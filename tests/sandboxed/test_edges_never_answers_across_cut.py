@@ -7,7 +7,6 @@ from .rigs import Machines, write_file
 
 @pytest.mark.slow
 @pytest.mark.needs("etcd", "nft")
-@pytest.mark.known_issue("edges-never-answers-across-cut")
 def test_edges_answers_while_some_machines_are_cut_off_from_the_others() -> None:
     cluster = Machines(8)
     star = "".join(f"0,{leaf}\n" for leaf in range(1, 5000))

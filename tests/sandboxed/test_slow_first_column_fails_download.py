@@ -14,7 +14,6 @@ from .rigs.slow_links import LinkedCluster, trouble
 
 @pytest.mark.slow
 @pytest.mark.needs("tc", "ss")
-@pytest.mark.known_issue("a node says nothing until it has gathered a column, and the client hangs up")
 def test_a_download_waits_for_nodes_that_gather_a_column():
     cluster = LinkedCluster(4)
     cluster.run(

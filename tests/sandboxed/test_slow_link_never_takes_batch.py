@@ -11,7 +11,6 @@ from .rigs.slow_links import LinkedCluster, sent_twice, trouble
 
 @pytest.mark.slow
 @pytest.mark.needs("tc")
-@pytest.mark.known_issue("the client breaks off a request that it is still sending")
 def test_a_large_batch_is_taken_over_a_slow_link():
     cluster = LinkedCluster(2)
     cluster.run("load", "g", "--edges", write_file("src,dst\n1,2\n"))

@@ -13,7 +13,6 @@ ACCOUNTS = 1_000_000
 
 @pytest.mark.slow
 @pytest.mark.needs("tc")
-@pytest.mark.known_issue("the client gives a lookup 12 s, and each try begins from nothing")
 def test_a_lookup_waits_for_slow_links():
     random = np.random.default_rng(1)
     ids = pa.array(random.bytes(16 * ACCOUNTS).hex(" ", 16).split())

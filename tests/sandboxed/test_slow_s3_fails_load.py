@@ -15,7 +15,6 @@ from .rigs.slow_links import sent_twice, start_s3, trouble
 
 @pytest.mark.slow
 @pytest.mark.needs("tc")
-@pytest.mark.known_issue("a read from S3 that takes over 30 s is begun again")
 def test_a_load_waits_for_a_slow_link_to_s3():
     store = Machine("store", 1)
     s3 = start_s3(store)

@@ -12,7 +12,6 @@ ROWS, ROW_BYTES = 21_000, 1000
 
 @pytest.mark.slow
 @pytest.mark.needs("tc")
-@pytest.mark.known_issue("an upload to S3 whose parts take over 30 s is begun again")
 def test_a_download_waits_for_a_slow_link_to_s3():
     store = Machine("store", 1)
     start_s3(store)

@@ -11,6 +11,10 @@ pub const COMMAND_HEADER: &str = "idempotency-key";
 pub const MOMENT_HEADER: &str = "phantom-moment";
 /// The header for [`Timing::in_doubt_since`].
 pub const DOUBT_HEADER: &str = "phantom-in-doubt-since";
+/// The header that has a random name for one try of any request.
+pub const TRY_HEADER: &str = "phantom-try";
+/// The header in which a request to `/readyz` asks after a try by its name. The answer has it too if that try is making progress.
+pub const AT_WORK_HEADER: &str = "phantom-at-work";
 
 /// Something that a client asks for once, though it may have to send the request several times.
 #[derive(Clone, Debug)]

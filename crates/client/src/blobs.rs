@@ -188,7 +188,7 @@ impl Nodes {
     ) -> Result<Bytes, (&'h str, Error)> {
         let fetch = async {
             let request = self.http.get(format!("{holder}/v1/blobs/{name}"));
-            let response = http::send(request, ANSWER_TIMEOUT).await?;
+            let response = http::send_patiently(request, holder, ANSWER_TIMEOUT).await?;
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
             if let Some(allowance) = self.allowance.as_ref().filter(|_| response.status().is_success()) {

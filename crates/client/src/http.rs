@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use phantom_api::ErrorKind::{Invalid, Unavailable};
-use phantom_api::{Error, Result};
+use phantom_api::{AT_WORK_HEADER, Error, Result, TRY_HEADER};
 use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, Response};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+
+use crate::fresh_key;
 
 /// A body that stops for this long is given up, however large it is.
 const LONGEST_STALL: Duration = Duration::from_secs(5);
@@ -32,6 +34,29 @@ pub fn client(authority: Option<&[u8]>) -> Result<Client> {
 pub async fn send(request: RequestBuilder, limit: Duration) -> Result<Response> {
     let answer = timeout(limit, request.send()).await;
     answer.map_err(|_| Unavailable.because(format!("no answer in {limit:?}")))?.map_err(describe)
+}
+
+/// As [`send`], but the `limit` begins again whenever the `server` says that the request is making progress.
+pub async fn send_patiently(request: RequestBuilder, server: &str, limit: Duration) -> Result<Response> {
+    let name = fresh_key();
+    let (client, request) = request.header(TRY_HEADER, &name).build_split();
+    let is_at_work = async || {
+        let answer = client.get(format!("{server}/readyz")).header(AT_WORK_HEADER, &name).send().await;
+        let Ok(answer) = answer else { return false };
+        answer.headers().contains_key(AT_WORK_HEADER) && read(answer).await.is_ok()
+    };
+    let sign_of_work = async || {
+        sleep(limit / 2).await;
+        while !is_at_work().await {
+            sleep(limit / 6).await;
+        }
+    };
+    let silence = async { while timeout(limit, sign_of_work()).await.is_ok() {} };
+    tokio::select! {
+        biased;
+        answer = client.execute(request.map_err(describe)?) => answer.map_err(describe),
+        () = silence => Err(Unavailable.because(format!("no answer in {limit:?}"))),
+    }
 }
 
 /// The body of a successful answer, or the error in any other.

@@ -24,7 +24,7 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a coordinator may take to say whether it leads.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long the leader may take to answer, plus a second for each mebibyte of the request.
+/// How long the leader may leave a request without an answer or a sign of progress, plus a second for each mebibyte of the request.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long a leader that still says that it leads may take over an answer that grows with the catalogue.
 const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -118,7 +118,8 @@ impl Coordinators {
         self.repeat(method, path, tries, body, false).await
     }
 
-    /// As [`Self::call`], for an answer that may take long to make. It waits for as long as the leader shows signs of life.
+    /// As [`Self::call`], but waits for as long as the leader shows signs of life. A backup is also taken before an upgrade, from
+    /// a leader that says nothing of a request's progress.
     pub async fn get_patiently(&self, path: &str) -> Result<Bytes> {
         self.repeat(Method::GET, path, None, Bytes::new(), true).await
     }
@@ -132,6 +133,7 @@ impl Coordinators {
         is_slow: bool,
     ) -> Result<Bytes> {
         let start = Instant::now();
+        let mut time_at_work = None;
         let removes_a_job = method == Method::DELETE && path.starts_with("/v1/jobs/");
         let mut may_have_taken_effect = false;
         loop {
@@ -161,7 +163,9 @@ impl Coordinators {
                     }
                 }
             };
-            self.give_up_if_overdue(start.elapsed(), failure)?;
+            // The first try may have made progress for any time before it failed.
+            let time_at_work = *time_at_work.get_or_insert(start.elapsed().saturating_sub(ANSWER_TIMEOUT));
+            self.give_up_if_overdue(start.elapsed() - time_at_work, failure)?;
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -190,7 +194,7 @@ impl Coordinators {
         }
         let request = request.body(body);
         if !is_slow {
-            return http::read(http::send(request, timeout).await?).await;
+            return http::read(http::send_patiently(request, url, timeout).await?).await;
         }
         let response = tokio::select! {
             response = http::send(request, SLOW_ANSWER_TIMEOUT) => response?,

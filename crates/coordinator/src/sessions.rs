@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
 use phantom_transport::{Network, Receiver, Sender};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
@@ -37,13 +38,13 @@ impl Callers {
 pub async fn serve(
     leadership: Option<Arc<Leadership>>,
     callers: Arc<Callers>,
-    orders: Sender<Order>,
+    mut orders: Sender<Order>,
     mut reports: Receiver<Report>,
     timeout: Duration,
 ) {
     let silence = Silence(timeout);
     let Some(leadership) = leadership else {
-        if let Some(Ok(Report::Hello(hello))) = silence.bear(reports.receive()).await
+        if let Some(Report::Hello(hello)) = receive_long(&mut reports, &mut orders, silence).await
             && let Hello::Node(hello) = *hello
         {
             callers.note(hello.process.id);
@@ -51,7 +52,9 @@ pub async fn serve(
         return;
     };
     let called_at = Instant::now();
-    let Some(Ok(Report::Hello(mut hello))) = silence.bear(reports.receive()).await else { return };
+    let Some(Report::Hello(mut hello)) = receive_long(&mut reports, &mut orders, silence).await else {
+        return;
+    };
     let greeting = leadership.greetings.read().await;
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
     if leadership.confirm().await.is_err() {
@@ -76,7 +79,8 @@ pub async fn serve(
     leadership.act(|cluster| cluster.hello(session, *hello));
     drop(greeting);
     let listen = async {
-        while let Some(Ok(report)) = silence.bear(reports.receive()).await {
+        let note_life = || leadership.act(|cluster| cluster.hear_part(session));
+        while let Some(report) = receive(&mut reports, silence, heartbeat(timeout), note_life).await {
             leadership.hear(session, report);
         }
     };
@@ -87,6 +91,41 @@ pub async fn serve(
         () = listen => {}
     }
     leadership.act(|cluster| cluster.goodbye(session));
+}
+
+/// The next report, unless its sender falls silent. While one is arriving, `on_progress` is called about once in each `interval`.
+async fn receive(
+    reports: &mut Receiver<Report>,
+    silence: Silence,
+    interval: Duration,
+    on_progress: impl Fn(),
+) -> Option<Report> {
+    let mut noted_at = Instant::now();
+    let patience = || {
+        if noted_at.elapsed() >= interval {
+            noted_at = Instant::now();
+            on_progress();
+        }
+        silence.elapse()
+    };
+    reports.receive_unless(patience).await.ok()?.ok()
+}
+
+/// The next report of a node that waits for the answer, and is sent heartbeats for as long as the report is arriving.
+pub async fn receive_long(
+    reports: &mut Receiver<Report>,
+    orders: &mut Sender<Order>,
+    silence: Silence,
+) -> Option<Report> {
+    let progress = Notify::new();
+    let tell = async {
+        progress.notified().await;
+        while orders.send(&Order::Heartbeat).await.is_ok() {
+            progress.notified().await;
+        }
+    };
+    let report = receive(reports, silence, heartbeat(silence.0), || progress.notify_one());
+    tokio::select! { biased; report = report => report, () = tell => None }
 }
 
 /// Keeps a session with whoever leads, so that the cluster's status shows this standby as up and the leader learns
@@ -107,7 +146,7 @@ pub async fn stand_by(
         let (mut reports, mut orders) = network.session::<Report, Order>(&address.into()).await.ok()?;
         let hello = Hello::Standby(config.process.clone());
         reports.send(&Report::Hello(hello.into())).await.ok()?;
-        while let Some(Ok(_)) = silence.bear(orders.receive()).await {
+        while silence.receive(&mut orders).await.is_ok() {
             reports.send(&Report::Callers(callers.recent())).await.ok()?;
         }
         Some(())

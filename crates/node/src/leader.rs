@@ -60,23 +60,22 @@ pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Option<Conne
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
-            match Silence(node.network.silence_timeout()).bear(greet(node, coordinator)).await {
-                Some(Ok(Answer::Welcome(connection))) => return Some(connection),
-                Some(Ok(Answer::Retirement)) => {
+            match greet(node, coordinator).await {
+                Ok(Answer::Welcome(connection)) => return Some(connection),
+                Ok(Answer::Retirement) => {
                     warn!("this node has been drained; to have it join again, empty its folder");
                     return None;
                 }
-                Some(Ok(Answer::Refusal)) => sleep(AFTER_REFUSAL).await,
+                Ok(Answer::Refusal) => sleep(AFTER_REFUSAL).await,
                 // A tail may take longer than any search for a leader lasts, and one that is cut short is of no use.
-                Some(Ok(Answer::Recall(reports, orders))) => {
+                Ok(Answer::Recall(reports, orders)) => {
                     _ = tokio::spawn(give_tail(node.clone(), reports, orders)).await;
                 }
-                Some(Err(error)) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+                Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
                     warn!(%coordinator, %error, "the coordinator has other credentials or another version");
                     sleep(AFTER_REFUSAL).await;
                 }
-                Some(Err(error)) => debug!(%coordinator, %error, "no session"),
-                None => debug!(%coordinator, "no answer"),
+                Err(error) => debug!(%coordinator, %error, "no session"),
             }
             sleep(retry).await;
             retry = SLOWEST_RETRY.min(retry * 2);
@@ -115,9 +114,14 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) -> bool {
 
 /// Opens a session and says hello.
 async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer> {
+    let silence = Silence(node.network.silence_timeout());
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
     let is_disk_hung = node.disk.watchdog().verdict() == DiskState::Hung;
-    let stock = if is_disk_hung { Stock::default() } else { upkeep::stock(node).await };
+    let stock = if is_disk_hung {
+        Stock::default()
+    } else {
+        silence.bear(upkeep::stock(node)).await.ok_or(std::io::ErrorKind::TimedOut)?
+    };
     let hello = NodeHello {
         process: node.config.process.clone(),
         spare_name: node.config.spare_name.clone(),
@@ -135,8 +139,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
         is_disk_hung,
         stock,
     };
-    reports.send(&Report::Hello(Hello::Node(hello).into())).await?;
-    match orders.receive().await? {
+    match ask(&mut reports, &mut orders, &Report::Hello(Hello::Node(hello).into()), silence).await? {
         Order::Welcome(cluster, epoch) => {
             info!(%coordinator, %epoch, "joined");
             node.store.give_up_waiting(false);
@@ -171,13 +174,26 @@ async fn give_tail(
     loop {
         let part = silence.bear(node.keeping.recall(&node.store, &mut given)).await?;
         let part = part.inspect_err(|error| warn!(%error, "cannot read the catalogue's tail")).ok()?;
-        silence.bear(reports.send(&Report::Tail(part))).await?.ok()?;
+        let Ok(Order::Recall) = ask(&mut reports, &mut orders, &Report::Tail(part), silence).await else {
+            return None;
+        };
+    }
+}
+
+/// Sends a `report` that may be long, and waits for the answer. The coordinator sends heartbeats while it is arriving.
+async fn ask(
+    reports: &mut Sender<Report>,
+    orders: &mut Receiver<Order>,
+    report: &Report,
+    silence: Silence,
+) -> std::io::Result<Order> {
+    let answer = async {
         loop {
-            match silence.bear(orders.receive()).await?.ok()? {
-                Order::Recall => break,
+            match silence.receive(orders).await? {
                 Order::Heartbeat => {}
-                _ => return None,
+                order => return Ok(order),
             }
         }
-    }
+    };
+    Ok(futures::try_join!(reports.send(report), answer)?.1)
 }

@@ -11,15 +11,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use phantom_publish::staging::Folder;
 use phantom_runtime::Workers;
-use phantom_runtime::mounts::{MountTable, Mounts};
+use phantom_runtime::mounts::{MountTable, Mounts, SILENCE};
 use phantom_store::NewFile;
 use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use crate::hung_mounts::HANG;
 
 /// Bytes are passed on once there are so many.
 const PIECE_BYTES: usize = 1 << 20;
 
-/// A call that takes longer fails its attempt, which gives its memory back to other work. The leader stops the attempt sooner
-/// if other machines can write in this one's place.
+/// A call that takes longer fails its attempt once its destination hangs, which gives its memory back to other work. The leader
+/// stops the attempt sooner if other machines can write in this one's place.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The calls that all of a node's exports may have under way.
@@ -68,7 +71,13 @@ impl Caller {
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let silence = || io::Error::other(format!("it has not answered for {} s", PATIENCE.as_secs()));
-        tokio::time::timeout(PATIENCE, self.in_turn(call)).await.map_err(|_| silence())?
+        let hang = async {
+            sleep(PATIENCE).await;
+            while !self.turns.silent_for(HANG).contains(&self.mount) {
+                sleep(SILENCE).await;
+            }
+        };
+        tokio::select! { biased; outcome = self.in_turn(call) => outcome, () = hang => Err(silence()) }
     }
 
     async fn in_turn<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {

@@ -51,14 +51,11 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         }
         let mut session = Session::new(node.clone(), queue.clone(), epoch);
         loop {
-            let order = tokio::select! {
-                biased;
-                order = orders.receive() => order,
-                successor = leader::await_successor(node, &coordinator) => {
-                    return successor.map_or(Ending::Disconnected, Ending::NewLeader);
-                }
+            let order = match orders.receive_unless(|| leader::await_successor(node, &coordinator)).await {
+                Ok(Ok(order)) => order,
+                Ok(Err(_)) | Err(None) => return Ending::Disconnected,
+                Err(Some(successor)) => return Ending::NewLeader(successor),
             };
-            let Ok(order) = order else { return Ending::Disconnected };
             if session.handle(order).is_break() {
                 return Ending::Retired;
             }

@@ -1,7 +1,10 @@
 //! Telling a dead peer from a slow one.
 
+use std::io;
 use std::time::Duration;
 
+use phantom_transport::Receiver;
+use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
@@ -23,12 +26,19 @@ impl Silence {
     /// The wait is many short sleeps and not one deadline. A process that was itself paused or starved wakes
     /// with a single sleep behind it, and so blames nobody for the time in which it was not listening.
     pub async fn bear<T>(self, message: impl Future<Output = T>) -> Option<T> {
-        let patience = async {
-            for _ in 0..HEARTBEATS_PER_TIMEOUT {
-                sleep(heartbeat(self.0)).await;
-            }
-        };
-        tokio::select! { biased; message = message => Some(message), () = patience => None }
+        tokio::select! { biased; message = message => Some(message), () = self.elapse() => None }
+    }
+
+    /// The next message of a session, however long that takes while its bytes keep coming.
+    pub async fn receive<T: DeserializeOwned>(self, from: &mut Receiver<T>) -> io::Result<T> {
+        from.receive_unless(|| self.elapse()).await.map_err(|()| io::ErrorKind::TimedOut)?
+    }
+
+    /// Waits all of it out.
+    pub async fn elapse(self) {
+        for _ in 0..HEARTBEATS_PER_TIMEOUT {
+            sleep(heartbeat(self.0)).await;
+        }
     }
 }
 

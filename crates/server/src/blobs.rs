@@ -13,7 +13,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use axum::middleware::map_response;
+use axum::middleware::{from_fn, map_response};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -27,7 +27,7 @@ use crate::access::Caller;
 use crate::budget::{Budget, Lease, keeping};
 use crate::failure::{self, Failure};
 use crate::listen::Connection;
-use crate::since_1970;
+use crate::{at_work, since_1970};
 
 /// How long a signed name is good for, and so how long a revoked user can go on reading a result whose manifest
 /// they already hold.
@@ -129,7 +129,7 @@ pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> 
         share: share as usize,
     };
     Router::new()
-        .route("/v1/blobs/{name}", get(blob))
+        .route("/v1/blobs/{name}", get(blob).layer(from_fn(at_work::throughout)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))
         .layer(map_response(failure::as_json))

@@ -16,18 +16,19 @@ use phantom_api::{MAX_BATCH_JOBS, Result};
 use phantom_format::json::Strict;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Server;
 use crate::access::Caller;
+use crate::at_work::Try;
 use crate::bound::Bound;
 use crate::budget::Lease;
 use crate::failure::Failure;
 use crate::limits::MAX_PARSED_BYTES;
+use crate::paced::SLOWEST_RATE;
 
-/// A body must arrive within this time, plus a second for every [`SLOWEST_UPLOAD`] bytes.
+/// A body may fall behind the [`SLOWEST_RATE`] by this much.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-const SLOWEST_UPLOAD: usize = 256 << 10;
 
 /// Checking a filter takes up to this many times its length, and filters are checked one at a time.
 const FILTER_EXPANSION: usize = 8;
@@ -81,6 +82,8 @@ where
         let announced = request.body().size_hint().exact().map_or(max_bytes, |bytes| bytes as usize);
         let expected = announced.min(max_bytes);
 
+        // It may wait here for the bodies before it, which are arriving too.
+        let at_work = request.extensions().get::<Try>().cloned().and_then(Try::begin_work);
         let is_small = expected <= SMALL_BODY_BYTES;
         let text = if is_small {
             receive(request, expected, max_bytes).await?.into()
@@ -88,6 +91,7 @@ where
             let upload = server.limits.uploads.take(caller.name(), expected).await;
             upload.attach(receive(request, expected, max_bytes).await?.into())
         };
+        drop(at_work);
         let scan = spawn_blocking(move || (parsed_bytes(&text), text));
         let (needed, text) = scan.await.expect("scanning does not panic");
         if needed > MAX_PARSED_BYTES as usize {
@@ -115,18 +119,18 @@ where
 async fn receive(request: Request, expected: usize, max_bytes: usize) -> Result<Vec<u8>> {
     let mut chunks = request.into_body().into_data_stream();
     let mut text = Vec::with_capacity(expected);
-    let read = async {
-        while let Some(chunk) = chunks.try_next().await.map_err(|error| Invalid.because(error))? {
-            if text.len() + chunk.len() > max_bytes {
-                return Err(Invalid.because(format!("the request has more than {max_bytes} bytes; split it")));
-            }
-            text.extend_from_slice(&chunk);
+    let mut deadline = Instant::now() + UPLOAD_TIMEOUT;
+    loop {
+        let chunk = timeout_at(deadline, chunks.try_next()).await;
+        let chunk = chunk.map_err(|_| Unavailable.because("the request arrived too slowly"))?;
+        let Some(chunk) = chunk.map_err(|error| Invalid.because(error))? else { return Ok(text) };
+        if text.len() + chunk.len() > max_bytes {
+            return Err(Invalid.because(format!("the request has more than {max_bytes} bytes; split it")));
         }
-        Ok(())
-    };
-    let patience = UPLOAD_TIMEOUT + Duration::from_secs((expected / SLOWEST_UPLOAD) as u64);
-    timeout(patience, read).await.map_err(|_| Unavailable.because("the request arrived too slowly"))??;
-    Ok(text)
+        text.extend_from_slice(&chunk);
+        let earned = Duration::from_secs_f64(chunk.len() as f64 / SLOWEST_RATE);
+        deadline = (deadline + earned).min(Instant::now() + UPLOAD_TIMEOUT);
+    }
 }
 
 /// The parser's complaint, which is cut short because it may quote the whole request.
@@ -170,12 +174,25 @@ fn parsed_bytes(text: &[u8]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use futures::StreamExt;
     use serde_json::json;
 
     use super::*;
 
     fn fits(text: &str) -> bool {
         parsed_bytes(text.as_bytes()) <= MAX_PARSED_BYTES as usize
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_body_is_taken_however_long_that_takes_but_a_trickle_is_not() {
+        for (bytes_a_second, is_taken) in [(20_000, true), (100, false)] {
+            let chunks = futures::stream::iter(0..1000).then(move |_| async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                std::io::Result::Ok(vec![0; bytes_a_second])
+            });
+            let request = Request::new(axum::body::Body::from_stream(chunks));
+            assert_eq!(receive(request, 1000 * bytes_a_second, usize::MAX).await.is_ok(), is_taken);
+        }
     }
 
     #[test]

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::DefaultBodyLimit;
+use axum::middleware::from_fn;
 use serde::Serialize;
 use utoipa::openapi::extensions::Extensions;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
 
-use crate::Server;
+use crate::{Server, at_work};
 
 pub const KIB: usize = 1 << 10;
 pub const MIB: usize = 1 << 20;
@@ -30,12 +31,20 @@ pub(crate) struct Bound {
     /// Whether it may keep its memory while it waits for a mount or for a job.
     #[serde(skip)]
     pub may_wait: bool,
+    /// Whether the nodes make its answer, which takes as long as their links and disks need.
+    #[serde(skip)]
+    pub asks_nodes: bool,
 }
 
 impl Bound {
     /// For a route that names one thing, and says little of it.
-    pub const SMALL: Self =
-        Self { request: 16 * KIB, answer: Some(64 * KIB), memory: 16 * MIB, may_wait: false };
+    pub const SMALL: Self = Self {
+        request: 16 * KIB,
+        answer: Some(64 * KIB),
+        memory: 16 * MIB,
+        may_wait: false,
+        asks_nodes: false,
+    };
 
     /// For a route that takes a small request, and has a long answer.
     pub const fn answering(answer: usize, memory: usize) -> Self {
@@ -66,6 +75,7 @@ impl Routes {
                 operation.extensions = Some(Extensions::from_iter([("x-bound", declaration.clone())]));
             }
         }
+        let handler = if bound.asks_nodes { handler.layer(from_fn(at_work::throughout)) } else { handler };
         let handler = handler.layer((Extension(bound), DefaultBodyLimit::max(bound.request)));
         Self(self.0.routes((schemas, paths, handler)))
     }

@@ -8,6 +8,7 @@
 //! one of the `routes`. On a node, the only route is in `blobs`.
 
 mod access;
+mod at_work;
 mod blobs;
 mod body;
 mod bound;

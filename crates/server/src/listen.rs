@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
+use crate::at_work;
 use crate::paced::Paced;
 
 /// How long a connection may stay open without asking for anything.
@@ -46,6 +48,7 @@ pub async fn serve(
     routes: Router,
     max_strangers: usize,
 ) {
+    let routes = routes.layer(from_fn_with_state(at_work::Names::default(), at_work::track));
     let strangers = ConnectionLimit::for_strangers(max_strangers, CLIENT_PATIENCE);
     let users = ConnectionLimit::new(2 * max_strangers);
     loop {

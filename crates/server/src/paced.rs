@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep};
 const LONGEST_STALL: Duration = Duration::from_secs(30);
 
 /// A client that reads this many bytes a second never runs out of allowance.
-const SLOWEST_RATE: f64 = 16_384.0;
+pub(crate) const SLOWEST_RATE: f64 = 16_384.0;
 
 /// A stream whose writes fail once its reader has been too slow for too long.
 pub(crate) struct Paced<S> {

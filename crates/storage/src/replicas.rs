@@ -3,8 +3,10 @@
 //! The coordinator decides where replicas belong. This module only carries that out: it fetches a blob from any node
 //! that has it, copies shards to this node, and deletes spare replicas once the others have been verified.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -13,6 +15,7 @@ use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
+use tokio::time::Instant;
 
 use crate::race::{FETCHED_AT_ONCE, Race};
 use crate::service::{self, Get, List, Operation, Verify};
@@ -24,6 +27,10 @@ const COPIES_AT_ONCE: usize = 4;
 /// A repair puts no more blobs into one pack, unless one shard has more. The pack's table is in memory while it is written.
 const BLOBS_PER_PACK: u64 = 32_768;
 
+/// For how long a holder that has been overtaken is asked last. It may be cut off from this node alone, which the leader does
+/// not know, and would otherwise delay every blob.
+const ASKED_LAST_FOR: Duration = Duration::from_secs(10);
+
 /// A node's access to all stores in the cluster, its own included. Cheap to clone.
 #[derive(Clone)]
 pub struct Replicas {
@@ -32,12 +39,14 @@ pub struct Replicas {
     client: Client,
     /// The holders that are asked last.
     avoided: Arc<Mutex<Arc<[Address]>>>,
+    /// When each holder was last overtaken by one that was asked after it.
+    overtaken: Arc<Mutex<BTreeMap<Address, Instant>>>,
 }
 
 impl Replicas {
     /// `address` is the name under which `store` appears in lists of holders.
     pub fn new(store: Store, address: Address, client: Client) -> Self {
-        Self { store, address, client, avoided: Arc::default() }
+        Self { store, address, client, avoided: Arc::default(), overtaken: Arc::default() }
     }
 
     /// From now on asks these nodes for a blob only after its other holders, in work that is under way too.
@@ -97,17 +106,26 @@ impl Replicas {
     ) -> Result<(&'a Address, T), Failure> {
         let avoided = self.avoided.lock().clone();
         let mut holders: Vec<_> = holders.iter().filter(|&holder| *holder != self.address).collect();
-        holders.sort_by_key(|holder| avoided.contains(holder));
+        let is_late =
+            |holder| self.overtaken.lock().get(holder).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR);
+        holders.sort_by_cached_key(|&holder| (is_late(holder), avoided.contains(holder)));
+        let first = holders.first().copied();
+        let mut has_stalled = false;
         let mut holders = holders.into_iter();
         let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(holders.next().map(|holder| ask(holder).map_ok(move |answer| (holder, answer))));
             match race.unless_stalled(asked.next()).await {
-                Some(Some(Ok(answer))) => return Ok(answer),
+                Some(Some(Ok((holder, answer)))) => {
+                    let overtaken = first.filter(|&first| has_stalled && first != holder);
+                    self.overtaken.lock().extend(overtaken.map(|first| (first.clone(), Instant::now())));
+                    return Ok((holder, answer));
+                }
                 // A holder that could not be reached is the better explanation: it may still have the blob.
                 Some(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
                 Some(None) => return Err(failure),
-                _ => {}
+                Some(Some(Err(_))) => {}
+                None => has_stalled = true,
             }
         }
     }

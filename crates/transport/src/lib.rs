@@ -15,6 +15,7 @@ mod address;
 mod connection_limit;
 mod frame;
 mod handshake;
+mod member_hosts;
 mod mesh;
 mod movable;
 mod network;

@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::pipes::Pipes;
-use crate::silence::{SilenceTimeout, await_reply};
+use crate::silence::{Arrivals, SilenceTimeout, await_reply};
 use crate::sockets::{Connection, Port, Sockets, Tcp};
 use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, Traffic, frame, session};
 
@@ -121,7 +121,7 @@ impl Network {
 
     /// Opens a session with a server that [accepts them](crate::Server::sessions).
     pub async fn session<Out, In>(&self, address: &Address) -> io::Result<(Sender<Out>, Receiver<In>)> {
-        self.call(address, &Purpose::Session).await.map(session::halves)
+        self.call(address, &Purpose::Session, Arrivals::default()).await.map(session::halves)
     }
 
     /// Binds `address`; port 0 picks a free one. Nothing is answered until a [`Server`](crate::Server) serves.
@@ -130,15 +130,20 @@ impl Network {
         Ok(Listener { number, port, network: self.clone() })
     }
 
-    /// Opens a connection, as its caller.
-    pub(crate) async fn call(&self, address: &Address, purpose: &Purpose) -> io::Result<Connection> {
+    /// Opens a connection, as its caller. The `arrivals` count its reads, from the handshake on.
+    pub(crate) async fn call(
+        &self,
+        address: &Address,
+        purpose: &Purpose,
+        arrivals: Arrivals,
+    ) -> io::Result<Connection> {
         // A link has no timeout of its own, because each channel that waits for it has a failure detector.
         let timeout = (!matches!(purpose, Purpose::Mesh { .. })).then_some(&self.silence_timeout);
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
             // Each round trip has the whole timeout, or a peer that is slow would fail sooner than one that is silent.
             let mut connection =
-                self.traffic.count(await_reply(timeout, self.sockets.connect(address)).await?);
+                self.traffic.count(await_reply(timeout, self.sockets.connect(address)).await?, arrivals);
             if let Some(tls) = &self.tls {
                 connection = await_reply(timeout, tls.call(connection)).await?;
             }
@@ -154,7 +159,7 @@ impl Network {
 
     /// Authenticates a connection that was accepted, and learns its purpose.
     pub(crate) async fn answer(&self, connection: Connection) -> io::Result<(Connection, Opening)> {
-        let mut connection = self.traffic.count(connection);
+        let mut connection = self.traffic.count(connection, Arrivals::default());
         let open = Box::pin(async {
             if let Some(tls) = &self.tls {
                 connection = tls.answer(connection).await?;

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::frame::{self, MAX_MESSAGE_BYTES, Sequence, invalid};
 use crate::network::Purpose;
-use crate::silence::{SilenceTimeout, TimeoutReader};
+use crate::silence::{Arrivals, SilenceTimeout};
 use crate::sockets::{Connection, Reader, Writer};
 use crate::{Address, Network};
 
@@ -94,9 +95,16 @@ pub(crate) async fn keep_alive(to: &mut Writer) -> io::Result<()> {
 pub(crate) async fn receive<T: DeserializeOwned>(
     from: &mut Reader,
     received: &mut Sequence,
+    arrivals: &Arrivals,
     silence_timeout: &SilenceTimeout,
 ) -> io::Result<(T, Vec<Bytes>)> {
-    let from = &mut TimeoutReader::new(from, silence_timeout);
+    arrivals.unless_silent(pin!(read(from, received)), || silence_timeout.elapse()).await?
+}
+
+async fn read<T: DeserializeOwned>(
+    from: &mut Reader,
+    received: &mut Sequence,
+) -> io::Result<(T, Vec<Bytes>)> {
     let mut envelope = Vec::new();
     while envelope.is_empty() {
         received.read(from, MAX_MESSAGE_BYTES, &mut envelope).await?;
@@ -154,14 +162,20 @@ impl Client {
             let mut connection = match self.reuse(peer) {
                 Some(connection) => connection,
                 None => {
-                    self.network.call(peer, &Purpose::Calls { silence_timeout: silence_timeout.base }).await?
+                    let purpose = Purpose::Calls { silence_timeout: silence_timeout.base };
+                    self.network.call(peer, &purpose, Arrivals::default()).await?
                 }
             };
             let on_failure = CloseIdleOnDrop { client: self, peer };
             // The answer is read from the start, because the server's keep-alives are also what times out the sending.
             let ((), (answer, bulk)) = futures::try_join!(
                 send(&mut connection.writer, &mut connection.sent, (R::NAME, request), bulk),
-                receive::<EncodedResponse>(&mut connection.reader, &mut connection.received, silence_timeout),
+                receive::<EncodedResponse>(
+                    &mut connection.reader,
+                    &mut connection.received,
+                    &connection.arrivals,
+                    silence_timeout
+                ),
             )?;
             std::mem::forget(on_failure);
             self.keep(peer, connection);
@@ -224,11 +238,14 @@ mod tests {
         let mut wire = Vec::new();
         tokio::io::copy(&mut far, &mut wire).await.unwrap();
 
-        let Connection { mut reader, mut received, .. } =
+        let Connection { mut reader, mut received, arrivals, .. } =
             Connection::new((io::Cursor::new(wire.repeat(2)), tokio::io::sink()));
         let timeout = SilenceTimeout::new(IDLE_TIMEOUT);
-        assert_eq!(receive::<String>(&mut reader, &mut received, &timeout).await.unwrap().0, "first");
-        let again = receive::<String>(&mut reader, &mut received, &timeout).await;
+        assert_eq!(
+            receive::<String>(&mut reader, &mut received, &arrivals, &timeout).await.unwrap().0,
+            "first"
+        );
+        let again = receive::<String>(&mut reader, &mut received, &arrivals, &timeout).await;
         assert_eq!(again.unwrap_err().kind(), io::ErrorKind::InvalidData);
     }
 
@@ -246,11 +263,12 @@ mod tests {
             while let Some(body) = rest.split_off_first().and_then(|&len| rest.split_off(..len.into())) {
                 runtime.block_on(sent.write(&mut wire, body)).unwrap();
             }
-            let Connection { mut reader, mut received, .. } =
+            let Connection { mut reader, mut received, arrivals, .. } =
                 Connection::new((io::Cursor::new(wire), tokio::io::sink()));
             let asked = runtime.block_on(receive::<EncodedRequest>(
                 &mut reader,
                 &mut received,
+                &arrivals,
                 &SilenceTimeout::new(IDLE_TIMEOUT),
             ));
             asked.is_ok_and(|((_, request), _)| frame::decode::<serde::de::IgnoredAny>(&request).is_ok())

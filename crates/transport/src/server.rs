@@ -17,14 +17,15 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, invalid};
+use crate::member_hosts::MemberHosts;
 use crate::network::{Opening, Purpose};
 use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
 use crate::turns::Turns;
 use crate::{
-    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at,
-    session,
+    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Place, Receiver, Request, Sender,
+    party_at, session,
 };
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
@@ -103,6 +104,7 @@ impl Server {
         let server = Arc::new(self);
         let patience = listener.network.silence_timeout.base;
         let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers, patience);
+        let members = Arc::<MemberHosts>::default();
         let mut connections = JoinSet::new();
         let (turns, grant_turns) = Turns::new();
         connections.spawn(grant_turns);
@@ -115,7 +117,13 @@ impl Server {
             match accepted {
                 Ok(connection) => {
                     let eviction = Eviction::default();
-                    let place = strangers.admit(connection.peer.map(party_at), &eviction).await;
+                    let host = connection.peer;
+                    let reserved = members.reserve(host);
+                    let place = match reserved {
+                        Some(_) => None,
+                        None => Some(strangers.admit(host.map(party_at), &eviction).await),
+                    };
+                    let members = members.clone();
                     let server = server.clone();
                     let network = listener.network.clone();
                     let turns = turns.clone();
@@ -126,7 +134,9 @@ impl Server {
                             opened = turns.step_through(network.answer(connection)) => opened?,
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
-                        place.authenticated();
+                        drop(reserved);
+                        place.into_iter().for_each(Place::authenticated);
+                        members.add(host);
                         free_accepts.add_permits(
                             MOST_FREE_ACCEPTS.saturating_sub(free_accepts.available_permits()).min(2),
                         );
@@ -186,11 +196,12 @@ impl Server {
         callers_timeout: Duration,
         own_timeout: &SilenceTimeout,
     ) -> io::Result<()> {
-        let Connection { mut reader, mut writer, mut sent, mut received, .. } = connection;
+        let Connection { mut reader, mut writer, mut sent, mut received, arrivals, .. } = connection;
         while !timeout(IDLE_TIMEOUT, reader.fill_buf()).await??.is_empty() {
             let reply = async {
                 let ((name, request), bulk) =
-                    rpc::receive::<EncodedRequest>(&mut reader, &mut received, own_timeout).await?;
+                    rpc::receive::<EncodedRequest>(&mut reader, &mut received, &arrivals, own_timeout)
+                        .await?;
                 if let Some(reason) = &refusal {
                     return Ok(Err(reason.clone()));
                 }

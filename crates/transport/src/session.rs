@@ -2,12 +2,14 @@
 
 use std::io;
 use std::marker::PhantomData;
+use std::pin::pin;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 
 use crate::frame::{self, MAX_MESSAGE_BYTES, Sequence};
+use crate::silence::Arrivals;
 use crate::sockets::{Connection, Reader, Writer};
 
 /// The sending half of a session. Dropping it ends the other end's [`Receiver`].
@@ -21,13 +23,17 @@ pub struct Sender<T> {
 pub struct Receiver<T> {
     reader: Reader,
     received: Sequence,
+    arrivals: Arrivals,
     message: PhantomData<fn() -> T>,
 }
 
 pub(crate) fn halves<Out, In>(
-    Connection { reader, writer, sent, received, .. }: Connection,
+    Connection { reader, writer, sent, received, arrivals, .. }: Connection,
 ) -> (Sender<Out>, Receiver<In>) {
-    (Sender { writer, sent, message: PhantomData }, Receiver { reader, received, message: PhantomData })
+    (
+        Sender { writer, sent, message: PhantomData },
+        Receiver { reader, received, arrivals, message: PhantomData },
+    )
 }
 
 impl<T: Serialize> Sender<T> {
@@ -52,6 +58,14 @@ impl<T: DeserializeOwned> Receiver<T> {
         let mut body = Vec::new();
         self.received.read(&mut self.reader, MAX_MESSAGE_BYTES, &mut body).await?;
         frame::decode(&body)
+    }
+
+    /// As [`receive`](Self::receive), unless `patience` ends first. That begins again whenever a part of the message comes.
+    pub async fn receive_unless<P: Future>(
+        &mut self,
+        patience: impl FnMut() -> P,
+    ) -> Result<io::Result<T>, P::Output> {
+        self.arrivals.clone().unless_silent(pin!(self.receive()), patience).await
     }
 }
 
@@ -79,6 +93,7 @@ mod tests {
         let mut receiver = Receiver::<Bytes> {
             reader: Reader::new(Box::new(far)),
             received: Sequence::default(),
+            arrivals: Arrivals::default(),
             message: PhantomData,
         };
         let send = async {

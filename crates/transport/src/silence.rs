@@ -3,15 +3,14 @@
 //! Nothing in this crate fails for taking long, since a shard may take minutes on a slow network. It fails only when
 //! not a single byte has come for the [`SilenceTimeout`].
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::sleep;
 
 const SLEEPS_PER_TIMEOUT: u32 = 8;
@@ -59,49 +58,57 @@ pub(crate) async fn await_reply<T>(
     tokio::select! { biased; reply = reply => reply, error = timeout.elapse() => Err(error) }
 }
 
-/// A reader that fails once not a single byte has come for `timeout`.
-pub(crate) struct TimeoutReader<'a, R> {
-    reader: &'a mut R,
-    timeout: &'a SilenceTimeout,
-    /// Set while a read is pending.
-    deadline: Option<BoxFuture<'a, io::Error>>,
-}
+/// Counts the reads of one socket. It lies beneath TLS, which shows nothing of a record until all of it has come.
+#[derive(Clone, Default)]
+pub(crate) struct Arrivals(Arc<AtomicU32>);
 
-impl<'a, R> TimeoutReader<'a, R> {
-    pub fn new(reader: &'a mut R, timeout: &'a SilenceTimeout) -> Self {
-        Self { reader, timeout, deadline: None }
+impl Arrivals {
+    pub fn note(&self) {
+        self.0.fetch_add(1, Relaxed);
     }
-}
 
-impl<R: AsyncRead + Unpin> AsyncRead for TimeoutReader<'_, R> {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Self { reader, timeout, deadline } = self.get_mut();
-        let read = Pin::new(reader).poll_read(context, buffer);
-        if read.is_ready() {
-            *deadline = None;
-            return read;
+    /// Waits for `read`, which must be what reads the socket. Gives nothing if bytes have come and it still needs more.
+    pub async fn step<F: Future>(&self, mut read: Pin<&mut F>) -> Option<F::Output> {
+        let before = self.0.load(Relaxed);
+        poll_fn(|context| match read.as_mut().poll(context) {
+            Poll::Pending if self.0.load(Relaxed) != before => Poll::Ready(None),
+            poll => poll.map(Some),
+        })
+        .await
+    }
+
+    /// Waits for `read`, unless `patience` ends first. That begins again whenever bytes come.
+    pub async fn unless_silent<T, P: Future>(
+        &self,
+        mut read: Pin<&mut impl Future<Output = T>>,
+        mut patience: impl FnMut() -> P,
+    ) -> Result<T, P::Output> {
+        loop {
+            let step = tokio::select! { biased; step = self.step(read.as_mut()) => step, end = patience() => return Err(end) };
+            if let Some(value) = step {
+                return Ok(value);
+            }
         }
-        let error = ready!(deadline.get_or_insert_with(|| Box::pin(timeout.elapse())).as_mut().poll(context));
-        *deadline = None;
-        Poll::Ready(Err(error))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::{Connection, Traffic};
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_peer_never_times_out_but_a_silent_one_does() {
-        let (mut reader, mut writer) = tokio::io::duplex(1);
+        let (reader, mut writer) = tokio::io::duplex(1);
         let timeout = SilenceTimeout::new(Duration::from_secs(2));
-        let mut reader = TimeoutReader::new(&mut reader, &timeout);
+        let arrivals = Arrivals::default();
+        let mut reader = Arc::<Traffic>::default()
+            .count(Connection::new((reader, tokio::io::sink())), arrivals.clone())
+            .reader;
         let trickle = async {
             for _ in 0..100 {
                 sleep(Duration::from_secs(1)).await;
@@ -109,8 +116,10 @@ mod tests {
             }
         };
         let mut bytes = [0; 100];
-        tokio::join!(reader.read_exact(&mut bytes), trickle).0.unwrap();
-        assert_eq!(reader.read_u8().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        let mut read =
+            async || arrivals.unless_silent(pin!(reader.read_exact(&mut bytes)), || timeout.elapse()).await?;
+        tokio::join!(read(), trickle).0.unwrap();
+        assert_eq!(read().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 
     #[tokio::test(start_paused = true)]

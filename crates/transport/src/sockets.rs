@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use crate::Address;
 use crate::frame::Sequence;
 use crate::movable::Movable;
+use crate::silence::Arrivals;
 
 /// Enough to take a small frame in one system call. Longer reads bypass the buffer.
 const READ_AHEAD: usize = 2048;
@@ -29,6 +30,7 @@ pub struct Connection {
     /// The frames of its calls or its session.
     pub(crate) sent: Sequence,
     pub(crate) received: Sequence,
+    pub(crate) arrivals: Arrivals,
     /// The other end's address, if this is a real socket.
     pub(crate) peer: Option<IpAddr>,
     /// Present if this is a real socket that has not moved.
@@ -47,6 +49,7 @@ impl Connection {
             writer: Box::new(writer),
             sent: Sequence::default(),
             received: Sequence::default(),
+            arrivals: Arrivals::default(),
             peer: None,
             socket: None,
         }

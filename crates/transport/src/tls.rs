@@ -60,11 +60,11 @@ impl Tls {
     pub(crate) async fn call(&self, plain: Connection) -> io::Result<Connection> {
         let name = ServerName::try_from(Self::MEMBER_NAME).map_err(invalid)?;
         let stream = self.connector.connect(name, join(ReadAhead::new(plain.reader), plain.writer)).await?;
-        Ok(Connection { socket: plain.socket, ..Connection::new(split(stream)) })
+        Ok(Connection { socket: plain.socket, arrivals: plain.arrivals, ..Connection::new(split(stream)) })
     }
 
     pub(crate) async fn answer(&self, plain: Connection) -> io::Result<Connection> {
         let stream = self.acceptor.accept(join(ReadAhead::new(plain.reader), plain.writer)).await?;
-        Ok(Connection { socket: plain.socket, ..Connection::new(split(stream)) })
+        Ok(Connection { socket: plain.socket, arrivals: plain.arrivals, ..Connection::new(split(stream)) })
     }
 }

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::silence::Arrivals;
 use crate::sockets::Connection;
 
 /// The bytes that have passed through a [`Network`](crate::Network)'s sockets since it was made.
@@ -29,16 +30,26 @@ impl Traffic {
     }
 
     /// Counts a connection's bytes from now on. Nothing may have been read from it yet.
-    pub(crate) fn count(self: &Arc<Self>, connection: Connection) -> Connection {
-        let reader = Counted { stream: connection.reader.into_inner(), traffic: self.clone() };
-        let writer = Counted { stream: connection.writer, traffic: self.clone() };
-        Connection { peer: connection.peer, socket: connection.socket, ..Connection::new((reader, writer)) }
+    pub(crate) fn count(self: &Arc<Self>, connection: Connection, arrivals: Arrivals) -> Connection {
+        let reader = Counted {
+            stream: connection.reader.into_inner(),
+            traffic: self.clone(),
+            arrivals: arrivals.clone(),
+        };
+        let writer = Counted { stream: connection.writer, traffic: self.clone(), arrivals: arrivals.clone() };
+        Connection {
+            peer: connection.peer,
+            socket: connection.socket,
+            arrivals,
+            ..Connection::new((reader, writer))
+        }
     }
 }
 
 struct Counted<S> {
     stream: S,
     traffic: Arc<Traffic>,
+    arrivals: Arrivals,
 }
 
 impl<S> Counted<S> {
@@ -53,6 +64,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Counted<S> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
         self.traffic.received.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
+        self.arrivals.note();
         Poll::Ready(Ok(()))
     }
 }

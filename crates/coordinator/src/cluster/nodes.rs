@@ -51,6 +51,13 @@ impl Cluster {
         }
     }
 
+    /// Notes that a long report is arriving, behind which the node's heartbeats wait.
+    pub fn hear_part(&mut self, session: SessionId) {
+        if let Some(node) = self.members.roster().node_of(session) {
+            self.members.note_sign_of_life(node);
+        }
+    }
+
     /// Takes in what a session brought. One that has ended is fenced: nothing that it still says counts.
     pub fn hear(&mut self, session: SessionId, report: Report) {
         if let Report::Callers(names) = report {

@@ -23,6 +23,7 @@ use tracing::warn;
 
 use super::{Leadership, Outgoing, State};
 use crate::history::{Commit, Descent, Sequel};
+use crate::sessions::receive_long;
 
 /// For how many failure timeouts the keepers have to turn up.
 const RECALL_TIMEOUTS: u32 = 2;
@@ -155,11 +156,12 @@ impl Leadership {
         let mut stretches = Vec::new();
         let mut _turn = None;
         for parts in 1usize.. {
-            let fetch = async {
-                orders.send(&Order::Recall).await.ok()?;
-                reports.receive().await.ok()
-            };
-            let Some(Some(Report::Tail(part))) = Silence(self.failure_timeout).bear(fetch).await else {
+            if orders.send(&Order::Recall).await.is_err() {
+                return;
+            }
+            let Some(Report::Tail(part)) =
+                receive_long(&mut reports, &mut orders, Silence(self.failure_timeout)).await
+            else {
                 return;
             };
             let is_last = part.is_empty() || parts == MOST_PARTS;

@@ -89,19 +89,24 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(jobs::result), Bound { answer: Some(MAX_MANIFEST_CHUNKS * 512), ..parsed_job })
         .with(
             routes!(jobs::rows),
-            Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
+            Bound { answer: Some(6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
+                .taking(MAX_ROWS_REQUEST_BYTES),
         )
         .with(
             routes!(graphs::edges),
-            Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
+            Bound { answer: Some(6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
+                .taking(MAX_ROWS_REQUEST_BYTES),
         )
         .with(
             routes!(jobs::trace),
-            Bound { answer: Some(MAX_TRACE_STEPS * 6 * MAX_ROWS_BYTES), ..parsed_job }
+            Bound { answer: Some(MAX_TRACE_STEPS * 6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
                 .taking(64 * KIB)
                 .waiting(),
         )
-        .with(routes!(download::download), Bound { answer: Some(MAX_DOWNLOAD_BYTES), ..parsed_job })
+        .with(
+            routes!(download::download),
+            Bound { answer: Some(MAX_DOWNLOAD_BYTES), asks_nodes: true, ..parsed_job },
+        )
         .with(routes!(jobs::job_report), job)
         .with(
             routes!(exports::export),

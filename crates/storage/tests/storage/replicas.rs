@@ -240,3 +240,16 @@ async fn a_repair_of_very_many_blobs_writes_several_packs_so_that_no_table_grows
     let files = phantom_storage::Disk::list(&b.disk).unwrap();
     assert!(files.iter().filter(|name| name.ends_with(".pack")).count() == 2, "{files:?}");
 }
+
+#[tokio::test]
+async fn a_silent_holder_delays_one_blob_and_not_each() {
+    let [holder, reader] = [node().await, node().await];
+    upload(&holder, &[&holder]).await.unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let holders = [Address::new("127.0.0.1", silent.local_addr().unwrap().port()), holder.address];
+    for _ in 0..8 {
+        assert_eq!(reader.replicas.fetch(SNAPSHOT.blob(0, 1), &holders).await.unwrap(), piece(1));
+    }
+    silent.set_nonblocking(true).unwrap();
+    assert!(silent.incoming().map_while(Result::ok).count() < 8, "it was asked first for every blob");
+}

@@ -11,9 +11,11 @@ mod object;
 mod profile;
 mod runtime;
 mod settings;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod writer;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -25,7 +27,7 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectMeta, ObjectStoreExt};
 
 use self::errors::explain;
-pub use self::object::{Object, Writer};
+pub use self::object::Object;
 use self::object::{Pinned, version};
 use self::runtime::wait;
 pub use self::upload::{Part, Upload};

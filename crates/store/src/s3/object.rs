@@ -5,20 +5,17 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use object_store::buffered::BufWriter;
+use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
-use tokio::io::AsyncWriteExt;
 
 use super::SCHEME;
 use super::bucket::{self, Bucket};
 use super::errors::explain;
 use super::runtime::{wait, wait_unless_stopped};
+use super::writer::Writer;
 use crate::file::CHANGED;
-use crate::{NewFile, Outage, Ranges};
-
-/// The least that S3 takes as one part of an upload.
-const PART_BYTES: usize = 5 << 20;
+use crate::{Outage, Ranges};
 
 /// A key in a bucket, which need not exist.
 #[derive(Clone)]
@@ -78,15 +75,14 @@ impl Object {
     }
 
     pub(super) fn writer(self) -> Writer {
-        Writer(Some(
-            BufWriter::with_capacity(self.bucket.objects(), self.key, PART_BYTES).with_max_concurrency(1),
-        ))
+        Writer::of_stream(self)
     }
 
     /// Writes a local file to the object, which appears only once the writer is finished.
     pub fn upload(self, file: &std::path::Path) -> io::Result<Writer> {
-        let mut writer = Writer(Some(BufWriter::new(self.bucket.objects(), self.key)));
-        io::copy(&mut io::BufReader::with_capacity(1 << 20, fs::File::open(file)?), &mut writer)?;
+        let file = fs::File::open(file)?;
+        let mut writer = Writer::of_file(self, file.metadata()?.len());
+        io::copy(&mut io::BufReader::with_capacity(1 << 20, file), &mut writer)?;
         Ok(writer)
     }
 }
@@ -120,7 +116,7 @@ pub struct Pinned {
 impl Ranges for Pinned {
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         let pinned = self.clone();
-        wait_unless_stopped(async move { Outage::ride_out(true, || pinned.try_to_read(range.clone())).await })
+        wait_unless_stopped(async move { pinned.read_through_outages(range).await })
     }
 
     fn is_remote(&self) -> bool {
@@ -129,10 +125,21 @@ impl Ranges for Pinned {
 }
 
 impl Pinned {
-    async fn try_to_read(&self, range: Range<u64>) -> io::Result<Bytes> {
+    /// Goes on from the last byte that has come, and with fresh patience.
+    async fn read_through_outages(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let read_from = |start| Outage::ride_out(true, move || self.read_some(start..range.end));
+        let mut bytes = read_from(range.start).await?;
+        while range.start + (bytes.len() as u64) < range.end {
+            bytes.extend(read_from(range.start + bytes.len() as u64).await?);
+        }
+        Ok(bytes.into())
+    }
+
+    /// As much of the `range` as comes before the answer breaks off, which is at least a byte.
+    async fn read_some(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let Self { object, len, version } = self;
         let changed = || io::Error::other(CHANGED);
-        let wanted = range.end - range.start;
+        let wanted = (range.end - range.start) as usize;
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
         // The answer says which version it is of, even from a server that would ignore `If-Match`.
         let answer = match object.bucket.objects().get_opts(&object.key, options).await {
@@ -142,44 +149,17 @@ impl Pinned {
         if answer.meta.size != *len || !(version.is_empty() || is_version(&answer.meta, version)) {
             return Err(changed());
         }
-        let bytes = answer.bytes().await.map_err(explain)?;
-        if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(changed()) }
-    }
-}
-
-/// An object that is being written, a part at a time. Dropping it abandons the upload.
-pub struct Writer(Option<BufWriter>);
-
-impl NewFile for Writer {
-    fn commit(mut self: Box<Self>) -> io::Result<()> {
-        let mut writer = self.0.take().expect("only finishing takes it for good");
-        let outcome = wait(async move { writer.shutdown().await });
-        outcome.map_err(|error| error.downcast().map_or_else(|other| other, explain))?;
-        Outage::note_endpoint_known();
-        Ok(())
-    }
-}
-
-impl io::Write for Writer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let mut writer = self.0.take().expect("only finishing takes it for good");
-        let piece = Bytes::copy_from_slice(&bytes[..bytes.len().min(PART_BYTES)]);
-        let written = piece.len();
-        let (outcome, writer) = wait(async move { (writer.put(piece).await, writer) });
-        self.0 = Some(writer);
-        outcome.map(|()| written).map_err(explain)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        if let Some(mut writer) = self.0.take() {
-            // If this fails too, the parts are left to the bucket's rule for incomplete uploads.
-            let _ = wait(async move { writer.abort().await });
+        let mut chunks = answer.into_stream();
+        let mut bytes = Vec::with_capacity(wanted);
+        loop {
+            match chunks.try_next().await {
+                Ok(Some(chunk)) if bytes.len() + chunk.len() <= wanted => bytes.extend_from_slice(&chunk),
+                Ok(None) if bytes.len() == wanted => return Ok(bytes),
+                Ok(_) => return Err(changed()),
+                // Without a version, the rest might be of another object.
+                Err(error) if bytes.is_empty() || version.is_empty() => return Err(explain(error)),
+                Err(_) => return Ok(bytes),
+            }
         }
     }
 }

@@ -7,9 +7,12 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{BackoffConfig, ClientConfigKey, ClientOptions, RetryConfig};
 
 use super::profile::Profile;
+use super::silence;
 
 /// For how long one request is repeated before its caller hears of the failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The settings of a client: this process's, on top of these `options`.
 pub fn builder(bucket: &str, options: ClientOptions) -> io::Result<AmazonS3Builder> {
@@ -35,5 +38,9 @@ pub fn with_fixed_settings(builder: AmazonS3Builder, bucket: &str) -> AmazonS3Bu
         .with_disable_bulk_delete(true)
         // Plain HTTP is used only if the operator's own endpoint asks for it.
         .with_allow_http(true)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), "3s")
+        .with_config(
+            AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout),
+            format!("{CONNECT_TIMEOUT:?}"),
+        )
+        .with_http_connector(silence::Connector)
 }

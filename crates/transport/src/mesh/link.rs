@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
@@ -18,10 +18,11 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::pool::{Buffer, Pool, TRAILER_ROOM};
-use super::progress::{Observed, Progress};
+use super::progress::Progress;
 use super::wire::{Frame, Header, Kind};
 use crate::Address;
 use crate::frame::{self, PREFIX_BYTES, Prefix};
+use crate::silence::Arrivals;
 use crate::sockets::{Connection, Reader, Writer};
 
 /// This is far above the size of a bundle, because a barrier's value has no bound of its own.
@@ -121,11 +122,11 @@ impl Link {
     ) -> io::Error {
         let _close_on_drop = CloseOnDrop(self);
         let read = async {
-            let Connection { mut reader, writer, .. } = connection.await?;
+            let Connection { mut reader, writer, arrivals, .. } = connection.await?;
             self.queue.lock().writer = Some(FrameWriter { writer, frames: VecDeque::new(), written: 0 });
             self.flush();
             loop {
-                let frame = self.read_frame(&mut reader, pool).await?;
+                let frame = self.read_frame(&mut reader, &arrivals, pool).await?;
                 match frame.header.kind {
                     Kind::Receiving => self.progress.note(),
                     _ => on_frame(frame),
@@ -146,17 +147,41 @@ impl Link {
         cause
     }
 
-    async fn read_frame(&self, reader: &mut Reader, pool: &Arc<Pool>) -> io::Result<Frame> {
-        let prefix = Prefix::read(reader, MAX_FRAME_BYTES).await?;
-        let mut body = pool.take(prefix.len.saturating_sub(TRAILER_ROOM));
-        let began = Instant::now();
-        let note_if_slow = || {
-            if began.elapsed() >= self.progress.interval {
+    /// Waits for a `handshake` of several round trips, whose reads the `arrivals` count.
+    pub async fn follow_handshake<T>(&self, arrivals: &Arrivals, handshake: impl Future<Output = T>) -> T {
+        let mut handshake = pin!(handshake);
+        loop {
+            let step = arrivals.step(handshake.as_mut()).await;
+            self.progress.note();
+            if let Some(outcome) = step {
+                return outcome;
+            }
+        }
+    }
+
+    async fn read_frame(
+        &self,
+        reader: &mut Reader,
+        arrivals: &Arrivals,
+        pool: &Arc<Pool>,
+    ) -> io::Result<Frame> {
+        let mut read = pin!(async {
+            let prefix = Prefix::read(reader, MAX_FRAME_BYTES).await?;
+            let mut body = pool.take(prefix.len.saturating_sub(TRAILER_ROOM));
+            prefix.read_body(reader, &mut body).await?;
+            Frame::decode(body)
+        });
+        let mut began = None;
+        loop {
+            let step = arrivals.step(read.as_mut()).await;
+            if began.is_some_and(|began: Instant| began.elapsed() >= self.progress.interval) {
                 self.note_inbound_progress(pool);
             }
-        };
-        prefix.read_body(&mut Observed(reader, note_if_slow), &mut body).await?;
-        Frame::decode(body)
+            if let Some(frame) = step {
+                return frame;
+            }
+            began.get_or_insert_with(Instant::now);
+        }
     }
 
     /// Counts bytes that have come as [progress](super::progress), at both ends.

@@ -20,6 +20,7 @@ use super::threads::Threads;
 use super::wire::{Frame, Header, Kind};
 use super::{Epoch, MeshConfig};
 use crate::network::Purpose;
+use crate::silence::Arrivals;
 use crate::sockets::Connection;
 use crate::{Address, Network};
 
@@ -193,7 +194,11 @@ impl Peers for Multiplexer {
             let purpose = Purpose::Mesh { epoch: self.epoch, caller: caller.clone() };
             let network = self.network.clone();
             let peer = peer.clone();
-            let call = async move { network.call(&peer, &purpose).await };
+            let dialled = link.clone();
+            let call = async move {
+                let arrivals = Arrivals::default();
+                dialled.follow_handshake(&arrivals, network.call(&peer, &purpose, arrivals.clone())).await
+            };
             self.threads
                 .next()
                 .spawn(async move { multiplexer.run(&link, multiplexer.threads.dial(call)).await });

@@ -6,16 +6,12 @@
 //!
 //! Not every byte is progress, or a link that is dead one way would be hidden by its other direction. Bytes count if
 //! their frame is long on its way, or if their exchange is held up. In both cases the sender is held up too, so it probes
-//! this end, and finds out if nothing comes back.
+//! this end, and finds out if nothing comes back. Each answer in a handshake counts too, since it needs both directions.
 
-use std::io;
-use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 
 /// What one end knows of a link's progress.
@@ -48,21 +44,5 @@ impl Progress {
             *told_at = Instant::now();
         }
         is_due
-    }
-}
-
-/// A reader that calls a function after each read.
-pub(super) struct Observed<'a, R, F>(pub &'a mut R, pub F);
-
-impl<R: AsyncRead + Unpin, F: Fn() + Unpin> AsyncRead for Observed<'_, R, F> {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Self(reader, on_read) = self.get_mut();
-        ready!(Pin::new(reader).poll_read(context, buffer))?;
-        on_read();
-        Poll::Ready(Ok(()))
     }
 }

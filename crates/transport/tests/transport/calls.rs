@@ -56,7 +56,7 @@ async fn echo(client: &Client, address: &Address) -> Result<(), ErrorKind> {
 }
 
 /// A new authority's PEM, and a member's certificate and key.
-fn certificates() -> [Vec<u8>; 3] {
+pub fn certificates() -> [Vec<u8>; 3] {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();

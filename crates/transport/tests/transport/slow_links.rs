@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_transport::{
-    Address, Broken, Connection, Epoch, Exchange, Mesh, MeshConfig, Network, Port, Secret, Server, Sockets,
+    Address, Broken, Client, Connection, Epoch, Exchange, Mesh, MeshConfig, Network, Port, Request, Secret,
+    Server, Sockets, Tls,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
@@ -77,7 +78,16 @@ impl Port for Callers {
     }
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Echo;
+
+impl Request for Echo {
+    const NAME: &str = "echo";
+    type Response = ();
+}
+
 struct Cluster {
+    networks: Vec<Network>,
     meshes: Vec<Mesh>,
     members: Arc<[Address]>,
     cut: Cut,
@@ -85,17 +95,31 @@ struct Cluster {
 
 impl Cluster {
     async fn new(hosts: usize, rate: u32) -> Self {
+        Self::of(hosts, rate, |network| network).await
+    }
+
+    /// One record of TLS takes twice the timeout.
+    async fn crawling_with_tls() -> Self {
+        let [authority, certificate, key] = crate::calls::certificates();
+        let tls = Tls::from_pem(&authority, &certificate, &key).unwrap();
+        Self::of(2, 1000, |network| network.with_tls(tls.clone())).await
+    }
+
+    async fn of(hosts: usize, rate: u32, secure: impl Fn(Network) -> Network) -> Self {
         let members = Arc::<[_]>::from_iter((0..hosts).map(|it| Address::new(&it.to_string(), 1)));
         let first = Host { number: 0, rate, cut: Cut::default(), ports: Arc::default() };
         let mut meshes = Vec::new();
+        let mut networks = Vec::new();
         for (number, address) in members.iter().enumerate() {
             let host = Host { number, ..first.clone() };
-            let network = Network::over(host, Secret::new("test")).with_silence_timeout(TIMEOUT);
+            let network = secure(Network::over(host, Secret::new("test"))).with_silence_timeout(TIMEOUT);
             let mesh = Mesh::new(network.clone(), MeshConfig::default());
-            tokio::spawn(Server::new().mesh(&mesh).serve(network.listen(address).await.unwrap()));
+            let server = Server::new().handle(|Echo, bulk| async { ((), bulk) });
+            tokio::spawn(server.mesh(&mesh).serve(network.listen(address).await.unwrap()));
             meshes.push(mesh);
+            networks.push(network);
         }
-        Self { meshes, members, cut: first.cut }
+        Self { networks, meshes, members, cut: first.cut }
     }
 
     fn open(&self, channel: u64, rank: usize) -> Exchange {
@@ -184,4 +208,30 @@ async fn a_lost_last_batch_is_missed_although_those_who_have_left_answer_every_p
     *cluster.cut.lock() = Some([sender, receiver]);
     let outcomes = tokio::time::timeout(2 * TIMEOUT, superstep(1)).await.expect("the loss was never noticed");
     assert!(outcomes[receiver].as_ref().is_err_and(|broken| broken.reason.contains("never came")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_record_of_tls_may_take_longer_than_the_timeout_in_an_exchange() {
+    let cluster = &Cluster::crawling_with_tls().await;
+    let member = async |rank| trade(&cluster.open(0, rank), rank, 100_000).await;
+    assert_eq!(tokio::try_join!(member(0), member(1)).unwrap(), (100_000, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_record_of_tls_may_take_longer_than_the_timeout_in_a_call() {
+    let cluster = Cluster::crawling_with_tls().await;
+    let client = Client::new(cluster.networks[0].clone());
+    let bulk = [vec![7; 100_000].into()];
+    assert!(client.call_bulk(&cluster.members[1], &Echo, &bulk).await.unwrap().1 == bulk);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_handshake_of_a_link_may_take_longer_than_the_timeout() {
+    let cluster = &Cluster::new(2, 14).await;
+    let began = Instant::now();
+    let exchange = cluster.open(0, 1);
+    tokio::select! {
+        outcome = trade(&exchange, 0, 0) => panic!("{outcome:?} after {:?}", began.elapsed()),
+        () = sleep(TIMEOUT * 3 / 2) => {}
+    }
 }
