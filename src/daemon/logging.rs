@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use phantom_runtime::background;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -20,39 +22,59 @@ static FORMER_STDERR: OnceLock<File> = OnceLock::new();
 /// So much is kept of the lines that cannot be written for now. Later ones are dropped.
 const HELD_BYTES: usize = 256 << 10;
 
-static IS_DISK_STALLED: OnceLock<Box<dyn Fn() -> bool + Send + Sync>> = OnceLock::new();
+/// For how long a line is waited for. The log may be on a disk that hangs, and a process that went on waiting would fall
+/// silent, and so could not say what is wrong.
+const LINE_PATIENCE: Duration = Duration::from_millis(500);
+const LAST_LINES_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Keeps lines in memory while this holds. The log may be on the disk that stalls, and a node that waited for it there
-/// would fall silent, and so could not say what is wrong.
-pub fn hold_while(is_disk_stalled: impl Fn() -> bool + Send + Sync + 'static) {
-    IS_DISK_STALLED.get_or_init(|| Box::new(is_disk_stalled));
+/// Has lines written in the [`background`], and keeps them in memory while that is held up.
+struct Holding {
+    log: Arc<Mutex<Box<dyn Write + Send>>>,
+    held: Arc<Mutex<Vec<u8>>>,
 }
 
-/// Writes each line at once, or else before the first that comes once the disk answers.
-struct Holding<W, F> {
-    log: W,
-    is_disk_stalled: F,
-    held: Vec<u8>,
+impl Holding {
+    fn new(log: Box<dyn Write + Send>) -> Self {
+        Self { log: Arc::new(log.into()), held: Arc::default() }
+    }
 }
 
-impl<W: Write, F: Fn() -> bool> Write for Holding<W, F> {
+impl Write for Holding {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if !(self.is_disk_stalled)() {
-            self.log.write_all(&std::mem::take(&mut self.held))?;
-            self.log.write_all(line)?;
-        } else if self.held.len() < HELD_BYTES {
-            self.held.extend_from_slice(line);
+        let mut held = lock(&self.held);
+        let is_first = held.is_empty();
+        if held.len() < HELD_BYTES {
+            held.extend_from_slice(line);
+        }
+        drop(held);
+        if is_first {
+            let log = self.log.clone();
+            let held = self.held.clone();
+            let patience = if background::is_idle() { LINE_PATIENCE } else { Duration::ZERO };
+            let write = move || {
+                let lines = std::mem::take(&mut *lock(&held));
+                let _ = lock(&log).write_all(&lines);
+            };
+            let _ = background::run(write).recv_timeout(patience);
         }
         Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.log.flush()
+        Ok(())
     }
 }
 
-/// Tells whoever started this process why it ends, since its stderr may now be the log file.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+/// Tells whoever started this process why it ends, since its stderr may now be the log file. The lines that are still held
+/// get some time to be written first.
 pub fn tell_starter(error: &anyhow::Error) {
+    if !background::is_idle() {
+        let _ = background::run(|| ()).recv_timeout(LAST_LINES_PATIENCE);
+    }
     if let Some(mut stderr) = FORMER_STDERR.get() {
         let _ = writeln!(stderr, "error: {error:#}");
     }
@@ -86,8 +108,7 @@ impl Args {
                 Box::new(file)
             }
         };
-        let is_disk_stalled = || IS_DISK_STALLED.get().is_some_and(|is_stalled| is_stalled());
-        let writer = Mutex::new(Holding { log, is_disk_stalled, held: Vec::new() });
+        let writer = Mutex::new(Holding::new(log));
         // A full disk or a closed pipe must not take the process down with its log.
         let lines =
             tracing_subscriber::fmt::layer().with_writer(writer).with_ansi(false).log_internal_errors(false);
@@ -102,18 +123,20 @@ impl Args {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::io::Read;
 
     use super::*;
 
     #[test]
-    fn nothing_is_written_to_a_disk_that_stalls_and_the_lines_follow_when_it_answers() {
-        let is_stalled = Cell::new(true);
-        let mut log = Holding { log: Vec::new(), is_disk_stalled: || is_stalled.get(), held: Vec::new() };
-        log.write_all(b"first\n").unwrap();
-        assert!(log.log.is_empty());
-        is_stalled.set(false);
-        log.write_all(b"second\n").unwrap();
-        assert_eq!(log.log, b"first\nsecond\n");
+    fn a_log_that_hangs_holds_nobody_up_and_gets_the_lines_when_it_answers() {
+        let (mut pipe, writer) = io::pipe().unwrap();
+        let mut log = Holding::new(Box::new(writer));
+        // A pipe takes 64 KiB, and then blocks.
+        let lines = Vec::from_iter((0..200).map(|line| format!("{line:1000}\n")));
+        lines.iter().for_each(|line| log.write_all(line.as_bytes()).unwrap());
+        drop(log);
+        let mut written = String::new();
+        pipe.read_to_string(&mut written).unwrap();
+        assert!(written == lines.concat());
     }
 }

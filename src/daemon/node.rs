@@ -99,8 +99,6 @@ impl Args {
             .await
             .context(unusable)?;
         super::termination::first(node.clone().hand_over()).context("cannot listen for signals")?;
-        let watched = node.clone();
-        super::logging::hold_while(move || watched.is_disk_stalled());
         let timekeeper = node.clone();
         let signer = signer.with_clock(move || timekeeper.leaders_time());
         let routes = node_routes(Arc::new(node.clone()), signer, limit / DOWNLOAD_SHARE);

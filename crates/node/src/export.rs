@@ -108,9 +108,10 @@ async fn checked_ids(shard: &ShardColumns<'_>, plan: &ExportPlan) -> Result<Arc<
 fn cannot_write(shard: &ShardColumns, table: &ExportTable, error: io::Error) -> Fault {
     let node = &shard.node.config.process.id;
     let reason = format!("{node} cannot write to {}: {error}", table.folder.path);
-    match Outage::behind(&error).is_some_and(|outage| outage.has_answered) {
-        true => Fault::Network(None, reason),
-        false => Fault::Input(reason),
+    // The folder has been prepared, so the endpoint is no wrong one even if it has never answered this node.
+    match Outage::behind(&error) {
+        Some(_) => Fault::Network(None, reason),
+        None => Fault::Input(reason),
     }
 }
 

@@ -179,11 +179,6 @@ impl Node {
         }
     }
 
-    /// Whether some call to its disk has been under way for seconds.
-    pub fn is_disk_stalled(&self) -> bool {
-        self.0.disk.watchdog().verdict() != phantom_protocol::DiskState::Answering
-    }
-
     /// Whether it was ever told to resume a pass from a checkpoint of another build, or of another pass.
     pub fn has_refused_a_checkpoint(&self) -> bool {
         self.0.has_refused_a_checkpoint.load(Relaxed)

@@ -60,3 +60,46 @@ pub(crate) async fn throughout(own: Option<Extension<Try>>, request: Request, ne
     let _at_work = own.and_then(|Extension(own)| own.begin_work());
     next.run(request).await
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::middleware::from_fn;
+    use axum::routing::get;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_try_counts_as_at_work_only_while_its_route_is() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let steps = &*Box::leak(Box::new(Barrier::new(2)));
+        let work = get(move || async move { _ = (steps.wait().await, steps.wait().await) });
+        tokio::spawn(crate::serve(
+            listener,
+            None,
+            Router::new().route("/work", work.layer(from_fn(throughout))),
+            16,
+        ));
+        let says_at_work = async |path: &str, header: &str, name: &str| {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket
+                .write_all(format!("GET {path} HTTP/1.0\r\n{header}: {name}\r\n\r\n").as_bytes())
+                .await
+                .unwrap();
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer).await.unwrap();
+            answer.contains(AT_WORK_HEADER)
+        };
+        tokio::join!(says_at_work("/work", TRY_HEADER, "own"), async {
+            steps.wait().await;
+            assert!(says_at_work("/readyz", AT_WORK_HEADER, "own").await);
+            assert!(!says_at_work("/readyz", AT_WORK_HEADER, "lost").await);
+            steps.wait().await;
+        });
+        assert!(!says_at_work("/readyz", AT_WORK_HEADER, "own").await);
+    }
+}

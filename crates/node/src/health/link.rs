@@ -28,6 +28,9 @@ const HANDSHAKE_POLL: Duration = Duration::from_millis(2);
 const FIRST_CALL: usize = 128 << 10;
 const LARGEST_CALL: usize = 512 << 10;
 const CALLS_AT_ONCE: usize = 4;
+/// A node that has had no more traffic than this while it asked for padding has heard only the leader. It is cut off from its
+/// partners, which is for the leader's probes to judge, and says nothing of its speed.
+const HEARTBEATS_BYTES: u64 = 2 << 10;
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 
@@ -106,6 +109,8 @@ impl<'a> Transfer<'a> {
     async fn measure(&self, partners: &[Address], enough: f64, workers: &Workers) -> Option<Speed> {
         let streams = partners.iter().cycle().take(CALLS_AT_ONCE).map(|partner| self.stream(partner, enough));
         let mut streams = pin!(join_all(streams));
+        let traffic = || Direction::In.total(self.network) + Direction::Out.total(self.network);
+        let traffic_before = traffic();
         let mut flowing_since = self.started_at;
         let mut runnable_before = workers.runnable_time();
         let outcomes = tokio::select! {
@@ -117,6 +122,9 @@ impl<'a> Transfer<'a> {
                 timeout(LONGEST, streams).await.ok()
             }
         };
+        if traffic() - traffic_before <= HEARTBEATS_BYTES {
+            return None;
+        }
         let best = outcomes.map_or(Some(0.0), |outcomes| outcomes.into_iter().flatten().reduce(f64::max))?;
         let at_least = best.max(self.rate_over(self.started_at.elapsed()));
         // While this thread was busy or kept from running, the link may have been idle for want of it.
@@ -175,6 +183,16 @@ impl<'a> Transfer<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_cut_off_from_its_partners_has_no_speed() {
+        let network = Network::in_process();
+        let silent = network.listen(&Address::new("host", 0)).await.unwrap();
+        let client = Client::new(network.clone());
+        let transfer = Transfer::new(&network, &client, Direction::In);
+        let partners = [Address::new("host", silent.port())];
+        assert!(transfer.measure(&partners, f64::INFINITY, &Workers::inline()).await.is_none());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_link_is_not_blamed_for_a_partner_that_is_late_with_its_handshake() {

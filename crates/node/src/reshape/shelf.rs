@@ -74,6 +74,20 @@ impl Shelves {
         self.0.lock().remove(&snapshot);
     }
 
+    fn drop_idle(&self, free_bytes: u64) {
+        let shelves = &mut *self.0.lock();
+        let files = || shelves.values().map(|(shelf, _)| &shelf.file);
+        let is_short = files().map(|file| file.size()).sum::<u64>() > free_bytes / 4
+            || files().any(|file| file.has_overflowed.load(Relaxed));
+        shelves.retain(|_, (shelf, used_at)| {
+            if shelf.scattered.are_awaited() || shelf.gathered.are_awaited() {
+                // The wait may last until just before the next look.
+                *used_at = Instant::now() + TIDY_INTERVAL;
+            }
+            used_at.elapsed() < if is_short { TIDY_INTERVAL } else { LONGEST_IDLE }
+        });
+    }
+
     /// Drops those that hold columns in memory, because the node is short of it.
     pub fn shed(&self) {
         self.0.lock().retain(|_, (shelf, _)| !shelf.file.has_overflowed.load(Relaxed));
@@ -84,14 +98,7 @@ impl Shelves {
 pub async fn tidy(node: &Context) {
     loop {
         sleep(TIDY_INTERVAL).await;
-        let free = free_bytes(node);
-        let shelves = &mut *node.reshaping.shelves.0.lock();
-        let files = || shelves.values().map(|(shelf, _)| &shelf.file);
-        let is_short = files().map(|file| file.size()).sum::<u64>() > free / 4
-            || files().any(|file| file.has_overflowed.load(Relaxed));
-        shelves.retain(|_, (_, used_at)| {
-            used_at.elapsed() < if is_short { TIDY_INTERVAL } else { LONGEST_IDLE }
-        });
+        node.reshaping.shelves.drop_idle(free_bytes(node));
     }
 }
 
@@ -100,6 +107,10 @@ fn free_bytes(node: &Context) -> u64 {
 }
 
 impl<T: Send + Sync + 'static> Products<T> {
+    fn are_awaited(&self) -> bool {
+        self.0.lock().values().any(|(making, _)| making.strong_count() > Some(1))
+    }
+
     /// Begins `work` on a driver when it gets one of the `turns`, unless it is under way or has had a lasting outcome.
     pub fn make<F: Future<Output = Result<T, Fault>> + Send + 'static>(
         &self,
@@ -191,4 +202,31 @@ pub async fn read(node: &Context, snapshot: RunId, wanted: Vec<Kept>) -> Result<
         node.reshaping.shelves.forget(snapshot);
         Fault::Unreadable(format!("a scratch file at {} cannot be read: {error}", node.config.address))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_disk_keeps_a_shelf_for_as_long_as_somebody_waits_for_its_column() {
+        let shelves = Shelves::default();
+        let shelf = shelves.of(RunId(1));
+        shelf.file.has_overflowed.store(true, Relaxed);
+        let making: Making<_> = std::future::pending().boxed().shared();
+        shelf.gathered.0.lock().insert(
+            ShardColumn { snapshot: RunId(1), shard: 0, column: 0 },
+            (making.clone(), Setback::default()),
+        );
+        let is_kept_for_long = async || {
+            for _ in 0..3 {
+                sleep(TIDY_INTERVAL).await;
+                shelves.drop_idle(0);
+            }
+            Arc::strong_count(&shelf) > 1
+        };
+        assert!(is_kept_for_long().await);
+        drop(making);
+        assert!(!is_kept_for_long().await);
+    }
 }

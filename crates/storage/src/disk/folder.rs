@@ -168,13 +168,11 @@ impl File for RealFile {
     /// time, since the disk is busy while it runs.
     #[cfg(target_os = "linux")]
     fn start_write_back(&self) {
-        static THREAD: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>> =
-            parking_lot::Mutex::new(None);
-        let mut thread = THREAD.lock();
-        if thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
+        use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+        static IS_UNDER_WAY: AtomicBool = AtomicBool::new(false);
+        if IS_UNDER_WAY.swap(true, Relaxed) {
             return;
         }
-        drop(thread.take().map(std::thread::JoinHandle::join));
         let file = self.0.clone();
         let size = |file: &fs::File| file.metadata().map_or(0, |metadata| metadata.len());
         let catch_up = move || {
@@ -185,9 +183,9 @@ impl File for RealFile {
                 // WAIT flag it does not consume a write error, so the fsync still reports any.
                 unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
             }
+            IS_UNDER_WAY.store(false, Relaxed);
         };
-        // Without the thread the fsync merely has more to do.
-        *thread = std::thread::Builder::new().name("write-back".into()).spawn(catch_up).ok();
+        phantom_runtime::background::run(catch_up);
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -11,6 +11,8 @@ use phantom_transport::{
     Address, Broken, Client, Connection, Epoch, Exchange, Mesh, MeshConfig, Network, Port, Request, Secret,
     Server, Sockets, Tls,
 };
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -233,5 +235,27 @@ async fn the_handshake_of_a_link_may_take_longer_than_the_timeout() {
     tokio::select! {
         outcome = trade(&exchange, 0, 0) => panic!("{outcome:?} after {:?}", began.elapsed()),
         () = sleep(TIMEOUT * 3 / 2) => {}
+    }
+}
+
+/// Each exchange that opens shrinks the windows of the others, whose senders then stop sooner for credit.
+#[tokio::test(start_paused = true)]
+async fn an_exchange_never_waits_for_credit_for_ever_while_others_come_and_go() {
+    for seed in 0..20 {
+        let cluster = &Cluster::new(2, 2_000_000).await;
+        let member = async |rank: usize| {
+            let mut random = SmallRng::seed_from_u64(2 * seed + rank as u64);
+            let exchange = cluster.open(0, rank);
+            let mut channels = 1..;
+            let mut others = Vec::new();
+            for _ in 0..100 {
+                others
+                    .resize_with(random.random_range(0..12), || cluster.open(channels.next().unwrap(), rank));
+                let size = random.random_range(1..1000) << random.random_range(0..8);
+                trade(&exchange, random.random_range(0..5), size).await.unwrap();
+            }
+        };
+        let both = futures::future::join(member(0), member(1));
+        assert!(tokio::time::timeout(100 * TIMEOUT, both).await.is_ok(), "seed {seed} hangs");
     }
 }
