@@ -40,7 +40,6 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Results
 
 - Where S3 cannot abort an upload, or a download is over 5 GB, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
-- A download to S3 fails above 105 GB.
 - `submit --out` that is killed just after its batch was accepted leaves the earlier tables under their names. One that is still running can fill a folder that a later batch's failed job has left empty.
 - A repeated `submit --key --wait` exits with 0 although its results are lost.
 - One UUID in two cases counts as two where an aggregate compares an edge's ends. A column with a comma in its name cannot be given to `--with`.
@@ -50,9 +49,8 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Progress and memory
 
 - A job that does not fit beside the operator's load waits for its end.
-- [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s, and a line that is logged to a frozen disk can silence a node.
+- [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s.
 - [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Work that was admitted can be stopped at the limit.
 - Three machines that slowly lose S3 in turn fail a load or an export.
-- Machines that are cut from their peers are called slow.
 - A load's peak rose by a fifth for [an unknown reason](estimate.md), and a node grew by 8 MiB [over 365 nights](soak.md).
 - A batch [lost a minute](the-tenth.md) in which one machine worked, and an export [once took five minutes](audit-young-loads.md).

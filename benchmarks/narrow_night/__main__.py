@@ -100,7 +100,9 @@ def run(cluster: Cluster, args: argparse.Namespace) -> None:
 def main() -> None:
     args = arguments()
     network.isolate()
-    with tempfile.TemporaryDirectory(prefix="phantom-night-", dir=args.scratch, ignore_cleanup_errors=True) as folder:
+    with tempfile.TemporaryDirectory(
+        prefix="phantom-night-", dir=args.scratch, ignore_cleanup_errors=True
+    ) as folder:
         try:
             run(Cluster(args.binary.resolve(), Path(folder), args.nodes, args.memory), args)
         finally:

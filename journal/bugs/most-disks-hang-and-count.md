@@ -18,8 +18,8 @@ leader's part of the fix undone. `tests/sandboxed/test_most_disks_hang_and_count
 and downloads a result meanwhile. That failed while writes could take every thread. With three real disks of five frozen, the other two had everything twice within 40 s, and a job was done on them.
 
 **Cost.** When most disks stall past their deadline, passes resume from their checkpoints and loads start again, where they used to wait in place. A node has T + 1 writes under way at most, and not T + 2. An export or
-`--top` waits for a shard that is only on such disks until repair has copied it. A line that is logged to a frozen disk in the 4 s before it counts as stalled still silences
-its node.
+`--top` waits for a shard that is only on such disks until repair has copied it. A line that is logged to a frozen disk in the 4 s before it counts as stalled still silenced
+its node, [until later](log-on-frozen-disk-silences-node.md).
 
 **Attempt to break it.** In 400 seeds of the state machine, any disks hung and recovered among cuts, failing writes, drains, restarts and changes of leader. No copy was
 dropped unless two others were on disks that answered, no drain of 593 ended on fewer than two copies, and all 5,086 jobs were done once the faults were over. While

@@ -1,11 +1,16 @@
 # A download fails while the nodes are still gathering its column
 
-**State:** open. **Found by** an independent test of size and slowness.
+**State:** mended. **Found by** an independent test of size and slowness.
 
-**How it shows.** `result --with` a wide column that nobody has used yet, over links of 2 Mbit/s, fails after 186 s with "no holder of a part answered". All nodes are up, and at work on that part (P44, P45, P62).
+**How it showed.** `result --with` a wide column that nobody has used yet, over links of 2 Mbit/s, fails after 186 s with "no holder of a part answered". All nodes are up, and at work on that part (P44, P45, P62).
 
 **Cause.** A node sends nothing until a shard's whole column is gathered (`crates/node/src/reshape/gather.rs`). The client allows nine tries of 20 s (`crates/client/src/blobs.rs` and `results/resume.rs`). It also soon asks the second holder, which gathers the same column again.
 
-**The fix to try.** Answer "still at work", have the client wait on that, and ask no other holder meanwhile.
+**Fix.** The client [waits while the node says that it is at work](slow-lookup-never-answers.md). It still asks the second holder too, since a node whose disk has just hung would say the same.
 
-**Test.** `tests/sandboxed/test_slow_first_column_fails_download.py`, which is expected to fail. The error comes too late for a sandbox, so the test counts the unanswered calls that the client gives up on the way to it.
+Reading showed a second way never to end. Beside a nearly full disk, a snapshot's gathered columns were dropped after five idle seconds, and a long gathering counted as idle. Each slice of the blob then gathered the column again.
+They now stay while anybody waits for one.
+
+**Test.** `tests/sandboxed/test_slow_first_column_fails_download.py`, which failed before, and `a_full_disk_keeps_a_shelf_for_as_long_as_somebody_waits_for_its_column`.
+
+**Cost.** Beside a full disk those columns stay up to 5 s longer.

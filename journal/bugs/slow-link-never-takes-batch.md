@@ -1,11 +1,13 @@
 # A large batch is never taken over a slow link
 
-**State:** open. **Found by** an independent test of size and slowness.
+**State:** mended. **Found by** an independent test of size and slowness.
 
-**How it shows.** A batch of 17 MB at a steady 4 Mbit/s is broken off every 27 s. After two minutes the client says "no leader answered", though the leader is well (P62, P101).
+**How it showed.** A batch of 17 MB at a steady 4 Mbit/s is broken off every 27 s. After two minutes the client says "no leader answered", though the leader is well (P62, P101).
 
 **Cause.** `Coordinators::send` in `crates/client/src/leader.rs` allows 12 s and a second for each MiB, however steadily the request leaves. The server asks for only 256 KiB/s.
 
-**The fix to try.** Start the clock for the answer when the body has left, and limit only silence before that.
+**Fix.** The client [waits while the server says that the body is arriving](slow-lookup-never-answers.md). The server had a deadline for the whole body too. It now asks of a body what it asks of a reader: 16 KiB a second, with 10 s to spare.
 
-**Test.** `tests/sandboxed/test_slow_link_never_takes_batch.py`, which is expected to fail. It stops once the link has carried twice the batch.
+**Test.** `tests/sandboxed/test_slow_link_never_takes_batch.py`, which failed before, and `a_slow_body_is_taken_however_long_that_takes_but_a_trickle_is_not`.
+
+**Cost.** A user can hold their share of the memory for uploads sixteen times as long. A body that stops is given up sooner.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::pipes::Pipes;
 use crate::silence::{Arrivals, SilenceTimeout, await_reply};
@@ -24,6 +24,9 @@ const DEFAULT_MAX_STRANGERS: usize = 1024;
 
 /// How long a caller may take to authenticate, if it is not evicted sooner.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A crowded port evicts a handshake that is slow, which says nothing against either end. It is begun so many times in all.
+const HANDSHAKES: usize = 4;
 
 const MAX_PURPOSE_BYTES: usize = 1024;
 
@@ -137,6 +140,17 @@ impl Network {
         purpose: &Purpose,
         arrivals: Arrivals,
     ) -> io::Result<Connection> {
+        for _ in 1..HANDSHAKES {
+            let began = Instant::now();
+            match self.dial(address, purpose, arrivals.clone()).await {
+                Err(error) if was_cut_short(&error) && began.elapsed() >= self.silence_timeout.base / 8 => {}
+                outcome => return outcome,
+            }
+        }
+        self.dial(address, purpose, arrivals).await
+    }
+
+    async fn dial(&self, address: &Address, purpose: &Purpose, arrivals: Arrivals) -> io::Result<Connection> {
         // A link has no timeout of its own, because each channel that waits for it has a failure detector.
         let timeout = (!matches!(purpose, Purpose::Mesh { .. })).then_some(&self.silence_timeout);
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
@@ -172,6 +186,11 @@ impl Network {
         });
         timeout(HANDSHAKE_TIMEOUT, open).await?
     }
+}
+
+fn was_cut_short(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }
 
 /// A bound port.

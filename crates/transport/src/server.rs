@@ -236,7 +236,7 @@ mod tests {
 
     use super::*;
     use crate::pipes::Pipes;
-    use crate::sockets::{BACKLOG, Sockets};
+    use crate::sockets::{BACKLOG, Sockets, Tcp};
     use crate::{Client, Secret};
 
     const TIMEOUT: Duration = Duration::from_secs(3);
@@ -332,6 +332,28 @@ mod tests {
         };
         let answers = JoinSet::from_iter((0..MEMBERS).map(call)).join_all().await;
         assert_eq!(answers.iter().flatten().count(), MEMBERS);
+    }
+
+    #[tokio::test]
+    async fn a_members_host_keeps_a_handshake_that_strangers_would_evict() {
+        let network = Network::tcp(Secret::new("secret")).with_max_strangers(1);
+        let listener =
+            network.clone().with_silence_timeout(Duration::ZERO).listen(&"127.0.0.1:0".into()).await.unwrap();
+        let address = Address::new("127.0.0.1", listener.port());
+        tokio::spawn(Server::new().serve(listener));
+        // It has no sessions, and so hangs up once it knows who has called.
+        network.session::<(), ()>(&address).await.unwrap().1.receive().await.unwrap_err();
+
+        let mut slow = Tcp.connect(&address).await.unwrap();
+        let mut strangers = try_join_all((0..20).map(|_| Tcp.connect(&address))).await.unwrap();
+        _ = futures::future::select_all(strangers.iter_mut().map(|it| it.reader.fill_buf().boxed())).await;
+        Secret::new("secret").call(&mut slow, None).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_handshake_that_is_evicted_is_begun_again() {
+        let (client, address) = serve(&Shared { delay: TIMEOUT / 2, ..Shared::default() }).await;
+        try_join_all((0..70).map(|_| client.call(&address, &Ping))).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
