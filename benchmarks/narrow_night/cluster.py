@@ -1,4 +1,4 @@
-"""Three machines with a coordinator and a member of etcd, and many with a node, each on a network of its own."""
+"""Three machines with a coordinator and a member of etcd, and many with a node, each with a link."""
 
 import json
 import os
