@@ -19,13 +19,12 @@ use phantom_storage::BlobId;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::run::{FETCHED_AT_ONCE, Run};
 
-/// How long a shard's first source has before another is asked as well, and how much longer for each vertex.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// How much longer than for any blob a shard's first source has, for each vertex, before another is asked as well.
 const PATIENCE_A_VERTEX: Duration = Duration::from_micros(4);
 
 /// How many excerpts a node cuts at once. Each holds its whole shard in memory meanwhile.
@@ -138,21 +137,32 @@ async fn fetch_topology(
     };
     let mut omitted: Vec<_> = earlier.iter().map(|route| route.shard).collect();
     omitted.sort_unstable();
+    let pace = node.replicas.pace();
+    let asked_at = Instant::now();
     let mut excerpt = pin!(async {
         let (outcome, mut bulk) = node.client.call_bulk(first, &Excerpt { blob, omitted }, &[]).await.ok()?;
+        pace.note_answer(asked_at);
         outcome.ok().and(bulk.pop()).map(Fetched::Excerpt)
     });
     let sources = [others, std::slice::from_ref(first)].concat();
     let whole = async { Ok(Fetched::Whole(node.replicas.fetch(blob, &sources).await?)) };
 
     let ShardSize(vertices, _) = snapshot.shards[route.shard as usize];
+    let late = async {
+        while let Some(left) =
+            (pace.hedge_delay() + PATIENCE_A_VERTEX * vertices).checked_sub(asked_at.elapsed())
+            && !left.is_zero()
+        {
+            sleep(left).await;
+        }
+    };
     tokio::select! {
         biased;
         excerpt = &mut excerpt => match excerpt {
             Some(excerpt) => Ok(excerpt),
             None => whole.await,
         },
-        () = sleep(PATIENCE + PATIENCE_A_VERTEX * vertices) => tokio::select! {
+        () = late => tokio::select! {
             biased;
             Some(excerpt) = excerpt => Ok(excerpt),
             whole = whole => whole,

@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Server;
 use crate::access::Caller;
-use crate::at_work::Try;
+use crate::at_work::{AtWork, Try};
 use crate::bound::Bound;
 use crate::budget::Lease;
 use crate::failure::Failure;
@@ -48,7 +48,11 @@ pub(crate) struct Parsed<T> {
 }
 
 /// Memory for working on one request.
-pub(crate) struct Grant(Lease);
+pub(crate) struct Grant {
+    _lease: Lease,
+    /// The work on a large body grows with its size, and another try would begin it again.
+    _at_work: Option<AtWork>,
+}
 
 impl Grant {
     /// Runs `work` to its end and only then returns the memory, even if the client hangs up. The blocking
@@ -56,7 +60,7 @@ impl Grant {
     pub async fn spend_on<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
         let task = tokio::spawn(async move {
             let outcome = work.await;
-            drop(self.0);
+            drop(self);
             outcome
         });
         task.await.expect("a request does not panic")
@@ -91,7 +95,7 @@ where
             let upload = server.limits.uploads.take(caller.name(), expected).await;
             upload.attach(receive(request, expected, max_bytes).await?.into())
         };
-        drop(at_work);
+        let _at_work = at_work.filter(|_| !is_small);
         let scan = spawn_blocking(move || (parsed_bytes(&text), text));
         let (needed, text) = scan.await.expect("scanning does not panic");
         if needed > MAX_PARSED_BYTES as usize {
@@ -107,7 +111,7 @@ where
             (true, false) => &server.limits.small_parsing,
             (false, _) => &server.limits.parsing,
         };
-        let memory = Grant(budget.take(caller.name(), granted).await);
+        let memory = Grant { _lease: budget.take(caller.name(), granted).await, _at_work };
         let parse =
             spawn_blocking(move || serde_json::from_slice(&text).map(|Strict(value)| Self { value, memory }));
         let parsed = parse.await.expect("parsing does not panic");

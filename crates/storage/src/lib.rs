@@ -44,6 +44,7 @@ pub use disk::{Cover, Disk, File, Folder, FreeSpace, MemoryDisk};
 pub use error::{Error, Failure, Result};
 pub use extent::Extent;
 pub use id::{BlobId, Holding, Kind, Object};
+pub use race::Pace;
 pub use replicas::{Replicas, Want};
 pub use scratch::{PROBE_FILE, Scratch, Spill};
 pub use sending::Room;

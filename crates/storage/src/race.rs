@@ -1,28 +1,72 @@
 //! Holders that are asked for the same blob, because the first was late.
 //!
 //! A large blob takes seconds from the best of holders. So lateness goes by slices, and only the holder that is ahead
-//! goes on sending, for as long as it keeps up.
+//! goes on sending, for as long as it keeps up. Where all holders are slow, asking twice only adds to the congestion, so what is
+//! late depends on the [`Pace`] of the latest answers.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-/// How long a holder has for each [`FETCHED_AT_ONCE`] before the read is hedged by asking the next as well.
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The least time that a holder has for each [`FETCHED_AT_ONCE`] before the read is hedged by asking the next as well.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How much is asked for at a time by a node that wants all of a blob in memory.
 pub(crate) const FETCHED_AT_ONCE: usize = 4 << 20;
 
-/// How many times [`FETCHED_AT_ONCE`] the holder that is ahead has delivered.
-#[derive(Default)]
-pub(crate) struct Race(AtomicUsize);
+/// The pace is that of so many answers, and at least of three, if they are no older than this.
+const PACE_ANSWERS: usize = 16;
+const PACE_MEMORY: Duration = Duration::from_secs(30);
+/// A holder is late once it has taken so many times as long as most.
+const LATENESS: u32 = 4;
 
-impl Race {
-    /// Waits for `answer`, unless a [`HEDGE_DELAY`] passes in which no holder gets any further.
+/// When this node's latest fetches were answered, and how long each took.
+#[derive(Default)]
+pub struct Pace(Mutex<VecDeque<(Instant, Duration)>>);
+
+impl Pace {
+    /// Notes an answer that was `asked_at` this time.
+    pub fn note_answer(&self, asked_at: Instant) {
+        let mut answers = self.0.lock();
+        answers.push_front((Instant::now(), asked_at.elapsed()));
+        answers.truncate(PACE_ANSWERS);
+    }
+
+    /// How long a holder has before the next is asked as well.
+    pub fn hedge_delay(&self) -> Duration {
+        let answers = self.0.lock();
+        let recent = answers.iter().filter(|(at, _)| at.elapsed() < PACE_MEMORY);
+        let mut times = Vec::from_iter(recent.map(|&(_, time)| time));
+        times.sort_unstable();
+        if times.len() < 3 { HEDGE_DELAY } else { HEDGE_DELAY.max(LATENESS * times[times.len() / 2]) }
+    }
+
+    pub(crate) fn has_answer_since(&self, time: Instant) -> bool {
+        self.0.lock().front().is_some_and(|&(at, _)| at > time)
+    }
+}
+
+/// One blob's race.
+pub(crate) struct Race<'a> {
+    /// How many times [`FETCHED_AT_ONCE`] the holder that is ahead has delivered.
+    lead: AtomicUsize,
+    pace: &'a Pace,
+}
+
+impl<'a> Race<'a> {
+    pub fn new(pace: &'a Pace) -> Self {
+        Self { lead: AtomicUsize::new(0), pace }
+    }
+
+    /// Waits for `answer`, unless a [delay](Pace::hedge_delay) passes in which no holder gets any further.
     pub async fn unless_stalled<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
         let mut answer = std::pin::pin!(answer);
         loop {
-            let before = self.0.load(Relaxed);
-            let outcome = tokio::time::timeout(HEDGE_DELAY, &mut answer).await.ok();
-            if outcome.is_some() || self.0.load(Relaxed) == before {
+            let before = self.lead.load(Relaxed);
+            let outcome = tokio::time::timeout(self.pace.hedge_delay(), &mut answer).await.ok();
+            if outcome.is_some() || self.lead.load(Relaxed) == before {
                 return outcome;
             }
         }
@@ -30,7 +74,7 @@ impl Race {
 
     /// Notes that a holder has delivered so many `bytes`. If it is behind at the start, this waits until the other stalls.
     pub async fn note(&self, bytes: usize) {
-        let lead = self.0.fetch_max(bytes / FETCHED_AT_ONCE, Relaxed);
+        let lead = self.lead.fetch_max(bytes / FETCHED_AT_ONCE, Relaxed);
         if bytes == FETCHED_AT_ONCE && lead > 0 {
             self.unless_stalled(std::future::pending::<()>()).await;
         }
@@ -47,7 +91,8 @@ mod tests {
 
     /// How many slices of twenty each of two holders sends. The first is late by `delay`, and hangs after so many.
     async fn slices_sent(delay: Duration, hangs_after: usize) -> [usize; 2] {
-        let race = Race::default();
+        let pace = Pace::default();
+        let race = Race::new(&pace);
         let sent = [Cell::new(0), Cell::new(0)];
         let send = async |holder: usize, delay| {
             sleep(delay).await;
@@ -63,6 +108,18 @@ mod tests {
             tokio::select! { () = first => {}, () = send(1, delay) => {} }
         }
         sent.each_ref().map(Cell::get)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_holder_that_is_no_slower_than_the_others_have_just_been_is_not_late() {
+        let pace = Pace::default();
+        let is_late = async || Race::new(&pace).unless_stalled(sleep(5 * HEDGE_DELAY)).await.is_none();
+        let asked_at = Instant::now();
+        sleep(5 * HEDGE_DELAY).await;
+        (0..3).for_each(|_| pace.note_answer(asked_at));
+        assert!(!is_late().await);
+        sleep(PACE_MEMORY).await;
+        assert!(is_late().await);
     }
 
     #[tokio::test(start_paused = true)]

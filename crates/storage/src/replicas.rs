@@ -17,7 +17,7 @@ use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
 use tokio::time::Instant;
 
-use crate::race::{FETCHED_AT_ONCE, Race};
+use crate::race::{FETCHED_AT_ONCE, HEDGE_DELAY, Pace, Race};
 use crate::service::{self, Get, List, Operation, Verify};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
@@ -31,6 +31,9 @@ const BLOBS_PER_PACK: u64 = 32_768;
 /// not know, and would otherwise delay every blob.
 const ASKED_LAST_FOR: Duration = Duration::from_secs(10);
 
+/// How often a blob is asked for in all, while others arrive.
+const FETCH_TRIES: u32 = 4;
+
 /// A node's access to all stores in the cluster, its own included. Cheap to clone.
 #[derive(Clone)]
 pub struct Replicas {
@@ -41,17 +44,30 @@ pub struct Replicas {
     avoided: Arc<Mutex<Arc<[Address]>>>,
     /// When each holder was last overtaken by one that was asked after it.
     overtaken: Arc<Mutex<BTreeMap<Address, Instant>>>,
+    pace: Arc<Pace>,
 }
 
 impl Replicas {
     /// `address` is the name under which `store` appears in lists of holders.
     pub fn new(store: Store, address: Address, client: Client) -> Self {
-        Self { store, address, client, avoided: Arc::default(), overtaken: Arc::default() }
+        Self {
+            store,
+            address,
+            client,
+            avoided: Arc::default(),
+            overtaken: Arc::default(),
+            pace: Arc::default(),
+        }
     }
 
     /// From now on asks these nodes for a blob only after its other holders, in work that is under way too.
     pub fn avoid(&self, nodes: Arc<[Address]>) {
         *self.avoided.lock() = nodes;
+    }
+
+    /// How quickly other nodes have lately answered this one's fetches.
+    pub fn pace(&self) -> &Pace {
+        &self.pace
     }
 
     /// Begins to store blobs on behalf of `epoch`.
@@ -61,18 +77,28 @@ impl Replicas {
 
     /// Reads a blob from this node if it can, and otherwise from the first of `holders` to deliver.
     pub async fn fetch(&self, id: BlobId, holders: &[Address]) -> Result<Bytes, Failure> {
-        match self.store.get_with_room(id).await {
-            Ok(bytes) => Ok(bytes),
-            Err(error) => {
-                let race = Race::default();
-                let fetch = |holder| self.fetch_from(holder, id, &race);
-                Ok(self.first_answer(holders, self.local_failure(error), &race, fetch).await?.1)
+        let local_failure = match self.store.get_with_room(id).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => self.local_failure(error),
+        };
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let asked_at = Instant::now();
+            let race = Race::new(&self.pace);
+            let fetch = |holder| self.fetch_from(holder, id, &race);
+            let outcome = self.first_answer(holders, local_failure.clone(), &race, fetch).await;
+            // On a full link one connection can starve while the others carry blobs, and then the work is making progress.
+            let has_starved =
+                is_unreachable(&outcome) && self.pace.has_answer_since(asked_at + 2 * HEDGE_DELAY);
+            if !has_starved || tries == FETCH_TRIES {
+                return Ok(outcome?.1);
             }
         }
     }
 
     /// A large blob comes in slices, so that it is not taken for a slow holder's and fetched twice.
-    async fn fetch_from(&self, holder: &Address, id: BlobId, race: &Race) -> Result<Bytes, Failure> {
+    async fn fetch_from(&self, holder: &Address, id: BlobId, race: &Race<'_>) -> Result<Bytes, Failure> {
         let mut slice = self.slice_from(holder, Get { id, offset: 0, most: FETCHED_AT_ONCE }).await?;
         if slice.next().is_none() {
             return Ok(slice.bytes);
@@ -91,7 +117,9 @@ impl Replicas {
 
     async fn slice_from(&self, holder: &Address, get: Get) -> Result<Slice, Failure> {
         let Get { id, offset, .. } = get;
+        let asked_at = Instant::now();
         let ((size, checksum), mut bulk) = self.ask(holder, get, Vec::new()).await?;
+        self.pace.note_answer(asked_at);
         let bytes = bulk.pop().filter(|bytes| !bytes.is_empty() || size == 0);
         Ok(Slice { size, checksum, offset, bytes: bytes.ok_or_else(|| damaged_at(holder, id))? })
     }
@@ -101,7 +129,7 @@ impl Replicas {
         &self,
         holders: &'a [Address],
         mut failure: Failure,
-        race: &Race,
+        race: &Race<'_>,
         ask: impl Fn(&'a Address) -> F,
     ) -> Result<(&'a Address, T), Failure> {
         let avoided = self.avoided.lock().clone();
@@ -261,7 +289,7 @@ impl Replicas {
         let mut failure = self.local_failure(Error::Missing(id));
         loop {
             let begin = |holder| self.slice_from(holder, Get { id, offset: 0, most: COPIED_AT_ONCE });
-            let (holder, first) = self.first_answer(&holders, failure, &Race::default(), begin).await?;
+            let (holder, first) = self.first_answer(&holders, failure, &Race::new(&self.pace), begin).await?;
             if first.next().is_none() {
                 let write = self.store.write(epoch, vec![(id, first.bytes)]).await;
                 return write.map(|()| written.push(id)).map_err(|error| self.local_failure(error));

@@ -189,8 +189,9 @@ impl Network {
 }
 
 fn was_cut_short(error: &io::Error) -> bool {
-    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, PermissionDenied, UnexpectedEof};
+    // In its last step, an eviction looks like the refusal of a wrong secret.
+    matches!(error.kind(), BrokenPipe | ConnectionReset | PermissionDenied | UnexpectedEof)
 }
 
 /// A bound port.

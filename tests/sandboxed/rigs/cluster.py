@@ -56,10 +56,12 @@ class Client:
 
     def __init__(self, environment: dict[str, str]):
         self._environment = environment
+        self.prefix: list[str] = []
+        """Comes before each command, as to run it on another machine."""
 
     def start(self, *arguments, token: str | None = None, stderr=None) -> subprocess.Popen:
         environment = os.environ | self._environment | ({"PHANTOM_TOKEN": token} if token else {})
-        argv = [BINARY, *map(str, arguments)]
+        argv: list[str | Path] = [*self.prefix, BINARY, *map(str, arguments)]
         return subprocess.Popen(argv, env=environment, text=True, stdout=subprocess.PIPE, stderr=stderr)
 
     def attempt(self, *arguments, token: str | None = None, seconds: float | None = None):

@@ -110,7 +110,7 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it has just reported");
         let age = self.cx.now() - attempt.started_at;
         let load = self.loads.get_mut(key);
-        if !load.change_readers(failed, attempt.group.nodes(), age, &self.members) {
+        if !load.change_readers(failed, &attempt.held_up(), attempt.group.nodes(), age, &self.members) {
             return false;
         }
         let machines = Vec::from_iter(load.cut_off.machines());

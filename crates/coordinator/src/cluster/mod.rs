@@ -253,6 +253,7 @@ impl Cluster {
             self.reviewed_at = now;
             self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
+            self.bear_with_congestion();
             self.release_slow_nodes();
             self.update_ring();
             self.end_overdue_epoch();

@@ -89,6 +89,9 @@ impl Cluster {
             Report::Kept(_) | Report::LacksBase => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
+                if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
+                    self.runs.note_sound_link(node, peer);
+                }
                 if self.members.note_probe(node, &peer, reached) {
                     self.update_ring();
                     self.members.probe_from_spot_nodes(&mut self.cx);

@@ -70,7 +70,9 @@ impl Cluster {
             Need::Load(key) => self.loads.get(key).is_some(),
         });
         self.members.set_needs_slow_nodes(!self.needing_slow_nodes.is_empty());
-        let is_idle = self.runs.attempts().next().is_none() && self.members.ring_age() > RESTART;
+        // Just after a fault there is work, and no attempt at it.
+        let has_work = self.tables.jobs.open().next().is_some() || self.loads.iter().next().is_some();
+        let is_idle = !has_work && self.runs.attempts().next().is_none() && self.members.ring_age() > RESTART;
         self.members.forget_forfeits(if is_idle { Duration::MAX } else { REVIEW });
         let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
         let stakes = slow.map(|&node| (node, self.stake_in(node))).collect();

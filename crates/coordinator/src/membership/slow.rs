@@ -123,6 +123,12 @@ impl Membership {
         self.patience_with_slow_nodes = self.patience_with_slow_nodes.saturating_sub(forgotten);
     }
 
+    /// Has the nodes stretch their timeouts if links are congested, as they do anyway while the cluster is strained.
+    pub fn order_patience(&self, is_congested: bool, cx: &mut Context) {
+        let is_needed = is_congested || self.detector.is_strained();
+        self.roster.sessions().for_each(|session| cx.send(session, Order::Strained(is_needed)));
+    }
+
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
     pub fn set_needs_slow_nodes(&mut self, needs_them: bool) {
         self.needs_slow_nodes = needs_them;

@@ -13,6 +13,8 @@ use crate::ids::NodeId;
 pub(super) struct Setbacks {
     /// How often the first node has lost the second, while both stayed up.
     links: BTreeMap<(NodeId, NodeId), u32>,
+    /// Those of these links that a probe has then found sound.
+    false_alarms: BTreeSet<(NodeId, NodeId)>,
     /// How often each node has failed under it.
     failures: BTreeMap<NodeId, u32>,
 }
@@ -28,6 +30,23 @@ impl Runs {
             (node, its_own.map(|(_, count)| count).sum())
         };
         std::cmp::max_by_key(involvement(reporter), involvement(peer), |&(_, count)| count)
+    }
+
+    /// Notes that a probe has got through.
+    pub fn note_sound_link(&mut self, from: NodeId, to: NodeId) {
+        for setbacks in self.setbacks.values_mut().filter(|it| it.links.contains_key(&(from, to))) {
+            setbacks.false_alarms.insert((from, to));
+        }
+    }
+
+    /// Whether running work has made no progress since false alarms that no single node explains.
+    pub fn suffer_from_congestion(&self) -> bool {
+        let setbacks = self.attempts().filter_map(|attempt| self.setbacks.get(&attempt.work));
+        let alarms =
+            setbacks.flat_map(|it| it.false_alarms.iter().filter(|link| it.links.contains_key(link)));
+        let alarms = Vec::from_iter(alarms.map(|&(from, to)| [from, to]));
+        let explains_all = |node| alarms.iter().all(|ends| ends.contains(node));
+        alarms.first().is_some_and(|ends| !ends.iter().any(explains_all))
     }
 
     /// Counts a node's failure against all work that it interrupts, or that its peers have given up for it already.

@@ -89,6 +89,8 @@ pub struct Load {
     /// How long the attempts that were stopped for that have taken, and how many of them count.
     pub search_time: Duration,
     pub changes_of_readers: u32,
+    /// How many splits each node has in the latest attempt, and whether some that are its alone are new to it.
+    hands: BTreeMap<NodeId, (usize, bool)>,
     /// Whether one has not fitted in a part of the memory.
     pub needs_all_memory: bool,
     /// Whether one has not fitted in what is ample for its number of rows, as with long ids.
@@ -160,6 +162,7 @@ impl Load {
             cut_off: CutOff::default(),
             search_time: Duration::ZERO,
             changes_of_readers: 0,
+            hands: BTreeMap::new(),
             needs_all_memory: false,
             has_outgrown_estimate: false,
             outgrown_ring: None,
@@ -170,7 +173,17 @@ impl Load {
     pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Hand> {
         let division = self.division.get_or_insert_with(|| Division::new(shards, &self.source));
         division.shards = shards;
-        division.deal(&self.source, nodes, &self.offered.carried)
+        let hands = division.deal(&self.source, nodes, &self.offered.carried);
+        let size = |hand: &Hand| hand.splits.len() - hand.shared.len();
+        let has_grown = |node, hand| size(hand) > self.hands.get(node).map_or(0, |&(splits, _)| splits);
+        self.hands =
+            hands.iter().map(|(node, hand)| (*node, (hand.splits.len(), has_grown(node, hand)))).collect();
+        hands
+    }
+
+    /// Whether the store has served a node with something new to read, while it has `held_up` others for long.
+    fn has_served_others(&self, held_up: &[NodeId]) -> bool {
+        !held_up.is_empty() && self.hands.iter().any(|(node, &(_, is_new))| is_new && !held_up.contains(node))
     }
 
     /// Returns whether an attempt of this `age` is to be followed by one in which the machines of the `failed` ones of its
@@ -178,12 +191,19 @@ impl Load {
     pub fn change_readers(
         &mut self,
         failed: &[NodeId],
+        held_up: &[NodeId],
         nodes: &[NodeId],
         age: Duration,
         members: &Membership,
     ) -> bool {
         let mut cut_off = self.cut_off.with(failed, members);
         let is_quick = self.search_time + age < QUICK_SEARCH && cut_off != self.cut_off;
+        // There is then no doubt about the store, and each such change leaves out another machine.
+        if self.has_served_others(held_up) && cut_off != self.cut_off && !cut_off.is_most_of(nodes, members) {
+            self.cut_off = cut_off;
+            self.search_time += age;
+            return true;
+        }
         if !is_quick && cut_off.is_most_of(nodes, members) {
             // The machines that were left out earlier may have recovered since.
             cut_off = CutOff::default().with(failed, members);

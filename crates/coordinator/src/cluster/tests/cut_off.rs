@@ -163,6 +163,17 @@ fn input_that_nobody_can_read_fails_its_load_in_three_long_attempts_and_costs_ot
     assert_eq!(rig.pass().1.len(), 10);
 }
 
+#[test]
+fn machines_that_slowly_lose_the_input_in_turn_are_all_left_out_while_the_others_read_it() {
+    let (mut rig, _) = loading(10);
+    for node in 0..4 {
+        hold_up(&mut rig, node, false);
+        rig.wait(50);
+        fail_to_read(&mut rig, node);
+    }
+    assert_eq!(readers(&rig), [4, 5, 6, 7, 8, 9]);
+}
+
 fn exporting(nodes: usize) -> (Rig, ExportKey) {
     let mut rig = Rig::new(nodes, None);
     rig.submit_to("g", vec![lone(0, "a")], 1);

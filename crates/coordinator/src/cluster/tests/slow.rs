@@ -266,3 +266,21 @@ fn nodes_that_are_late_with_a_stamp_do_not_each_have_it_sent_to_all_again() {
     assert_eq!(rig.cluster.history().voters().len(), 60);
     assert!(rig.cluster.history().acknowledged() >= Some(stamp));
 }
+
+#[test]
+fn a_fault_does_not_make_the_leader_forget_what_shunning_has_thrown_away() {
+    let mut rig = Rig::new(9, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.wait(60);
+    rig.slow_down(1);
+    rig.wait(90);
+    assert!(!rig.members_of_pass().contains(&1));
+    // One of these leaves no attempt running at the moment of a review.
+    for superstep in 1..=10 {
+        rig.fail(0, Fault::Network(Some(address(2)), "it was silent".into()));
+        (0..11).for_each(|_| rig.tick_after(Duration::from_millis(100)));
+        rig.checkpoint(superstep, rig.members_of_pass());
+    }
+    rig.slow_down(3);
+    assert!(rig.slow_nodes().contains(&3) && rig.members_of_pass().contains(&3));
+}

@@ -54,6 +54,8 @@ fn share_a_host(peers: &[Peer]) -> bool {
 
 /// A check-up has compared all links within this time.
 const CHECK_UP_LASTS: Duration = Duration::from_secs(5);
+/// In bytes a second. Congested links may carry nothing in the moment of a measurement, and forecasts divide by their speed.
+const SLOWEST_LINK: f64 = 100e3;
 
 pub struct Health {
     /// In the order in which findings are reported. A node that is stopped also seems to have a slow link.
@@ -155,7 +157,7 @@ impl Health {
     pub fn tick(&mut self, peers: &[Peer], now: Duration) -> Vec<(NodeId, Measurement)> {
         let links = &self.watches[Resource::Link as usize];
         if self.checked_up_at.is_some_and(|at| (at..at + CHECK_UP_LASTS).contains(&links.compared_at)) {
-            self.link_speed = links.best_typical_speed();
+            self.link_speed = links.best_typical_speed().map(|speed| speed.max(SLOWEST_LINK));
         }
         let cores = self.activity.values().map(|activity| activity.vitals.cores as f64);
         self.median_cores = verdict::median(cores.collect()).unwrap_or(0.0) as usize;

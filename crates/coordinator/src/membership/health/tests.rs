@@ -429,3 +429,12 @@ fn one_doubtful_link_does_not_have_the_links_of_all_suspects_filled() {
     // Each takes 0.4 s, so this is a hundredth of the links' time.
     assert!((1..320).contains(&rig.filled_links), "{}", rig.filled_links);
 }
+
+#[test]
+fn links_that_carry_nothing_during_a_check_up_still_have_a_speed_to_plan_with() {
+    let mut rig = Rig::new(8);
+    (0..8).for_each(|node| rig.set(node, Resource::Link, 0.0));
+    rig.health.request_check_up();
+    rig.wait(10.0);
+    assert!(rig.health.link_speed().unwrap() > 0.0);
+}
