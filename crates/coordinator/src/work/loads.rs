@@ -90,7 +90,7 @@ pub struct Load {
     pub search_time: Duration,
     pub changes_of_readers: u32,
     /// How many splits each node has in the latest attempt, and whether some that are its alone are new to it.
-    hands: BTreeMap<NodeId, (usize, bool)>,
+    pub hands: BTreeMap<NodeId, (usize, bool)>,
     /// Whether one has not fitted in a part of the memory.
     pub needs_all_memory: bool,
     /// Whether one has not fitted in what is ample for its number of rows, as with long ids.
