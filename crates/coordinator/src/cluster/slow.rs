@@ -98,6 +98,13 @@ impl Cluster {
                     let seconds = Measurements::default().seconds_to_form(shape);
                     stake.rebuilding = stake.rebuilding.max(Duration::from_secs_f64(seconds));
                 }
+                // It would be rerouted, and begin again to store what it has computed.
+                Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {
+                    let Some(since) = attempt.pass().and_then(|(_, pass)| pass.storing.since()) else {
+                        continue;
+                    };
+                    stake.unsaved = stake.unsaved.max(now - since);
+                }
                 _ => continue,
             }
             stake.runs.insert(attempt.run);

@@ -29,7 +29,7 @@ const SECONDS_TO_FORGET_ONE: u32 = 10;
 /// What shunning one node would undo.
 #[derive(Default)]
 pub struct Stake {
-    /// The attempts that would be stopped.
+    /// The attempts that would be stopped, or would store their work again.
     pub runs: BTreeSet<RunId>,
     /// For how long they have worked without saving.
     pub unsaved: Duration,

@@ -16,7 +16,7 @@ use phantom_storage::Object;
 
 use super::group::Group;
 use super::layout::{Censuses, Layout};
-use super::stored::Stored;
+use super::stored::{Stored, Storing};
 use crate::effort::Demand;
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
@@ -128,6 +128,7 @@ pub struct PassProgress {
     pub saving: u64,
     /// When it began to.
     pub saving_since: Duration,
+    pub storing: Storing,
     /// When it first reported a superstep. One that resumes does so as soon as it has read its checkpoint.
     pub first_reached_at: Option<Duration>,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
@@ -334,10 +335,14 @@ impl Attempt {
             (Progress::Pass(_), Event::Advanced(share)) => return Some(Milestone::Advanced(share)),
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
                 let is_whole = pass.stored.note_checkpoint(node, superstep, answered, members);
+                pass.storing.checkpoint.take_if(|_| is_whole);
                 return is_whole.then_some(Milestone::Stored);
             }
             (Progress::Pass(pass), Event::Answered(answers, cost, _)) => {
-                return pass.stored.note_answers(node, answers, cost, members).then_some(Milestone::Stored);
+                let lanes = BTreeSet::from_iter(answers.iter().map(|&(lane, _)| lane));
+                let is_whole = pass.stored.note_answers(node, answers, cost, members);
+                pass.storing.lanes.retain(|lane, _| !is_whole || !lanes.contains(lane));
+                return is_whole.then_some(Milestone::Stored);
             }
             (Progress::Pass(_), Event::Selected(kept, vertices)) => {
                 return Some(Milestone::Selected(kept, vertices));
@@ -345,6 +350,7 @@ impl Attempt {
             (Progress::Pass(pass), Event::Saving(superstep)) => {
                 pass.saving = superstep;
                 pass.saving_since = now;
+                pass.storing.checkpoint.get_or_insert(now);
                 return None;
             }
             (Progress::Pass(pass), Event::Busy(share)) => {
@@ -353,10 +359,12 @@ impl Attempt {
             }
             (Progress::Pass(pass), Event::LaneEnded(lane, superstep)) if pass.demands.contains_key(&lane) => {
                 pass.ended.insert(lane, superstep);
+                pass.storing.lanes.insert(lane, now);
                 return None;
             }
             (Progress::Pass(pass), Event::Computed) => {
                 pass.is_computing = false;
+                pass.storing.rest = Some(now);
                 return Some(Milestone::Computed);
             }
             (Progress::Load(load), Event::Loaded(census, summary)) => {
@@ -436,6 +444,7 @@ impl PassProgress {
             reached: 0,
             saving: 0,
             saving_since: Duration::ZERO,
+            storing: Storing::default(),
             first_reached_at: None,
             served: 0.0,
             busy: 1.0,

@@ -4,6 +4,7 @@
 //! checkpoint never answers the lanes that had ended before it, so a checkpoint waits here until those are committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use phantom_protocol::{Answer, Answers, LaneSet, PassReport, check_sampled_ids};
 
@@ -17,6 +18,21 @@ pub struct Stored {
     checkpoints: BTreeMap<u64, Reported<LaneSet>>,
     /// What the pass had cost each member when it last reported an answer.
     costs: BTreeMap<NodeId, PassReport>,
+}
+
+/// What the members have begun to store, and since when. New routes make them begin it again.
+#[derive(Default)]
+pub struct Storing {
+    pub lanes: BTreeMap<usize, Duration>,
+    pub checkpoint: Option<Duration>,
+    /// All that is left once the pass has computed everything.
+    pub rest: Option<Duration>,
+}
+
+impl Storing {
+    pub fn since(&self) -> Option<Duration> {
+        self.lanes.values().copied().chain(self.checkpoint).chain(self.rest).min()
+    }
 }
 
 struct Reported<T> {

@@ -284,3 +284,23 @@ fn a_fault_does_not_make_the_leader_forget_what_shunning_has_thrown_away() {
     rig.slow_down(3);
     assert!(rig.slow_nodes().contains(&3) && rig.members_of_pass().contains(&3));
 }
+
+#[test]
+fn a_pass_gets_its_answers_stored_although_its_replicas_are_slow_in_turn() {
+    let mut rig = Rig::new(48, None);
+    rig.submit_to("g", vec![lone(0, "a")], 48);
+    let (run, members) = rig.pass();
+    let member = *members.keys().next().unwrap();
+    assert_eq!(members.len(), 1);
+    rig.tell(member, Report::Run(run, Event::Computed));
+    let replicas = |rig: &Rig| rig.cluster.runs.get(run).unwrap().replicas.clone();
+    let mut quiet_turns = 0;
+    let has_a_quiet_minute = (0..48).filter(|&node| node != member).any(|node| {
+        let before = replicas(&rig);
+        rig.cores.fill(8);
+        rig.slow_down(node);
+        quiet_turns = if replicas(&rig) == before { quiet_turns + 1 } else { 0 };
+        quiet_turns == 15
+    });
+    assert!(has_a_quiet_minute);
+}
