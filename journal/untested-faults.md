@@ -51,6 +51,5 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - A job that does not fit beside the operator's load waits for its end.
 - [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s.
 - [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Work that was admitted can be stopped at the limit.
-- Three machines that slowly lose S3 in turn fail a load or an export.
 - A load's peak rose by a fifth for [an unknown reason](estimate.md), and a node grew by 8 MiB [over 365 nights](soak.md).
 - A batch [lost a minute](the-tenth.md) in which one machine worked, and an export [once took five minutes](audit-young-loads.md).

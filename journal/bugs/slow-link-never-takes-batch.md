@@ -8,6 +8,6 @@
 
 **Fix.** The client [waits while the server says that the body is arriving](slow-lookup-never-answers.md). The server had a deadline for the whole body too. It now asks of a body what it asks of a reader: 16 KiB a second, with 10 s to spare.
 
-**Test.** `tests/sandboxed/test_slow_link_never_takes_batch.py`, which failed before, and `a_slow_body_is_taken_however_long_that_takes_but_a_trickle_is_not`.
+**Test.** `tests/sandboxed/test_slow_link_never_takes_batch.py`, which now slows only the client's link, since a leader also sends a batch to the keepers of its catalogue. Also `a_slow_body_is_taken_however_long_that_takes_but_a_trickle_is_not`.
 
 **Cost.** A user can hold their share of the memory for uploads sixteen times as long. A body that stops is given up sooner.
