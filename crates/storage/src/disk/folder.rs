@@ -170,22 +170,20 @@ impl File for RealFile {
     fn start_write_back(&self) {
         use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
         static IS_UNDER_WAY: AtomicBool = AtomicBool::new(false);
-        if IS_UNDER_WAY.swap(true, Relaxed) {
-            return;
-        }
-        let file = self.0.clone();
-        let size = |file: &fs::File| file.metadata().map_or(0, |metadata| metadata.len());
-        let catch_up = move || {
-            let mut started = 0;
-            while started < size(&file) {
-                started = size(&file);
+        fn catch_up(file: Arc<fs::File>) {
+            let size = |file: &fs::File| file.metadata().map_or(0, |metadata| metadata.len());
+            phantom_runtime::background::run(move || {
+                let started = size(&file);
                 // SAFETY: the call takes no pointer, and `file` keeps the descriptor open. Without a
                 // WAIT flag it does not consume a write error, so the fsync still reports any.
                 unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-            }
-            IS_UNDER_WAY.store(false, Relaxed);
-        };
-        phantom_runtime::background::run(catch_up);
+                // The next call waits its turn, so the log is written in between.
+                if started < size(&file) { catch_up(file) } else { IS_UNDER_WAY.store(false, Relaxed) }
+            });
+        }
+        if !IS_UNDER_WAY.swap(true, Relaxed) {
+            catch_up(self.0.clone());
+        }
     }
 
     fn sync(&self) -> io::Result<()> {
