@@ -1,6 +1,6 @@
 # Fewer bytes for PageRank
 
-*Precision by lane has given way to [rounding at random](random-rounding.md), which also brought prediction from history.*
+*[Prediction from history](random-rounding.md) has been built since.*
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Rounding ranks at random, and guessing them
 
+*The random rounding has been taken out, because [it could miss the tolerance](bugs/random-rounding-misses-tolerance.md). The guesses remain.*
+
 ## The problem
 
 At [the tenth](the-tenth.md) PageRank is bound by the links, and sends 315 GB. A link carries 160 MB/s for eight cores, so one bit of one

@@ -44,7 +44,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - `submit --out` that is killed just after its batch was accepted leaves the earlier tables under their names. One that is still running can fill a folder that a later batch's failed job has left empty.
 - A repeated `submit --key --wait` exits with 0 although its results are lost.
 - One UUID in two cases counts as two where an aggregate compares an edge's ends. A column with a comma in its name cannot be given to `--with`.
-- The bounds of `leiden`, and of PageRank with [random rounding](random-rounding.md), are likely and not certain.
+- The bound of `leiden` is likely and not certain.
 - Some messages mislead: `--path-to` after a `revoke`, and a withheld snapshot that is called lost.
 
 ## Progress and memory

@@ -127,6 +127,13 @@ def test_nanoseconds_are_refused_however_they_come(cluster, name):
             cluster.load(name, edges, edge_columns="ts")
 
 
+@pytest.mark.parametrize("direction", ["out", "both"])
+def test_no_ranks_at_all_meet_a_tolerance_of_zero(cluster, name, direction):
+    pair = cluster.load(name, {"src": [1], "dst": [2]})
+    job = pair.pagerank(tolerance=0, direction=direction, where="id < 0").wait()
+    assert job.report()["iterations"] == 1
+
+
 def test_a_distance_beyond_any_float_fails_its_job(cluster, name):
     chain = cluster.load(name, {"src": [1, 2], "dst": [2, 3], "w": [1e308, 1e308]}, edge_columns="w")
     with pytest.raises(phantom.JobFailed, match="more than a float holds"):

@@ -153,7 +153,7 @@ impl PageRank {
     /// Answers the only job of a pass.
     async fn run_undirected(&self, graph: &mut Graph) -> Result<()> {
         let tolerance = self.tolerance.unwrap_or(0.0);
-        let Ranks { rank, iterations, change } = undirected_rank::iterate(
+        let Ranks { rank, iterations, change, has_converged } = undirected_rank::iterate(
             graph,
             self.weight.is_some(),
             self.damping,
@@ -161,12 +161,12 @@ impl PageRank {
             tolerance,
         )
         .await?;
-        if change >= tolerance && self.must_converge() {
+        if !has_converged && self.must_converge() {
             return Err(Error::Failed(unconverged(iterations, change)));
         }
         let mut output = graph.output(&graph.vertices(), |v| rank.get(v));
         output.iterations = self.tolerance.map(|_| iterations);
-        output.converged = self.tolerance.map(|_| change < tolerance);
+        output.converged = self.tolerance.map(|_| has_converged);
         graph.answer(0, output).await;
         Ok(())
     }
@@ -272,18 +272,6 @@ impl Member {
         (1.0 - self.gap).powf(iteration as f64)
     }
 
-    /// What a unit that is received in step k adds to its answer, in all. To x(t) it adds d^(t − k + 1).
-    fn influence(&self, jobs: &[PageRank]) -> impl Fn(u64) -> f64 + use<> {
-        let steps = jobs[self.job].iterations();
-        let d = jobs[self.leader].damping;
-        let gap = self.gap;
-        move |step: u64| {
-            // By Horner's rule, since `powf` may round differently on another node.
-            let from_step = (step..steps).fold(1.0, |later, _| gap + (1.0 - gap) * d * later);
-            (0..step).fold(d * from_step, |sum, _| sum * (1.0 - gap))
-        }
-    }
-
     async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64, converged: bool) {
         let Some(lane) = self.lane(walk) else {
             assert!(!graph.narrowing().keeps(self.job), "the lane of an open job is kept");
@@ -325,10 +313,10 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         let readings = Vec::from_iter(running.iter().filter_map(|member| {
             let job = &jobs[member.job];
             let steps = if job.tolerance.is_some() { Walk::ENDLESS } else { job.iterations() };
-            Some(Walk::reading(member.lane(&walk)?, steps, member.influence(jobs)))
+            Some(Walk::reading(member.lane(&walk)?, steps))
         }));
         let step = *iteration + 1;
-        walk.step(graph, step, &readings, rank, add_to_series(&walk, &running, step)).await?;
+        walk.step(graph, &readings, rank, add_to_series(&walk, &running, step)).await?;
         *iteration += 1;
         for (member, change) in changes(graph, jobs, &walk, running).await? {
             let job = &jobs[member.job];
@@ -366,7 +354,8 @@ fn unconverged(iterations: u64, change: f64) -> String {
     )
 }
 
-/// Those of some jobs that have a tolerance, each with how much the last step changed its ranks.
+/// Those of some jobs that have a tolerance, each with how much the last step changed its ranks. That is negative for a job
+/// that has no ranks, so that it is below even a tolerance of 0.
 async fn changes<'a>(
     graph: &mut Graph,
     jobs: &[PageRank],
@@ -382,7 +371,8 @@ async fn changes<'a>(
     let changes = graph.reduce(&vertices, |v| {
         let mut changes = [Sum(0.0); Walk::MOST_LANES];
         for &(place, lane) in &lanes {
-            changes[place] = Sum((walk.amount(v, lane) - walk.last_amount(v, lane)).abs());
+            let change = (walk.amount(v, lane) - walk.last_amount(v, lane)).abs();
+            changes[place] = Sum(if walk.sources(lane) == 0 { -1.0 } else { change });
         }
         changes
     });

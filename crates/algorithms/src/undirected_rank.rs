@@ -8,6 +8,8 @@ pub struct Ranks {
     pub iterations: u64,
     /// How much the last iteration changed them, in L1.
     pub change: f64,
+    /// Whether that was less than the tolerance, or there is no rank to change.
+    pub has_converged: bool,
 }
 
 pub fn needs(is_weighted: bool) -> Needs {
@@ -35,7 +37,9 @@ pub async fn iterate(
     graph.vertex_map(&vertices, |v| degree.set(v, shares.received(v).0));
 
     let sources = graph.sources();
-    let share_of_a_source = 1.0 / graph.count(&sources).await?.max(1) as f64;
+    let count = graph.count(&sources).await?;
+    let has_converged = |change: f64| change < tolerance || (count == 0 && change == 0.0);
+    let share_of_a_source = 1.0 / count.max(1) as f64;
     let teleport = |v: Vertex| if sources.contains(v) { share_of_a_source } else { 0.0 };
     let rank = graph.field();
     graph.vertex_map(&vertices, |v| rank.set(v, teleport(v)));
@@ -57,12 +61,12 @@ pub async fn iterate(
         });
         Sum(change) = changes.await?;
         *iteration += 1;
-        if change < tolerance || *iteration == most {
+        if has_converged(change) || *iteration == most {
             break;
         }
         graph.next_round(&iteration)?;
     }
-    Ok(Ranks { rank, iterations: *iteration, change })
+    Ok(Ranks { rank, iterations: *iteration, change, has_converged: has_converged(change) })
 }
 
 /// Sends each share to all neighbours. Given the scale of the weights, each edge multiplies it by its own.

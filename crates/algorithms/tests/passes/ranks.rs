@@ -43,7 +43,7 @@ async fn a_rank_takes_few_bits_on_the_wire() {
     let near = (0..60_000).flat_map(|v| [1, 2 + v % 5, 9 + v % 11].map(|step| (v, (v + step) % 60_000)));
     let rig = Rig::new(&Vec::from_iter(near.chain(skewed(60_000, 60_000))), USUAL);
     // The longer walk has numbers of 64 bits.
-    for (iterations, bits) in [(20, 18), (31, 26)] {
+    for (iterations, bits) in [(20, 19), (31, 26)] {
         let job = json!({"algorithm": "pagerank", "sources": [0], "iterations": iterations});
         let (report, _) = rig.check(&pass([job]), Cadence::Adaptive, None).await;
         assert!(

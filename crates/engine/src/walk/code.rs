@@ -2,7 +2,7 @@
 //!
 //! Amounts are never negative, so nothing cancels and relative errors only add up. A step rounds an amount at most
 //! twice, once at its master and once in a message slot, and the amounts that a walk ends with are rounded once more.
-//! Slots round small narrow numbers further, as far as [`precision`](super::precision) allows.
+//! The slots of a short walk round more coarsely, as far as [`precision`](super::precision) allows.
 
 use bytemuck::{Pod, Zeroable};
 

@@ -103,15 +103,6 @@ impl Columns {
             places.iter().zip(&to_rows(&parts)).for_each(|(&place, row)| rows[place as usize].set(*row));
         }
     }
-
-    /// Makes one word's column from a number for each slot. Those are filled up to whole groups.
-    pub fn select(&self, word: usize, numbers: &[u32], column: &mut [u32]) {
-        let mut end = 0;
-        for (&group, carried) in numbers.as_chunks().0.iter().zip(&self.carried) {
-            column[end..][..GROUP].copy_from_slice(&groups::keep(group, carried[word]));
-            end += carried[word].count_ones() as usize;
-        }
-    }
 }
 
 /// The rows of some slots from the `first` on, and anything for those beyond the last. It starts loading later ones.

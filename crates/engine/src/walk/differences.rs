@@ -3,17 +3,14 @@
 //! Both ends know which lanes each slot carries, so only those travel, and nothing says which. As a walk converges its
 //! differences shrink, at a rate of each lane's own. So they are sent in [columns](super::columns), in [`tiers`].
 //!
-//! A narrow number is rounded to a [grid](super::grid), and is sent as the number of points between it and the guess of a
-//! [trend](super::trend). Any other may lose its lowest bits, and is sent as the difference between its bits and the slot's last ones.
+//! A number may lose its [lowest bits](super::precision). A narrow one is then sent as its distance from the guess of a
+//! [trend](super::trend), and any other as the difference between its bits and the slot's last ones.
 
 use std::cell::Cell;
 
-use phantom_format::groups::GROUP;
-
 use super::MOST_LANES;
 use super::columns::Columns;
-use super::grid::{Dice, Grid};
-use super::precision::{DroppedBits, Precision};
+use super::precision::{DroppedBits, shorten};
 use super::tiers::{self, Cuts};
 use super::trend::{self, Change, Sample, Trend, Trends};
 use super::vectors::{WIDEST, with_widest_vectors};
@@ -29,10 +26,7 @@ pub(super) struct Codec {
     pub values: Vec<u32>,
     /// Those of a step ago, if the slots have bases. The sender has them as they were before they were rounded.
     pub bases: Vec<u32>,
-    /// The [reach](super::reach) of each slot. It is empty if all have none.
-    pub reaches: Vec<u32>,
-    /// One column of each.
-    column_reaches: Vec<u32>,
+    /// Those of one column.
     changes: Vec<u32>,
     /// For each word of a row, how its differences are cut, and for how many more.
     cuts: [(Cuts, usize); MOST_LANES],
@@ -43,14 +37,13 @@ pub(super) struct Codec {
 pub(super) enum Form<'a> {
     Bits(&'a DroppedBits),
     DifferencesOfBits(&'a DroppedBits),
-    Points(&'a Precision),
-    Misses(&'a Precision, Past<'a>),
+    Rounded(&'a DroppedBits),
+    Misses(&'a DroppedBits, Past<'a>),
 }
 
 /// What a guess is made from, apart from the bases.
 #[derive(Clone, Copy)]
 pub(super) struct Past<'a> {
-    pub precision: &'a Precision,
     pub trends: &'a Trends,
     /// Column after column. They are brought up to date.
     pub changes: &'a [Cell<Change>],
@@ -60,28 +53,23 @@ pub(super) struct Past<'a> {
 struct Column<'a> {
     values: &'a mut [u32],
     bases: &'a mut [u32],
-    reaches: &'a [u32],
     changes: &'a mut [u32],
 }
 
 impl Codec {
-    /// Appends the values, and overwrites them. The `dice` must be these slots' own, and the same in every step.
-    pub fn write(&mut self, form: Form, dice: Dice, out: &mut Vec<u8>) {
-        let dice = |precision: &Precision| dice.for_key(precision.step as usize);
-        self.for_columns(form, |word, Column { values, bases, reaches, changes }| match form {
+    /// Appends the values, and overwrites them.
+    pub fn write(&mut self, form: Form, out: &mut Vec<u8>) {
+        self.for_columns(form, |word, Column { values, bases, changes }| match form {
             Form::Bits(dropped) => values.iter_mut().for_each(|value| *value >>= dropped[word]),
             Form::DifferencesOfBits(dropped) => combine(values, bases, |value, base| {
                 let kept = u32::MAX << dropped[word];
                 zigzag(((value & kept).wrapping_sub(base & kept) as i32 >> dropped[word]) as u32)
             }),
-            Form::Points(now) => {
-                round(values, reaches, now.grids[word], dice(now));
-                combine(values, reaches, |value, reach| now.grids[word].for_reach(reach).index(value));
+            Form::Rounded(dropped) => {
+                values.iter_mut().for_each(|value| *value = shorten(*value, dropped[word]))
             }
-            Form::Misses(now, past) => {
-                round(values, reaches, now.grids[word], dice(now));
-                round(bases, reaches, past.precision.grids[word], dice(past.precision));
-                to_misses(values, bases, reaches, changes, now.grids[word], past.trends.0[word]);
+            Form::Misses(dropped, past) => {
+                to_misses(values, bases, changes, dropped[word], past.trends.0[word])
             }
         });
         for (word, place) in self.columns.places() {
@@ -101,16 +89,15 @@ impl Codec {
         for (_, place) in self.columns.places() {
             tiers::read(bytes, place.len(), &mut self.values, place.start)?;
         }
-        self.for_columns(form, |word, Column { values, bases, reaches, changes }| match form {
-            Form::Bits(dropped) => values.iter_mut().for_each(|value| *value <<= dropped[word]),
+        self.for_columns(form, |word, Column { values, bases, changes }| match form {
+            Form::Bits(dropped) | Form::Rounded(dropped) => {
+                values.iter_mut().for_each(|value| *value <<= dropped[word])
+            }
             Form::DifferencesOfBits(dropped) => {
                 combine(values, bases, |value, base| (unzigzag(value) << dropped[word]).wrapping_add(base))
             }
-            Form::Points(now) => {
-                combine(values, reaches, |index, reach| now.grids[word].for_reach(reach).point(index))
-            }
-            Form::Misses(now, past) => {
-                from_misses(values, bases, reaches, changes, now.grids[word], past.trends.0[word])
+            Form::Misses(dropped, past) => {
+                from_misses(values, bases, changes, dropped[word], past.trends.0[word])
             }
         });
         Some(())
@@ -132,18 +119,13 @@ impl Codec {
         let longest = self.columns.places().map(|(_, place)| place.len()).max().unwrap_or(0) + WIDEST;
         self.columns.make_room(&mut self.bases);
         self.changes.resize(longest, 0);
-        self.reaches.resize(self.reaches.len().next_multiple_of(GROUP), 0);
-        self.column_reaches.clear();
-        self.column_reaches.resize(longest, 0);
         for (word, place) in self.columns.places() {
             let len = place.len().next_multiple_of(WIDEST);
             let changes = all_changes.split_off(..place.len()).unwrap_or_default();
-            self.columns.select(word, &self.reaches, &mut self.column_reaches);
             self.changes.iter_mut().zip(changes).for_each(|(wide, change)| *wide = change.get().into());
             let column = Column {
                 values: &mut self.values[place.start..][..len],
                 bases: &mut self.bases[place.start..][..len],
-                reaches: &self.column_reaches[..len],
                 changes: &mut self.changes[..len],
             };
             visit(word, column);
@@ -158,55 +140,29 @@ fn combine(values: &mut [u32], others: &[u32], both: impl Fn(u32, u32) -> u32) {
 }
 
 #[inline(never)]
-fn round(numbers: &mut [u32], reaches: &[u32], grid: Grid, dice: Dice) {
+fn to_misses(values: &mut [u32], bases: &[u32], changes: &mut [u32], dropped: u32, trend: Trend) {
     with_widest_vectors(
         #[inline(always)]
         move || {
-            for (place, (number, &reach)) in numbers.iter_mut().zip(reaches).enumerate() {
-                *number = grid.for_reach(reach).round(*number, dice.roll(place));
+            for ((value, &base), change) in values.iter_mut().zip(bases).zip(changes) {
+                let base = shorten(base, dropped) << dropped;
+                let short = shorten(*value, dropped);
+                let guess = trend.guess(base, *change as Change) >> dropped;
+                *change = trend::change(base, short << dropped).into();
+                *value = zigzag(short.wrapping_sub(guess));
             }
         },
     )
 }
 
 #[inline(never)]
-fn to_misses(
-    values: &mut [u32],
-    bases: &[u32],
-    reaches: &[u32],
-    changes: &mut [u32],
-    grid: Grid,
-    trend: Trend,
-) {
+fn from_misses(values: &mut [u32], bases: &[u32], changes: &mut [u32], dropped: u32, trend: Trend) {
     with_widest_vectors(
         #[inline(always)]
         move || {
-            for (((value, &base), &reach), change) in values.iter_mut().zip(bases).zip(reaches).zip(changes) {
-                let grid = grid.for_reach(reach);
-                let guess = grid.index(trend.guess(base, *change as Change));
-                *change = trend::change(base, *value).into();
-                *value = zigzag(grid.index(*value).wrapping_sub(guess));
-            }
-        },
-    )
-}
-
-#[inline(never)]
-fn from_misses(
-    values: &mut [u32],
-    bases: &[u32],
-    reaches: &[u32],
-    changes: &mut [u32],
-    grid: Grid,
-    trend: Trend,
-) {
-    with_widest_vectors(
-        #[inline(always)]
-        move || {
-            for (((value, &base), &reach), change) in values.iter_mut().zip(bases).zip(reaches).zip(changes) {
-                let grid = grid.for_reach(reach);
-                let guess = grid.index(trend.guess(base, *change as Change));
-                *value = grid.point(unzigzag(*value).wrapping_add(guess));
+            for ((value, &base), change) in values.iter_mut().zip(bases).zip(changes) {
+                let guess = trend.guess(base, *change as Change) >> dropped;
+                *value = unzigzag(*value).wrapping_add(guess) << dropped;
                 *change = trend::change(base, *value).into();
             }
         },
@@ -258,7 +214,7 @@ mod tests {
         split::<WORDS>(&codec.columns, slots.len(), row, &mut codec.values);
         split(&codec.columns, slots.len(), |_| [9; WORDS], &mut codec.bases);
         let mut bytes = Vec::new();
-        codec.write(Form::DifferencesOfBits(&[0; _]), Dice::default(), &mut bytes);
+        codec.write(Form::DifferencesOfBits(&[0; _]), &mut bytes);
 
         let mut unread = &bytes[..];
         codec.read(Form::DifferencesOfBits(&[0; _]), &mut unread).unwrap();
@@ -292,32 +248,30 @@ mod tests {
 
         #[test]
         fn a_receiver_has_the_rounded_values_in_every_step(
-            slots in prop::collection::vec((1u32 << 26..125 << 25, -9_000_000..9_000_000, 0..32u32), 1..70),
+            slots in prop::collection::vec((1u32 << 26..125 << 25, -9_000_000..9_000_000), 1..70),
+            dropped in 0..6u32,
         ) {
             let mut ends = [(); 2].map(|()| (Codec::default(), vec![Cell::new(0); slots.len()]));
-            let precision = |step| Precision { step, grids: [Grid::within(1e-20 / (step * step) as f64); _] };
+            let of_lanes = [dropped; _];
             let value = |slot: usize, step: u64| slots[slot].0.wrapping_add_signed(slots[slot].1 >> step);
             let mut got = vec![0; slots.len()];
             for step in 1..6 {
-                let [before, now] = [step - 1, step].map(precision);
                 let sample = |slot: usize| Sample::new(ends[0].1[slot].get(), got[slot], value(slot, step));
                 let trends = Trends([Trend::fit(&Vec::from_iter((0..slots.len()).filter_map(sample))); _]);
                 let [(sender, sent), (receiver, received)] = ends.each_mut().map(|(codec, changes)| {
                     codec.columns.reset(&vec![1; slots.len()], 1, 1);
-                    codec.reaches = slots.iter().map(|&(_, _, reach)| reach).collect();
-                    let past = Past { precision: &before, trends: &trends, changes };
-                    (codec, if step == 1 { Form::Points(&now) } else { Form::Misses(&now, past) })
+                    let past = Past { trends: &trends, changes };
+                    (codec, if step == 1 { Form::Rounded(&of_lanes) } else { Form::Misses(&of_lanes, past) })
                 });
                 split(&sender.columns, slots.len(), |slot| [value(slot, step)], &mut sender.values);
                 split(&sender.columns, slots.len(), |slot| [value(slot, step - 1)], &mut sender.bases);
                 split(&receiver.columns, slots.len(), |slot| [got[slot]], &mut receiver.bases);
                 let mut bytes = Vec::new();
-                sender.write(sent, Dice::default(), &mut bytes);
+                sender.write(sent, &mut bytes);
                 receiver.read(received, &mut &bytes[..]).unwrap();
                 got = joined::<1>(receiver, slots.len()).into_flattened();
-                for (slot, &(_, _, reach)) in slots.iter().enumerate() {
-                    let random = Dice::default().for_key(step as usize).roll(slot);
-                    prop_assert_eq!(got[slot], now.grids[0].for_reach(reach).round(value(slot, step), random));
+                for (slot, &got) in got.iter().enumerate() {
+                    prop_assert_eq!(got, shorten(value(slot, step), dropped) << dropped);
                 }
             }
         }

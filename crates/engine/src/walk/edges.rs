@@ -219,7 +219,7 @@ fn scale_for(exponents @ [Max(most), Max(minus_least)]: Exponents) -> Result<f64
     // A pair's sum stops at the largest float, and would then get less than its share.
     if most >= f64::MAX_EXP.into() {
         return Err(Error::Failed(
-            "the `weight` of the rows between one pair adds up to more than a float holds; divide it".into(),
+            "the `weight` of the rows between one pair comes to the largest float or more; divide it".into(),
         ));
     }
     if most + minus_least > 2000 {

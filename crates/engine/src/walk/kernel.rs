@@ -11,17 +11,16 @@ use super::amounts::{Amounts, Half};
 use super::code::{Code, Format, for_format};
 use super::degrees::{Degrees, Hub};
 use super::edges::Edges;
-use super::precision::{DroppedBits, Precision, Reading};
-use super::reach::Reaches;
+use super::precision::{DroppedBits, Reading};
 use super::route::Route;
-use super::traffic::{Rounding, Step};
+use super::traffic::Step;
 use super::trend::{Changes, Trends};
 use super::vectors::with_widest_vectors;
 use super::{Arrival, MOST_LANES, Walk};
 use crate::bits::Bits;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::merge::{Merge, Or, Sum};
+use crate::merge::{Merge, Or};
 use crate::scatter::Stripes;
 use crate::state::Field;
 use crate::vertex::{Context, Vertex};
@@ -38,7 +37,7 @@ pub(super) struct Kernel {
     pub degrees: Degrees,
     route: Route,
     /// Present if the numbers are narrow.
-    rounding: Option<Rounding>,
+    changes: Option<Changes>,
     /// If they are not, what slots leave out of them. The first step fixes it, since later ones send differences.
     dropped_bits: OnceLock<DroppedBits>,
     /// Whether it has taken a step, which has left bases for the next one's differences.
@@ -60,13 +59,12 @@ pub(super) struct Settling<'a, F, G> {
 }
 
 impl Kernel {
-    /// It takes up to three barriers, which no replay needs, and overwrites the half that is not the present one. The
-    /// hubs' degrees and the plain rows share `room`. `vertices` counts each lane's masters.
+    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
+    /// hubs' degrees and the plain rows share `room`.
     pub async fn prepare(
         engine: &mut Engine,
         walk: &Walk,
         masks: &Field<u16>,
-        vertices: [Sum<u64>; MOST_LANES],
         edges: Arc<Edges>,
         room: usize,
     ) -> Result<Self> {
@@ -96,7 +94,7 @@ impl Kernel {
             lanes,
             degrees,
             route: route(leaving ^ usize::from(counts_degrees)),
-            rounding: None,
+            changes: None,
             dropped_bits: OnceLock::new(),
             has_stepped: false,
         };
@@ -113,16 +111,8 @@ impl Kernel {
             kernel.degrees.set_hubs(hubs);
         }
 
-        if walk.format == Format::Narrow {
-            let reaches = Reaches::new(&context.layout, leaving);
-            let vertices = engine.channel.exchange(&reaches.telling(&context.layout), &[vertices]).await?[0];
-            let changes = || Changes::new(&context, &kernel.lanes, walk.lanes_of(u64::MAX));
-            kernel.rounding = Some(Rounding {
-                vertices: vertices.map(|Sum(count)| count),
-                reaches,
-                changes: amounts.remembers.then(changes),
-                last_precision: None,
-            });
+        if walk.format == Format::Narrow && amounts.remembers {
+            kernel.changes = Some(Changes::new(&context, &kernel.lanes, walk.lanes_of(u64::MAX)));
         }
         if walk.steps >= WORTH_COPYING {
             // With many lanes the time goes on reading values, and a copy gains only what it leaves out, or the gathering of weights.
@@ -133,7 +123,7 @@ impl Kernel {
         let size = kernel.members.size()
             + size_of_val(&kernel.lanes[..])
             + kernel.degrees.size()
-            + kernel.rounding.as_ref().map_or(0, Rounding::size)
+            + kernel.changes.as_ref().map_or(0, Changes::size)
             + kernel.route.size();
         amounts.derived_bytes.store(size, Relaxed);
         Ok(kernel)
@@ -202,23 +192,19 @@ impl Kernel {
         engine: &mut Engine,
         format: Format,
         amounts: &Amounts,
-        number: u64,
-        readings: &[Reading<impl Fn(u64) -> f64>],
+        readings: &[Reading],
         value: M,
     ) -> Result<M> {
         let open = Reading::lanes(readings);
-        let precision = self.rounding.as_ref().map(|it| Precision::of(number, readings, &it.vertices));
         let mut step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
-        step.rounding = self.rounding.as_ref().zip(precision);
-        if format == Format::Double && !self.route.has_extreme_weights() {
-            step.dropped_bits = *self.dropped_bits.get_or_init(|| Reading::dropped_bits(readings));
-        }
+        step.dropped_bits = *self.dropped_bits.get_or_init(|| match format {
+            Format::Narrow => Reading::dropped_from_narrow(readings),
+            Format::Double if !self.route.has_extreme_weights() => Reading::dropped_from_doubles(readings),
+            _ => DroppedBits::default(),
+        });
         step.fit_trends();
         let total = engine.channel.exchange(&step, &[value]).await?;
         engine.channel.report.work += step.packed.into_inner();
-        if let Some(rounding) = &mut self.rounding {
-            rounding.last_precision = precision;
-        }
         self.has_stepped = true;
         Ok(total[0])
     }
@@ -243,7 +229,7 @@ impl Kernel {
             lanes: &self.lanes,
             open,
             has_bases,
-            rounding: None,
+            changes: self.changes.as_ref(),
             dropped_bits: DroppedBits::default(),
             trends: Trends::default(),
             packed: 0.into(),

@@ -19,10 +19,8 @@ mod columns;
 mod degrees;
 mod differences;
 mod edges;
-mod grid;
 mod kernel;
 mod precision;
-mod reach;
 mod route;
 mod slots;
 mod tiers;
@@ -126,8 +124,8 @@ impl Walk {
             // Two rows, the degrees, three sets of lanes, and while it is made two sets for each lane.
             vertex_bits: 2 * row_bits + 8 * width + 3 * 16 + 1 + 2 * width,
             unsaved_bits: row_bits + 10 * width + 3 * 16,
-            // The lanes of both sides, and a reach.
-            slot_bits: 2 * 16 + 8 * u64::from(is_narrow),
+            // The lanes of both sides.
+            slot_bits: 2 * 16,
             trend_bits: Changes::bits(width) * u64::from(is_narrow),
             remembered_bits: row_bits,
             inbox_bits: 64 * width,
@@ -246,8 +244,6 @@ impl Walk {
             edges: context.layout.sides[0].neighbours.len() as u64,
             ..Census::default()
         };
-        let count = |lane: usize| vertices.get(lane).map_or(0, |set| set.bits.count(0..context.masters()));
-        let counts = std::array::from_fn(|lane| Sum(count(lane) as u64));
         let room = graph.spare_bytes() + (PLAIN + hubs).on(&here, graph.engine.copies);
         let edges = Arc::new(Edges::of(graph, &self.jobs).await?);
         // What it took to number the edges is free again. Without plain rows, weights would be gathered in every step.
@@ -255,7 +251,7 @@ impl Walk {
         let numbers = (!matches!(*edges, Edges::All)).then(|| graph.edge_numbers()).flatten();
         let room = room + numbers.map_or(0, |numbers| numbering.saturating_sub(numbers.size() as u64));
         self.kernel =
-            Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, counts, edges, room as usize).await?);
+            Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, edges, room as usize).await?);
         self.masks = Some(masks);
         Ok(())
     }
@@ -290,15 +286,14 @@ impl Walk {
         self.settle(graph, u16::MAX, None, amount, observe);
     }
 
-    /// Takes the step with a `number`, from 1, in the lanes that are still to be read, and ends all others for good. It is one
+    /// Takes a step in the lanes that are still to be read, and ends all others for good. It is one
     /// superstep.
     ///
     /// `observe` is shown each vertex that is in any lane, with its new amounts by lane, while those are in registers.
     pub async fn step(
         &mut self,
         graph: &mut Graph,
-        number: u64,
-        readings: &[Reading<impl Fn(u64) -> f64 + Sync>],
+        readings: &[Reading],
         amount: impl Fn(Arrival) -> f64 + Sync,
         observe: impl Fn(Vertex, &[f64]) + Sync,
     ) -> Result<()> {
@@ -312,8 +307,7 @@ impl Walk {
         let kernel = self.kernel.as_mut().expect("it has been prepared");
         let dangling_here = self.amounts.dangling.lock().map(Sum);
         let tally = graph.engine.tally(dangling_here);
-        let total =
-            kernel.send(&mut graph.engine, self.format, &self.amounts, number, readings, tally).await?;
+        let total = kernel.send(&mut graph.engine, self.format, &self.amounts, readings, tally).await?;
         let lanes = Reading::lanes(readings);
         self.settle(graph, lanes, Some(total.value.map(|Sum(dangling)| dangling)), amount, observe);
         graph.engine.end(total);

@@ -14,15 +14,13 @@ use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
 
 use super::amounts::{Amounts, Half};
+use super::blocks;
 use super::code::{Code, Format, for_format};
 use super::differences::{Codec, Form, Past};
-use super::grid::Dice;
-use super::precision::{DroppedBits, Precision};
-use super::reach::Reaches;
+use super::precision::{DroppedBits, round_sum};
 use super::route::{Route, Section};
 use super::slots::SlotRun;
 use super::trend::{Changes, Trend, Trends};
-use super::{MOST_LANES, blocks};
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::scatter::{Sink, Staging, Stripes};
@@ -34,23 +32,6 @@ const FULL_BATCH: usize = 44 << 10;
 /// Trends are fitted to at most so many sections, and to about so many values of each lane in each.
 const SAMPLED_SECTIONS: usize = 8;
 const SAMPLES_A_SECTION: usize = 24;
-
-/// What a walk of narrow numbers keeps in order to round them, and to guess them.
-pub(super) struct Rounding {
-    /// By lane, in the whole cluster.
-    pub vertices: [u64; MOST_LANES],
-    pub reaches: Reaches,
-    /// Present if slots remember.
-    pub changes: Option<Changes>,
-    /// That of the last step, once there has been one.
-    pub last_precision: Option<Precision>,
-}
-
-impl Rounding {
-    pub fn size(&self) -> usize {
-        self.reaches.size() + self.changes.as_ref().map_or(0, Changes::size)
-    }
-}
 
 /// One step's traffic.
 pub(super) struct Step<'a> {
@@ -67,9 +48,8 @@ pub(super) struct Step<'a> {
     pub open: u16,
     /// Whether every slot remembers the last step's value, and the other half has the masters'.
     pub has_bases: bool,
-    /// Present if the numbers are narrow.
-    pub rounding: Option<(&'a Rounding, Precision)>,
-    /// For any other numbers.
+    /// Present if the numbers are narrow, and slots remember.
+    pub changes: Option<&'a Changes>,
     pub dropped_bits: DroppedBits,
     /// Those of the values that leave.
     pub trends: Trends,
@@ -117,7 +97,7 @@ impl Traffic for Step<'_> {
                 section.slots.write(&self.context.layout, out);
                 // SAFETY: in a step, only one section gathers a slot.
                 let form = unsafe { self.form(&section.slots, &self.trends) };
-                scratch.codec.write(form, self.dice(&section.slots), out);
+                scratch.codec.write(form, out);
             }
             let is_last = position + 1 == sections.len();
             if let Some(out) = batch.take_if(|out| out.len() >= FULL_BATCH || is_last) {
@@ -142,14 +122,14 @@ impl Traffic for Step<'_> {
 impl Step<'_> {
     /// Fits the trends to some sections from all over the route.
     pub fn fit_trends(&mut self) {
-        if !self.has_bases || self.rounding.is_none() || self.route.batches.is_empty() {
+        if !self.has_bases || self.changes.is_none() || self.route.batches.is_empty() {
             return;
         }
         let mut scratch = Scratch::default();
         let mut samples = Default::default();
         let sections: usize = self.route.batches.iter().map(Vec::len).sum();
         for turn in 0..sections.div_ceil(32).min(SAMPLED_SECTIONS) {
-            let random = Dice::default().roll(turn) as usize;
+            let random = (turn as u32 + 1).wrapping_mul(0x9e37_79b9) as usize;
             let batch = &self.route.batches[random % self.route.batches.len()];
             let section = &batch[(random >> 24) % batch.len()];
             // Summing a part of a hub would count towards its whole.
@@ -169,21 +149,16 @@ impl Step<'_> {
     /// # Safety
     /// No other thread may be at work on those slots.
     unsafe fn form<'a>(&'a self, slots: &SlotRun, trends: &'a Trends) -> Form<'a> {
-        match &self.rounding {
-            Some((Rounding { changes: Some(changes), last_precision: Some(precision), .. }, now)) => {
+        match self.changes {
+            Some(changes) if self.has_bases => {
                 // SAFETY: by the caller's promise.
                 let changes = unsafe { changes.of(self.lanes, slots.marks.clone()) };
-                Form::Misses(now, Past { precision, trends, changes })
+                Form::Misses(&self.dropped_bits, Past { trends, changes })
             }
-            Some((_, now)) => Form::Points(now),
-            None if self.has_bases => Form::DifferencesOfBits(&self.dropped_bits),
-            None => Form::Bits(&self.dropped_bits),
+            _ if self.format == Format::Narrow => Form::Rounded(&self.dropped_bits),
+            _ if self.has_bases => Form::DifferencesOfBits(&self.dropped_bits),
+            _ => Form::Bits(&self.dropped_bits),
         }
-    }
-
-    /// The dice of some slots that leave.
-    fn dice(&self, slots: &SlotRun) -> Dice {
-        Dice::default().for_key(self.context.layout.numbering.rank()).for_key(slots.marks.start)
     }
 
     /// Gives the codec a section's values and bases, and says whether there are any to send. Its merging mirrors remember
@@ -226,15 +201,12 @@ impl Step<'_> {
         } else {
             spare_rows(&mut scratch.rows, marks.len())
         };
-        // The codec's keys are the numbers of steps, which start from 1.
-        let dice =
-            |precision: &Precision| self.dice(&section.slots).for_key(0).for_key(precision.step as usize);
-        let rounding = self.rounding.as_ref().map(|(_, precision)| (precision.grids, dice(precision)));
         for slot in live.iter().map(|&slot| slot as usize) {
             let mut sum = sums[slot];
-            if let Some((grids, dice)) = &rounding {
-                let random = dice.roll(slot);
-                sum.iter_mut().zip(grids).for_each(|(sum, grid)| *sum = grid.narrow(*sum * C::SCALE, random));
+            if self.format == Format::Narrow {
+                sum.iter_mut()
+                    .zip(self.dropped_bits)
+                    .for_each(|(sum, bits)| *sum = round_sum(*sum * C::SCALE, bits));
             }
             stored[slot].set(bytemuck::cast(sum.map(C::of)));
         }
@@ -319,9 +291,6 @@ impl Step<'_> {
         scratch.live.truncate(len);
         scratch.lanes.truncate(len);
         scratch.codec.columns.reset(&scratch.lanes, self.amounts.words, self.format.words());
-        if let Some((rounding, _)) = &self.rounding {
-            rounding.reaches.list(&self.context.layout, slots, &scratch.live, &mut scratch.codec.reaches);
-        }
     }
 
     /// The masters at the live ones among some of a side's terminals.

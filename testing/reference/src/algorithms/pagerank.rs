@@ -30,6 +30,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         Some(ids) => graph.sources(&ids)?,
         None => graph.vertices().collect(),
     };
+    let is_empty = sources.is_empty();
     let mut teleport = graph.array(0.0);
     let each = 1.0 / sources.len() as f64;
     sources.into_iter().for_each(|source| teleport[source] = each);
@@ -62,7 +63,8 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         });
         iterations += 1;
         if let Some((tolerance, previous)) = previous
-            && rank.iter().zip(previous).map(|(new, old)| (new - old).abs()).sum::<f64>() < tolerance
+            && (is_empty
+                || rank.iter().zip(previous).map(|(new, old)| (new - old).abs()).sum::<f64>() < tolerance)
         {
             converged = true;
             break;
