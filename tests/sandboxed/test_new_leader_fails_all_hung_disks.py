@@ -8,7 +8,6 @@ from .test_most_disks_hang_and_count import is_hung
 
 @pytest.mark.slow
 @pytest.mark.needs("root", "mkfs.ext4", "fsfreeze")
-@pytest.mark.known_issue("new-leader-fails-all-hung-disks")
 def test_a_result_on_frozen_disks_can_still_be_read_under_a_new_leader() -> None:
     cluster = Cluster(2)
     cluster.run("down", "--dir", cluster.folder)

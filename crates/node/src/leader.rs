@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{pending, select_all};
 use phantom_protocol::{ClusterId, DiskState, Hello, NodeHello, Order, Report, RunId, STRETCH, Silence};
-use phantom_storage::Stock;
 use phantom_transport::{Address, Epoch, Receiver, Sender};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
@@ -117,7 +116,7 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) -> bool {
 async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer> {
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
     let is_disk_hung = node.disk.watchdog().verdict() == DiskState::Hung;
-    let stock = if is_disk_hung { Stock::default() } else { upkeep::stock(node).await };
+    let stock = upkeep::stock(node).await;
     let hello = NodeHello {
         process: node.config.process.clone(),
         spare_name: node.config.spare_name.clone(),
@@ -139,7 +138,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
     match orders.receive().await? {
         Order::Welcome(cluster, epoch) => {
             info!(%coordinator, %epoch, "joined");
-            node.store.give_up_waiting(false);
+            node.store.give_up_waiting(is_disk_hung);
             node.unreported_crash.lock().take();
             Ok(Answer::Welcome(Connection {
                 coordinator: coordinator.clone(),

@@ -250,15 +250,17 @@ impl Cluster {
     pub(super) fn reroute_passes(&mut self) {
         let waiting = self.runs.awaiting_routes().filter_map(|attempt| {
             let (id, progress) = attempt.pass()?;
-            Some((attempt.run, id, progress.resumed_from))
+            Some((attempt.run, id, progress.resumed_from, progress.reached))
         });
-        for (run, id, checkpoint) in waiting.collect::<Vec<_>>() {
+        for (run, id, checkpoint, superstep) in waiting.collect::<Vec<_>>() {
             let record = &self.passes[id].record;
             let snapshot = record.snapshot;
-            // New routes do not replace a directory, or those of another snapshot's result.
-            let cannot_read = self.lacks_used_output(record)
-                || !self.directory_for(record).is_empty()
-                || !foreign_outputs(record).is_empty();
+            // New routes do not replace a directory, or those of another snapshot's result. But no superstep ends before
+            // every member has read those.
+            let cannot_read = superstep == 0
+                && (self.lacks_used_output(record)
+                    || !self.directory_for(record).is_empty()
+                    || !foreign_outputs(record).is_empty());
             if self.members.obstacle_to_storing(false).is_some()
                 || self.replication.lacks_shards(snapshot)
                 || cannot_read

@@ -8,6 +8,7 @@ use phantom_protocol::{DiskState, NodeHello};
 use tracing::warn;
 
 use super::Membership;
+use super::node::Node;
 use crate::ids::NodeId;
 
 /// What `status` says of such a node, and what the node is told when it asks to join.
@@ -21,15 +22,33 @@ impl Membership {
         if state != DiskState::Hung {
             return false;
         }
-        let machines_with = |least: DiskState| {
-            let nodes = self.roster.iter().filter(|(_, node)| node.session.is_some() && node.disk >= least);
-            self.roster.count_machines(&Vec::from_iter(nodes.map(|(id, _)| id)))
-        };
-        let has_failed = 2 * machines_with(DiskState::Stalling) <= machines_with(DiskState::Answering);
+        let has_failed = !self.do_most_disks_stall_with(id);
         if has_failed {
             warn!(node = self.roster.process(id).id, "a node's disk hangs");
         }
         has_failed
+    }
+
+    /// Whether a node that calls with a disk that hangs may join all the same, as it could have stayed.
+    pub(super) fn may_sit_out(&self, hello: &NodeHello) -> bool {
+        let known = self.roster.named(&hello.process.id);
+        self.is_assembled && known.is_some_and(|id| self.do_most_disks_stall_with(id))
+    }
+
+    /// Whether the disks of most machines that are up or calling stall, given that this node's does.
+    fn do_most_disks_stall_with(&self, hung: NodeId) -> bool {
+        let machines_with = |least: DiskState| {
+            let nodes = self.roster.iter().filter(|&(id, node)| {
+                id == hung || self.calls_while_hung(node) || (node.session.is_some() && node.disk >= least)
+            });
+            self.roster.count_machines(&Vec::from_iter(nodes.map(|(id, _)| id)))
+        };
+        2 * machines_with(DiskState::Stalling) > machines_with(DiskState::Answering)
+    }
+
+    /// Whether a node is down, and has lately been turned away for its disk.
+    pub(super) fn calls_while_hung(&self, node: &Node) -> bool {
+        node.session.is_none() && node.hung_call_at.is_some_and(|at| self.now < at + self.patience())
     }
 
     /// Whether some node keeps its session although its disk hangs.

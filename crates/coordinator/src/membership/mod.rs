@@ -172,7 +172,7 @@ impl Membership {
                 "the node has followed a later leader: this one is deposed, or its catalogue is old".into(),
             );
         }
-        if hello.is_disk_hung {
+        if hello.is_disk_hung && !self.may_sit_out(hello) {
             return Some(hung::DISK_HANGS.into());
         }
         let namesake = self.roster.get(self.roster.named(&process.id)?)?.session.as_ref()?;

@@ -121,7 +121,7 @@ impl Node {
     pub fn connect(&mut self, id: SessionId, hello: &NodeHello, now: Duration) {
         let penalty = self.interruptions.checked_sub(INTERRUPTIONS).map_or(Duration::ZERO, quarantine);
         self.memory = Usage::default();
-        self.disk = DiskState::Answering;
+        self.disk = if hello.is_disk_hung { DiskState::Hung } else { DiskState::Answering };
         self.hung_call_at = None;
         self.is_written_off = false;
         self.session = Some(Session {

@@ -49,8 +49,7 @@ impl Membership {
 
     /// Whether a node is down, but known to run all the same: it calls this leader with a disk that hangs, or calls a standby.
     fn is_live_absentee(&self, id: NodeId, node: &Node) -> bool {
-        let is_calling = node.hung_call_at.is_some_and(|at| self.now < at + self.patience());
-        node.session.is_none() && (is_calling || self.stranded.contains(&id))
+        self.calls_while_hung(node) || (node.session.is_none() && self.stranded.contains(&id))
     }
 
     /// Whether a machine that cannot be used now runs all the same, or went down only lately.

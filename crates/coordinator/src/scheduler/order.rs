@@ -192,13 +192,23 @@ impl<'a> Search<'a> {
         let passes = view.waiting_passes().filter(|pass| !round.snapshots.contains(&pass.record.snapshot));
         let passes = passes.map(|pass| Candidate::Pass(pass.record.id));
         let candidate = loads.chain(passes).find(|it| !round.passed_over.contains(it));
-        candidate.or_else(|| {
+        candidate.or_else(|| self.express_without_a_layout()).or_else(|| {
             let job = self.next_job()?;
             let snapshot = self.view.tables.jobs[job].snapshot;
             let mut longer = self.dispatcher(snapshot, false).must_start_before(job).into_iter();
             let longer = longer.find(|&other| !self.round.passed_over.contains(&Candidate::Job(other)));
             Some(Candidate::Job(longer.unwrap_or(job)))
         })
+    }
+
+    /// An express needs no slot, and neither does the layout that it waits for.
+    fn express_without_a_layout(&self) -> Option<Candidate> {
+        let waiting = self.scheduler.queue.expresses().filter(|queued| {
+            self.view.runs.layouts_of(queued.snapshot).next().is_none()
+                && !self.round.snapshots.contains(&queued.snapshot)
+                && slots::has_express_slot(self.view, &queued.job.user)
+        });
+        waiting.map(|queued| Candidate::Job(queued.id)).find(|it| !self.round.passed_over.contains(it))
     }
 
     /// The oldest job that may be able to start, of the first user in turn who has one and for whom there is a slot.

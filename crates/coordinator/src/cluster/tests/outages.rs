@@ -269,3 +269,23 @@ fn a_job_does_not_wait_for_a_disk_that_has_hung_since_before_its_snapshot_was_lo
     }
     assert_eq!(rig.job(1).state, JobState::Failed);
 }
+
+#[test]
+fn a_new_leader_lets_in_nodes_whose_disks_hang_only_while_most_do() {
+    for (hung, up) in [(1, 2), (2, 3), (3, 3)] {
+        let mut rig = one_job_done(3);
+        rig.hang(0..hung);
+        rig.change_leader();
+        for _ in 0..10 {
+            for node in 0..3 {
+                if rig.cluster.members.roster().at(&address(node)).is_none() {
+                    rig.greet(node, NodeHello { is_disk_hung: node < hung, ..rig.hello(node) });
+                }
+            }
+            assert!(rig.cluster.members.roster().up().count() <= up);
+            assert_eq!(rig.cluster.members.ring().nodes().len(), 3 - hung);
+            rig.wait(2);
+        }
+        assert_eq!(rig.cluster.members.roster().up().count(), up);
+    }
+}

@@ -117,3 +117,27 @@ fn a_job_that_is_rerun_on_a_reloaded_snapshot_still_reads_the_result_that_it_use
     rig.wait(1);
     assert_eq!(rig.job(2).error, None);
 }
+
+#[test]
+fn a_lost_machine_stops_no_other_groups_pass_that_has_read_another_snapshots_result() {
+    let mut rig = Rig::new(6, None);
+    rig.submit(vec![json!({"name": "cores", "algorithm": "kcore"})]);
+    rig.finish();
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    let job = |number| {
+        let mut job = lone(number, "ann");
+        job["uses"] = json!({"c": 1});
+        job["where"] = "c.core > 1".into();
+        job
+    };
+    rig.submit_to("h", (0..3).map(job).collect(), 3);
+    let mut passes = rig.passes.clone();
+    assert_eq!(passes.len(), 3);
+    for (&run, orders) in &passes {
+        orders.keys().for_each(|&node| rig.tell(node, Report::Run(run, Event::Reached(1))));
+    }
+    rig.kill(0);
+    rig.wait(10);
+    passes.retain(|run, _| rig.cluster.runs.get(*run).is_some());
+    assert_eq!(passes.len(), 2);
+}

@@ -202,3 +202,16 @@ fn a_users_further_job_gets_a_turn_beside_their_own_endless_one_in_the_end() {
     let job = working.submit("g", vec![(large(1, "ann"), 1)], 0);
     assert!(matches!(working.seconds_until_done(job, LONGEST_PATIENCE + 5), Some(LONGEST_PATIENCE..)));
 }
+
+#[test]
+fn a_short_search_starts_at_once_on_a_snapshot_without_a_layout_although_its_user_has_no_slot() {
+    let mut rig = Rig::new(2, None);
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    rig.hand_over();
+    rig.submit_to("g", (0..6).map(|number| small(number, "ann")).collect(), 1);
+    rig.wait(5);
+    let search = json!({"name": "near", "user": "ann", "algorithm": "bfs", "sources": [0], "max_depth": 2});
+    rig.submit_to("h", vec![search], 0);
+    rig.wait(1);
+    assert_eq!(rig.job(7).state, JobState::Running);
+}
