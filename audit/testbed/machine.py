@@ -114,7 +114,7 @@ class Machine:
         self.system.empty()
 
     def back_up(self):
-        """The processes must have been paused or killed. `cp` fails if a file goes after its folder was listed."""
+        """It must have been paused or killed. `cp` fails if a file goes after its folder was listed."""
         until(f"{self.name} to stand still", lambda: all(each.is_still() for each in self.processes))
         self._backup.empty()
         network.shell(f"cd '{self._backup.path}'; cp -a ../disk ../system .; rm -rf system/etcd")
