@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{pending, select_all};
 use phantom_protocol::{ClusterId, DiskState, Hello, NodeHello, Order, Report, RunId, STRETCH, Silence};
-use phantom_storage::Stock;
 use phantom_transport::{Address, Epoch, Receiver, Sender};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
@@ -117,11 +116,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
     let silence = Silence(node.network.silence_timeout());
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
     let is_disk_hung = node.disk.watchdog().verdict() == DiskState::Hung;
-    let stock = if is_disk_hung {
-        Stock::default()
-    } else {
-        silence.bear(upkeep::stock(node)).await.ok_or(std::io::ErrorKind::TimedOut)?
-    };
+    let stock = silence.bear(upkeep::stock(node)).await.ok_or(std::io::ErrorKind::TimedOut)?;
     let hello = NodeHello {
         process: node.config.process.clone(),
         spare_name: node.config.spare_name.clone(),
@@ -142,7 +137,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
     match ask(&mut reports, &mut orders, &Report::Hello(Hello::Node(hello).into()), silence).await? {
         Order::Welcome(cluster, epoch) => {
             info!(%coordinator, %epoch, "joined");
-            node.store.give_up_waiting(false);
+            node.store.give_up_waiting(is_disk_hung);
             node.unreported_crash.lock().take();
             Ok(Answer::Welcome(Connection {
                 coordinator: coordinator.clone(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::pipes::Pipes;
 use crate::silence::{Arrivals, SilenceTimeout, await_reply};
@@ -143,7 +143,10 @@ impl Network {
         for _ in 1..HANDSHAKES {
             let began = Instant::now();
             match self.dial(address, purpose, arrivals.clone()).await {
-                Err(error) if was_cut_short(&error) && began.elapsed() >= self.silence_timeout.base / 8 => {}
+                Err(error) if was_cut_short(&error) && began.elapsed() >= self.silence_timeout.base / 8 => {
+                    // The others end theirs meanwhile, or this one would evict them in turn.
+                    sleep(began.elapsed().min(self.silence_timeout.base / 4)).await;
+                }
                 outcome => return outcome,
             }
         }
@@ -171,8 +174,8 @@ impl Network {
         open.await
     }
 
-    /// Authenticates a connection that was accepted, and learns its purpose.
-    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<(Connection, Opening)> {
+    /// Authenticates a connection that was accepted.
+    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<Connection> {
         let mut connection = self.traffic.count(connection, Arrivals::default());
         let open = Box::pin(async {
             if let Some(tls) = &self.tls {
@@ -181,11 +184,15 @@ impl Network {
             if let Some(secret) = &self.secret {
                 secret.answer(&mut connection).await?;
             }
-            let opening = frame::decode(&frame::read(&mut connection.reader, MAX_PURPOSE_BYTES).await?)?;
-            Ok((connection, opening))
+            Ok(connection)
         });
         timeout(HANDSHAKE_TIMEOUT, open).await?
     }
+}
+
+/// Learns the purpose of a connection that has authenticated.
+pub(crate) async fn read_opening(connection: &mut Connection) -> io::Result<Opening> {
+    frame::decode(&timeout(HANDSHAKE_TIMEOUT, frame::read(&mut connection.reader, MAX_PURPOSE_BYTES)).await??)
 }
 
 fn was_cut_short(error: &io::Error) -> bool {

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, invalid};
 use crate::member_hosts::MemberHosts;
-use crate::network::{Opening, Purpose};
+use crate::network::{Opening, Purpose, read_opening};
 use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
@@ -129,7 +129,7 @@ impl Server {
                     let turns = turns.clone();
                     let free_accepts = free_accepts.clone();
                     let served = async move {
-                        let (connection, opening) = tokio::select! {
+                        let mut connection = tokio::select! {
                             biased;
                             opened = turns.step_through(network.answer(connection)) => opened?,
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
@@ -140,6 +140,8 @@ impl Server {
                         free_accepts.add_permits(
                             MOST_FREE_ACCEPTS.saturating_sub(free_accepts.available_permits()).min(2),
                         );
+                        // Its caller takes the handshake for ended, so it must not be evicted any more.
+                        let opening = read_opening(&mut connection).await?;
                         server.serve_connection(&network, connection, opening).await
                     };
                     connections.spawn(served.map(|ended| {
