@@ -152,6 +152,11 @@ fn an_edge_column_that_is_excepted_is_left_out_of_rows_and_cannot_pick_them() ->
     ] {
         payroll.with_job(payroll.eve("submit wages"), job)?.fail(&["`wage` has not been granted"])?;
     }
+    let submit = |job| payroll.with_job(payroll.eve("submit wages"), job);
+    let used = id_of_job(submit(json!({"algorithm": "degree"}))?)?;
+    let misspelt = json!({"algorithm": "aggregate", "uses": {"d": used}, "values": {"v": "sum(other.d.in_degree * mnth)"}});
+    let refusal = submit(misspelt)?.fail(&["mnth"])?.stderr;
+    ensure!(!refusal.replace("wages", "").contains("wage"), "{refusal}");
     Ok(())
 }
 
@@ -254,5 +259,29 @@ fn a_restore_keeps_grants_and_brings_no_revoked_one_back() -> Result<()> {
     std::thread::sleep(std::time::Duration::from_secs(5));
     // Without the store only the nodes know of the revocation.
     assert_eq!(restore(true)?, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn a_download_link_ends_with_any_right_of_its_user_and_with_nobody_elses() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let job = id_of_job(payroll.with_job(payroll.operator("submit payroll"), json!({"algorithm": "cc"}))?)?;
+    payroll.operator("token issue bob").succeed()?;
+    for (command, ends_it) in [
+        ("token revoke bob", false),
+        ("grant payroll --user eve --except tax_number", true),
+        ("revoke payroll --user eve", true),
+        ("token revoke eve", true),
+    ] {
+        payroll.operator("grant payroll --user eve").succeed()?;
+        let path = format!("/v1/jobs/{job}/result?with=tax_number");
+        let manifest = payroll.site.send(Some(&payroll.eve), "GET", &path, "")?.json()?;
+        let mut chunks = manifest["parts"].as_array().into_iter().flatten().map(|part| &part["with"][0][0]);
+        let chunk = chunks.find(|chunk| !chunk.is_null()).context("the column has no chunk")?;
+        let is_refused = || anyhow::Ok(serde_json::from_slice::<phantom_api::Error>(&fetch(chunk)?).is_ok());
+        ensure!(!is_refused()?, "before `{command}`");
+        payroll.operator(command).succeed()?;
+        ensure!(is_refused()? == ends_it, "after `{command}`");
+    }
     Ok(())
 }

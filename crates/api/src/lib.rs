@@ -185,6 +185,9 @@ pub trait Service: Send + Sync {
     /// The same with no vertex columns, in blobs that have only the result's own rows, however large its snapshot is.
     async fn cut_manifest(&self, id: JobId) -> Result<Manifest>;
 
+    /// A word for this user's download links, which holds until they lose their token or any right. Ask for it before the manifest.
+    async fn permit(&self, user: &str) -> Result<String>;
+
     /// A few rows of a done job's result. If they take more than [`MAX_ROWS_BYTES`] it is [`ErrorKind::Refused`].
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows>;
 
@@ -204,8 +207,8 @@ pub trait Service: Send + Sync {
     /// A user's quota. Called on every request by a user, so it should answer from memory.
     async fn quota(&self, user: &str) -> Result<Quota>;
 
-    /// The quota for all users, and then that of each user.
-    async fn quotas(&self) -> Result<Vec<Quota>>;
+    /// The quota of this user, from a proven leader. With none, the quota for all users, and then that of each.
+    async fn quotas(&self, user: Option<&str>) -> Result<Vec<Quota>>;
 
     /// Changes limits durably, and returns the quota that results.
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota>;
@@ -245,6 +248,9 @@ pub trait Service: Send + Sync {
 /// What a node does for clients: it hands out the blobs that a [`Manifest`] names.
 #[async_trait]
 pub trait Blobs: Send + Sync {
+    /// Asks the leader whether a [permit](Service::permit) still holds.
+    async fn is_permitted(&self, permit: &str) -> Result<bool>;
+
     /// Up to `most` bytes of the blob with this [`Blob::name`], and the checksum of all of it. The bytes at offset 0 come only if
     /// the whole blob matches that. The others are not checked.
     async fn read(&self, name: &str, offset: u64, most: usize) -> Result<(Bytes, u32)>;

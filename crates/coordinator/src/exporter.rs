@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use crate::cluster::Cluster;
-use crate::export_plan;
+use crate::{export_plan, rights};
 use crate::ids::ExportKey;
 use crate::leader::Leadership;
 use crate::queries::results;
@@ -57,6 +57,7 @@ pub async fn export(
                 return outcome.map(|_| None);
             }
             cluster.view().check_is_new(ticket.as_ref())?;
+            rights::check_export(cluster.view(), request.user.as_deref(), &plan)?;
             Ok(Some(cluster.begin_export(&key, &request, plan.clone())))
         };
         let Some(begun) = leadership.act(begin)? else { return Ok(Export::Done) };
@@ -141,7 +142,7 @@ impl Exporter {
             }
             match self.publish(|folder| folder.shards > 0, attempt).await {
                 Ok(Outcome::Overtaken) => {}
-                Err(refusal) if refusal.kind == ErrorKind::Invalid => {
+                Err(refusal) if matches!(refusal.kind, ErrorKind::Invalid | ErrorKind::Forbidden) => {
                     return self.discard().await.and(Err(refusal));
                 }
                 outcome => return outcome.map(drop),
@@ -179,10 +180,11 @@ impl Exporter {
         let begun = join_all(Vec::from_iter(folders.iter().map(|&folder| begin(folder.clone())))).await;
         // Whoever is frozen after this proof has their turns ended by the next who publishes there.
         let leads = self.leadership.confirm().await;
-        let is_deposed = leads.is_err();
+        let may_publish = leads.and_then(|()| self.leadership.peek(|view| view.exports.check_not_failed(&self.key)));
+        let must_stop = may_publish.is_err();
         let end = |folder: Folder, begun: Called<(Option<TurnId>, Agent)>| async move {
             let (Some(turn), agent) = begun? else { return Ok(Outcome::Done) };
-            match is_deposed {
+            match must_stop {
                 true => self.call_once(&agent, Abandon(folder, turn)).await.map(|()| Outcome::Overtaken),
                 false => self.call_once(&agent, Finish(folder, turn, attempt > 0)).await,
             }
@@ -190,7 +192,7 @@ impl Exporter {
         let ends =
             Vec::from_iter(folders.iter().zip(begun).map(|(&folder, begun)| end(folder.clone(), begun)));
         let outcomes = join_all(ends).await;
-        leads.map(|()| outcomes)
+        may_publish.map(|()| outcomes)
     }
 
     /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.

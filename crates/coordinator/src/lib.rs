@@ -37,6 +37,7 @@ mod leader;
 mod like;
 mod membership;
 mod origin;
+mod permits;
 mod placement;
 mod queries;
 mod replication;

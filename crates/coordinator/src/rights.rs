@@ -9,7 +9,7 @@ use std::sync::Arc;
 use phantom_api::{Error, ErrorKind, Grant, Result};
 use phantom_filter::names_in;
 use phantom_format::columns::decimal;
-use phantom_protocol::Snapshot;
+use phantom_protocol::{ExportPlan, Snapshot};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -157,6 +157,25 @@ pub fn check_uses(view: View, user: Option<&str>, job: &JobRecord) -> Result<()>
     )))
 }
 
+/// A user's results are theirs whatever they have been granted, but the rest of the snapshot is not.
+pub fn beyond_results(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Result<Rights> {
+    to_snapshot(view, user, snapshot).ok_or_else(|| {
+        ErrorKind::Forbidden
+            .because("you have no grant of the job's snapshot, so leave out `with` and `join`")
+    })
+}
+
+/// Refuses an export whose user has lost a right that it needs since it was planned.
+pub fn check_export(view: View, user: Option<&str>, plan: &ExportPlan) -> Result<()> {
+    if user.is_some_and(|user| !view.tables.tokens.has_user(user)) {
+        return Err(ErrorKind::Forbidden.because("the export has ended with its user's token"));
+    }
+    let needs_grant = plan.is_joined || !plan.properties.is_empty();
+    let Some(snapshot) = view.tables.snapshots.get(plan.snapshot.id).filter(|_| needs_grant) else { return Ok(()) };
+    let rights = beyond_results(view, snapshot, user)?;
+    plan.properties.iter().try_for_each(|&field| rights.check_column(&plan.snapshot.fields[field].name))
+}
+
 /// Refuses a grant that would not close all that it names. A name that no snapshot has is most likely misspelt, and would
 /// leave open the column that was meant, so it is taken only if its giver `allows_unknown` ones.
 pub fn check_exceptions(view: View, grant: &Grant, allows_unknown: bool) -> Result<()> {
@@ -193,9 +212,10 @@ pub fn no_snapshot(name: &str) -> Error {
     ))
 }
 
-/// A grant that spells a column a little differently from tonight's table still closes it.
+/// A grant that spells a column a little differently from tonight's table still closes it. Capitals make one of `ß` and `ss`, and
+/// of `ı` and `i`, and the small `İ` is an `i` with a further dot.
 fn plain(column: &str) -> String {
-    column.trim().to_lowercase()
+    column.trim().to_lowercase().to_uppercase().to_lowercase().replace("i\u{307}", "i")
 }
 
 /// A column is open if any grant that `applies` opens it.

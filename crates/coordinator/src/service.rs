@@ -386,6 +386,10 @@ impl Service for Coordinator {
             .await
     }
 
+    async fn permit(&self, user: &str) -> Result<String> {
+        Ok(self.leadership()?.act(|cluster| cluster.permits().issue(user)))
+    }
+
     async fn cut_manifest(&self, id: JobId) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
         self.leadership()?
@@ -453,8 +457,8 @@ impl Service for Coordinator {
         Ok(self.leadership()?.peek(|view| users::quota(view, Some(user))))
     }
 
-    async fn quotas(&self) -> Result<Vec<Quota>> {
-        self.leadership()?.query(|view, _| Ok(users::quotas(view))).await
+    async fn quotas(&self, user: Option<&str>) -> Result<Vec<Quota>> {
+        self.leadership()?.query(|view, _| Ok(if user.is_some() { vec![users::quota(view, user)] } else { users::quotas(view) })).await
     }
 
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
 use phantom_transport::{Network, Receiver, Sender};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
@@ -75,9 +76,22 @@ pub async fn serve(
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };
     leadership.act(|cluster| cluster.hello(session, *hello));
     drop(greeting);
+    // A node asks about only a few links at a time.
+    let (ask, mut asked) = mpsc::unbounded_channel();
+    let vouch = async {
+        let mut permits = Vec::new();
+        // A leader that has been deposed would not know of its successor's revocations.
+        while asked.recv_many(&mut permits, usize::MAX).await > 0 && leadership.confirm().await.is_ok() {
+            leadership.act(|cluster| cluster.vouch(session, permits.drain(..)));
+        }
+        std::future::pending().await
+    };
     let listen = async {
         while let Some(Ok(report)) = silence.bear(reports.receive()).await {
-            leadership.hear(session, report);
+            match report {
+                Report::Permit(permit) => ask.send(permit).expect("it is heard as long as the session"),
+                report => leadership.hear(session, report),
+            }
         }
     };
     tokio::select! {
@@ -85,6 +99,7 @@ pub async fn serve(
         () = leadership.closed() => return,
         () = send => {}
         () = listen => {}
+        () = vouch => {}
     }
     leadership.act(|cluster| cluster.goodbye(session));
 }

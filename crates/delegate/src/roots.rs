@@ -39,10 +39,15 @@ impl Roots {
         if fs::symlink_metadata(path).is_ok() {
             return Self::resolve(Path::new(path), roots, 0, folders).is_some();
         }
+        let is_within = |place: &Path| Some(roots.holding(&place.canonicalize().ok()?).is_some());
         let base = fixed_part(path);
+        // A folder's name may look like a glob. What is missing behind it must be refused like what is there.
+        let is_glob_within = || {
+            is_within(Path::new(base)) == Some(true) && Path::new(path).ancestors().find_map(is_within) == Some(true)
+        };
         split_version(path)
             .is_some_and(|(table, _)| Self::resolve(Path::new(table), roots, 0, folders).is_some())
-            || (base != path && Path::new(base).canonicalize().is_ok_and(|it| roots.holding(&it).is_some()))
+            || (base != path && is_glob_within())
     }
 
     /// The `paths`, if all are spelled within the roots, and otherwise none. It asks no mount.
@@ -141,7 +146,7 @@ mod tests {
     fn no_path_or_link_leads_out_of_a_root() {
         let dir = tempfile::tempdir().unwrap();
         let at = |path: &str| dir.path().join(path).display().to_string();
-        for folder in ["open/edges", "open/trap", "open-not"] {
+        for folder in ["open/edges", "open/[old]", "open/trap", "open-not"] {
             fs::create_dir_all(at(folder)).unwrap();
         }
         fs::write(at("open-not/secret.csv"), "").unwrap();
@@ -158,6 +163,8 @@ mod tests {
             "open/trap",
             "open/trap/edges.csv",
             "open/missing",
+            "open/[old]/../../open-not",
+            "open/[old]/../../missing",
         ] {
             assert!(roots.admit(&at(path)).is_err(), "{path}");
         }

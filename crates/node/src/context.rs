@@ -23,6 +23,7 @@ use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
 use crate::reshape::Reshaping;
 use crate::running::{ComputingRuns, StoppedRuns};
+use crate::questions::Questions;
 use crate::witness::Witness;
 
 /// One node's settings.
@@ -83,6 +84,8 @@ pub struct Context {
     pub summing: tokio::sync::Mutex<()>,
     /// The time since 1970 that a leader last gave, and when.
     pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
+    /// Whether the permits of download links still hold.
+    pub permits: Mutex<Questions<bool>>,
     pub witness: Witness,
     pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
@@ -126,6 +129,7 @@ impl Context {
             longest_stall: LongestStall::default(),
             summing: tokio::sync::Mutex::default(),
             leaders_time: Mutex::default(),
+            permits: Mutex::default(),
             witness: Witness::new(),
             keeping: Keeping::default(),
             is_leaving: Default::default(),

@@ -54,6 +54,7 @@ mod open_loads;
 mod outlet;
 mod pass;
 mod probe;
+mod questions;
 mod reports;
 mod reshape;
 mod routes;
@@ -226,6 +227,11 @@ pub async fn copy_store(
 
 #[async_trait]
 impl Blobs for Node {
+    async fn is_permitted(&self, permit: &str) -> phantom_api::Result<bool> {
+        let asked = self.0.permits.lock().ask(phantom_protocol::Report::Permit(permit.into()));
+        asked.await.ok_or_else(|| ErrorKind::Unavailable.because("no leader can say whether the link still holds"))
+    }
+
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
     async fn read(&self, name: &str, offset: u64, most: usize) -> phantom_api::Result<(Bytes, u32)> {

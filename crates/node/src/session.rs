@@ -25,6 +25,7 @@ use crate::leader::{self, Connection};
 use crate::local_graph::LocalGraph;
 use crate::pass::Requests;
 use crate::probe::{self, probe};
+use crate::questions::Questions;
 use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
 use crate::run::Run;
@@ -81,6 +82,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
     };
     node.open_loads.leave();
     node.reshaping.whereabouts.set_leader(None);
+    *node.permits.lock() = Questions::default();
     if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");
     }
@@ -139,6 +141,7 @@ impl Session {
     fn new(node: Arc<Context>, reports: ReportQueue, epoch: Epoch) -> Self {
         node.replicas.avoid(Arc::default());
         node.reshaping.whereabouts.set_leader(Some(reports.clone()));
+        *node.permits.lock() = Questions::to(Some(reports.clone()));
         let (deletions, to_delete) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
         tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
@@ -282,6 +285,7 @@ impl Session {
             }
             Order::Avoid(nodes) => self.node.replicas.avoid(nodes),
             Order::Found(found) => self.node.reshaping.whereabouts.hear(found),
+            Order::Permitted(holds) => self.node.permits.lock().hear(holds),
             Order::Retire => return Break(()),
         }
         Continue(())

@@ -79,6 +79,8 @@ pub enum Order {
     Discard(Vec<u64>),
     /// Answers the node's earliest [question](crate::Report::Seek) that is open.
     Found(crate::Found),
+    /// Whether the earliest [permit](crate::Report::Permit) that has had no answer still holds.
+    Permitted(bool),
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.

@@ -100,6 +100,8 @@ pub enum Report {
         /// Within how many of the last seconds.
         period: f64,
     },
+    /// Asks whether the [permit](phantom_api::Service::permit) of a download link still holds.
+    Permit(String),
     /// News of a run.
     Run(RunId, Event),
     /// Ends a [repair task](crate::RepairTask): all that is on the disk now, and what went wrong, if anything did.

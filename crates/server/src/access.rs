@@ -11,10 +11,11 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use phantom_api::ErrorKind::{Forbidden, NotLeader, Unauthenticated, Unavailable};
-use phantom_api::{JobStatus, Result};
+use phantom_api::{Error, JobStatus, Result};
 
 use crate::failure::Failure;
 use crate::listen::Connection;
+use crate::routes::Wait;
 use crate::{Server, metrics};
 
 /// A fresh random token of 256 bits.
@@ -110,15 +111,23 @@ pub(crate) async fn authenticate(
             }
             user => user?,
         };
-        let refusal =
-            "the token is wrong or was revoked; the operator can issue one with `phantom token issue`";
-        Caller::User(user.ok_or_else(|| Unauthenticated.because(refusal))?)
+        Caller::User(user.ok_or_else(wrong_token)?)
     };
     if let Some(connection) = request.extensions().get::<Connection>() {
         connection.belongs_to(caller.name()).await;
     }
+    // What is read, or waited for, may have come about after the token's end. A change that was made must be told all the same.
+    let may_show_later_state = request.method().is_safe() || Wait::is_asked_by(request.uri());
+    let must_check_again = caller.user().is_some() && may_show_later_state;
     request.extensions_mut().insert(caller);
     let mut response = next.run(request).await;
+    if must_check_again && response.status().is_success() {
+        server.service.user_with_token(&shown.to_hex()).await?.ok_or_else(wrong_token)?;
+    }
     response.extensions_mut().insert(Authenticated);
     Ok(response)
+}
+
+fn wrong_token() -> Error {
+    Unauthenticated.because("the token is wrong or was revoked; the operator can issue one with `phantom token issue`")
 }

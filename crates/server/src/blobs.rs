@@ -1,8 +1,9 @@
 //! A node's side of the API: results go from here straight to clients.
 //!
 //! Nodes know no users. The coordinator checks who owns a result and signs its blobs' names, and a node serves
-//! any name with a fresh signature. A signed name is `BLOB~READER~EXPIRY~SIGNATURE`. The reader is a tag that
-//! stands for the user, so that the node can keep one user from taking all its connections and memory.
+//! any name with a fresh signature. A signed name is `BLOB~READER~PERMIT~EXPIRY~SIGNATURE`. The reader is a tag that
+//! stands for the user, so that the node can keep one user from taking all its connections and memory. The node asks the
+//! leader about a user's permit at every request, so a revocation ends their names at once. The operator's have none.
 //!
 //! A blob that is larger than its user's share of that memory is read twice. It is checked before its first byte is sent, and
 //! then sent in slices. Its last slice is held back unless they all match the checksum again.
@@ -19,7 +20,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result};
+use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result, Service};
 use phantom_runtime::RunningChecksum;
 use tokio::runtime::Handle;
 
@@ -29,8 +30,7 @@ use crate::failure::{self, Failure};
 use crate::listen::Connection;
 use crate::since_1970;
 
-/// How long a signed name is good for, and so how long a revoked user can go on reading a result whose manifest
-/// they already hold.
+/// How long a signed name is good for.
 const VALID_FOR: Duration = Duration::from_secs(3600);
 
 /// How many users must be downloading before another has to wait.
@@ -38,6 +38,9 @@ const SHARES: usize = 3;
 
 /// How many blobs one user may be reading from the disk at once.
 const READS_PER_USER: u32 = 2;
+
+/// How many of one user's requests may be waiting for the leader's word at once.
+const CHECKS_PER_USER: u32 = 8;
 
 /// How much of a large blob is read at a time. A connection asks for a slice while the end of the last is still leaving, so it holds two.
 const SLICE: usize = 256 << 10;
@@ -50,11 +53,33 @@ pub struct Signer {
     clock: Arc<dyn Fn() -> Option<Duration> + Send + Sync>,
 }
 
+/// Whom names are signed for.
+pub(crate) struct Reader {
+    tag: String,
+    permit: String,
+}
+
+impl Reader {
+    /// The caller, with the rights that they have now.
+    pub async fn of(caller: &Caller, service: &dyn Service) -> Result<Self> {
+        let permit = match caller.user() {
+            Some(user) => service.permit(user).await?,
+            None => String::new(),
+        };
+        Ok(Self::new(caller.name(), permit))
+    }
+
+    fn new(name: &str, permit: String) -> Self {
+        Self { tag: blake3::hash(name.as_bytes()).to_hex()[..8].to_owned(), permit }
+    }
+}
+
 /// What a signed name allows.
 #[derive(Debug, PartialEq)]
 struct Permission<'a> {
     blob: &'a str,
     reader: &'a str,
+    permit: &'a str,
 }
 
 impl Signer {
@@ -72,13 +97,12 @@ impl Signer {
         (self.clock)().unwrap_or_else(since_1970)
     }
 
-    pub(crate) fn sign(&self, blob: &str, caller: &Caller) -> String {
-        self.sign_until(blob, caller, self.now() + VALID_FOR)
+    pub(crate) fn sign(&self, blob: &str, reader: &Reader) -> String {
+        self.sign_until(blob, reader, self.now() + VALID_FOR)
     }
 
-    fn sign_until(&self, blob: &str, caller: &Caller, expiry: Duration) -> String {
-        let reader = blake3::hash(caller.name().as_bytes()).to_hex();
-        let claim = format!("{blob}~{}~{}", &reader[..8], expiry.as_secs());
+    fn sign_until(&self, blob: &str, Reader { tag, permit }: &Reader, expiry: Duration) -> String {
+        let claim = format!("{blob}~{tag}~{permit}~{}", expiry.as_secs());
         format!("{claim}~{}", blake3::keyed_hash(&self.key, claim.as_bytes()))
     }
 
@@ -86,13 +110,14 @@ impl Signer {
         let permission = || {
             let (claim, signature) = signed.rsplit_once('~')?;
             let (subject, expiry) = claim.rsplit_once('~')?;
+            let (subject, permit) = subject.rsplit_once('~')?;
             let (blob, reader) = subject.rsplit_once('~')?;
             let is_genuine =
                 blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.key, claim.as_bytes());
             // A name from a leader whose clock was far ahead must not be good for that much longer.
             let now = self.now();
             let is_fresh = (now..now + 2 * VALID_FOR).contains(&Duration::from_secs(expiry.parse().ok()?));
-            (is_genuine && is_fresh).then_some(Permission { blob, reader })
+            (is_genuine && is_fresh).then_some(Permission { blob, reader, permit })
         };
         permission().ok_or_else(|| {
             ErrorKind::Forbidden.because("the name is forged or expired; fetch the manifest again")
@@ -105,6 +130,8 @@ struct BlobServer {
     /// Where `blobs` are read.
     node_runtime: Handle,
     signer: Signer,
+    /// In permits that the leader is being asked about.
+    checking: Budget,
     /// In blobs that the disk is being asked for.
     reading: Budget,
     /// The same for the later slices of blobs. Those who hold `reading` may be waiting for the memory that these blobs have.
@@ -123,6 +150,7 @@ pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> 
         blobs,
         node_runtime: Handle::current(),
         signer,
+        checking: Budget::new(SHARES, CHECKS_PER_USER),
         reading: Budget::new(SHARES, READS_PER_USER),
         reading_on: Budget::new(SHARES, READS_PER_USER),
         sending: Budget::new(SHARES, share),
@@ -147,8 +175,11 @@ async fn blob(
     Extension(connection): Extension<Connection>,
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, Failure> {
-    let Permission { blob, reader } = server.signer.check(&name)?;
+    let Permission { blob, reader, permit } = server.signer.check(&name)?;
     connection.belongs_to(reader).await;
+    if !permit.is_empty() {
+        server.check_permit(reader, permit).await?;
+    }
 
     let turn = server.reading.take(reader, 1).await;
     let (size, turn) = server.ask(blob, turn, |blobs, blob| async move { blobs.size(&blob).await }).await?;
@@ -209,6 +240,13 @@ impl Rest {
 }
 
 impl BlobServer {
+    async fn check_permit(&self, reader: &str, permit: &str) -> Result<()> {
+        let turn = self.checking.take(reader, 1).await;
+        let (holds, _) = self.ask(permit, turn, |blobs, permit| async move { blobs.is_permitted(&permit).await }).await?;
+        let refusal = "a token or a grant has been revoked since the name was signed; fetch the manifest again";
+        holds.then_some(()).ok_or_else(|| ErrorKind::Forbidden.because(refusal))
+    }
+
     /// As [`Blobs::read`]. The bytes keep the `lease` until they have been sent.
     async fn read(
         &self,
@@ -223,7 +261,7 @@ impl BlobServer {
         Ok((keeping(bytes, lease), checksum))
     }
 
-    /// Makes a call to the disk. That cannot be stopped, so it keeps what is `held` to its end even if the client hangs up.
+    /// Makes a call to the disk or the leader. That cannot be stopped, so it keeps what is `held` to its end even if the client hangs up.
     async fn ask<T: Send + 'static, H: Send + 'static, F>(
         &self,
         blob: &str,
@@ -251,6 +289,10 @@ mod tests {
     /// Far more than the buffers of a socket take.
     const SIZE: usize = (64 << 20) + 5;
 
+    fn operator() -> Reader {
+        Reader::new("", String::new())
+    }
+
     /// Blobs of sevens. The later slices of `rots` are eights, and `goes` has none.
     #[derive(Default)]
     struct Sevens {
@@ -261,6 +303,10 @@ mod tests {
 
     #[phantom_api::async_trait]
     impl Blobs for Sevens {
+        async fn is_permitted(&self, _: &str) -> Result<bool> {
+            Ok(true)
+        }
+
         async fn read(&self, name: &str, offset: u64, most: usize) -> Result<(Bytes, u32)> {
             assert!(most <= SLICE && Arc::strong_count(&self.slices) <= 4, "too much is in memory");
             if offset > 0 && name == "goes" {
@@ -298,8 +344,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(crate::serve(listener, None, node_routes(blobs, Signer::new(b"secret"), 0), 16));
-        async move |blob, caller| {
-            let name = Signer::new(b"secret").sign(blob, &caller);
+        async move |blob, caller: Caller| {
+            let name = Signer::new(b"secret").sign(blob, &Reader::new(caller.name(), caller.name().into()));
             let mut socket = TcpStream::connect(address).await.unwrap();
             let request = format!("GET /v1/blobs/{name} HTTP/1.1\r\nconnection: close\r\n\r\n");
             socket.write_all(request.as_bytes()).await.unwrap();
@@ -340,7 +386,7 @@ mod tests {
     fn a_name_is_good_for_an_hour_by_the_leaders_clock_however_wrong_that_is() {
         let at = |time: Duration| Signer::new(b"secret").with_clock(move || Some(time));
         for now in [since_1970() - 24 * VALID_FOR, since_1970() + 24 * VALID_FOR] {
-            let signed = at(now).sign("output-1", &Caller::Operator);
+            let signed = at(now).sign("output-1", &operator());
             assert!(at(now + VALID_FOR / 2).check(&signed).is_ok());
             assert!(at(now + 2 * VALID_FOR).check(&signed).is_err());
             assert!(at(since_1970()).check(&signed).is_err());
@@ -350,7 +396,7 @@ mod tests {
     #[test]
     fn only_a_fresh_name_signed_with_the_same_secret_is_served() {
         let signer = Signer::new(b"secret");
-        let signed = signer.sign("output-1", &Caller::Operator);
+        let signed = signer.sign("output-1", &operator());
         let permission = signer.check(&signed).unwrap();
         assert_eq!(permission.blob, "output-1");
 
@@ -358,6 +404,6 @@ mod tests {
         assert!(signer.check(&signed.replace("output-1", "output-2")).is_err());
         assert!(signer.check(&signed.replace(permission.reader, "00000000")).is_err());
         assert!(Signer::new(b"another").check(&signed).is_err());
-        assert!(signer.check(&signer.sign_until("output-1", &Caller::Operator, since_1970())).is_err());
+        assert!(signer.check(&signer.sign_until("output-1", &operator(), since_1970())).is_err());
     }
 }

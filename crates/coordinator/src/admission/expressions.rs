@@ -34,6 +34,14 @@ pub fn check(
         let quantity = Quantity::parse(&measure).map_err(describe)?;
         if !reads_a_result(quantity.columns(), uses, &fields)? {
             quantity.bind(&fields, &snapshot.edge_fields).map_err(describe)?;
+            continue;
+        }
+        // A node knows no grants, so its refusal would list the closed columns too.
+        let is_stored = |name: &String| snapshot.edge_fields.iter().any(|field| field.name == *name);
+        if let Some(name) = quantity.edge_columns_in(&[]).iter().find(|name| !is_stored(name)) {
+            return Err(format!(
+                "there is no edge column `{name:.200}`; `phantom graphs` lists them, and a vertex's begins with `self.` or `other.`"
+            ));
         }
     }
     Ok(())

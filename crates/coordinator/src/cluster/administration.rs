@@ -7,7 +7,8 @@ use super::Cluster;
 impl Cluster {
     pub fn put_token(&mut self, token: Token) {
         if self.tables.tokens.is_replaced_by(&token) {
-            self.tables.root.note_revocation(&mut self.cx);
+            self.tables.tokens.revoke(&token.user, &mut self.cx).expect("its user has one");
+            self.note_revocation(&token.user);
         }
         self.tables.tokens.put(token, &mut self.cx);
     }
@@ -15,7 +16,7 @@ impl Cluster {
     /// Revokes a user's token, and cancels their loads.
     pub fn revoke_token(&mut self, user: &str) -> Result<()> {
         self.tables.tokens.revoke(user, &mut self.cx)?;
-        self.tables.root.note_revocation(&mut self.cx);
+        self.note_revocation(user);
         for key in self.loads.of_user(user).map(|load| load.key.clone()).collect::<Vec<_>>() {
             self.fail_load(&key, ErrorKind::Conflict.because("the load was cancelled with its user's token"));
         }

@@ -194,7 +194,7 @@ impl Cluster {
         }
     }
 
-    fn fail_export(&mut self, key: &ExportKey, error: Error) {
+    pub(super) fn fail_export(&mut self, key: &ExportKey, error: Error) {
         self.exports.fail_staging(key, error);
         self.end_staging(key);
     }

@@ -1,4 +1,4 @@
-//! Granting and revoking, and what that does to the jobs that have not ended.
+//! Granting and revoking, and what that does to download links, and to the jobs and exports that have not ended.
 //!
 //! Whatever takes a right away counts as a revocation, which the nodes remember, so that no restored catalogue gives it back.
 
@@ -6,12 +6,16 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use phantom_api::{ErrorKind, Grant, JobId, Result, Revocation};
+use phantom_protocol::Order;
 use tracing::warn;
 
-use super::Cluster;
+use super::{Access, Cluster};
+use crate::ids::SessionId;
+use crate::permits::Permits;
 use crate::rights::{self, Rights};
 use crate::tables::no_room;
 use crate::tables::records::{End, JobRecord};
+use crate::work::Export;
 
 /// How much of a user's jobs one request searches for columns that it closes, since that holds the leader's lock.
 const MOST_SEARCHED_BYTES: usize = 4 << 20;
@@ -31,11 +35,13 @@ impl Cluster {
         if replaced.is_none() && self.tables.room.is_exhausted {
             return Err(no_room());
         }
-        if replaced.is_some_and(|replaced| replaced.except != grant.except) {
-            self.tables.root.note_revocation(&mut self.cx);
-        }
-        let jobs = self.jobs_under_grants_to(&grant.user);
+        let may_narrow = replaced.is_some_and(|replaced| replaced.except != grant.except);
+        let user = grant.user.clone();
+        let jobs = self.jobs_under_grants_to(&user);
         self.tables.grants.put(grant, &mut self.cx);
+        if may_narrow {
+            self.note_revocation(&user);
+        }
         self.fail_jobs_without_rights(jobs, MOST_SEARCHED_BYTES);
         Ok(())
     }
@@ -59,9 +65,34 @@ impl Cluster {
         }
         let jobs = self.jobs_under_grants_to(user);
         revoked.iter().for_each(|grant| self.tables.grants.revoke(grant, &mut self.cx));
-        self.tables.root.note_revocation(&mut self.cx);
+        self.note_revocation(user);
         self.fail_jobs_without_rights(jobs, MOST_SEARCHED_BYTES);
         Ok(())
+    }
+
+    pub fn permits(&self) -> &Permits {
+        &self.permits
+    }
+
+    /// Tells a node whether each of these permits still holds. A catalogue that may lack a revocation vouches for none.
+    pub fn vouch(&mut self, session: SessionId, permits: impl Iterator<Item = String>) {
+        let knows = self.check(Access::Read).is_ok();
+        for permit in permits {
+            self.cx.send(session, Order::Permitted(knows && self.permits.is_valid(&permit)));
+        }
+    }
+
+    /// Follows the loss of any right of this user's. Their links end, and so do the exports that would now be refused.
+    pub(super) fn note_revocation(&mut self, user: &str) {
+        self.tables.root.note_revocation(&mut self.cx);
+        self.permits.revoke(user, self.cx.fresh_run());
+        self.fail_exports_without_rights();
+    }
+
+    fn fail_exports_without_rights(&mut self) {
+        let refusal = |export: &Export| rights::check_export(self.view(), export.user.as_deref(), &export.plan).err();
+        let refused = self.exports.iter().filter_map(|(key, export)| Some((key.clone(), refusal(export)?)));
+        Vec::from_iter(refused).into_iter().for_each(|(key, refusal)| self.fail_export(&key, refusal));
     }
 
     /// For a catalogue that has forgotten a revocation. The nodes cannot say of what, so nothing that it allows is trusted.
@@ -72,6 +103,8 @@ impl Cluster {
         );
         self.tables.tokens.revoke_all(&mut self.cx);
         self.tables.grants.revoke_all(&mut self.cx);
+        self.permits = Permits::since(Some(self.cx.fresh_run()));
+        self.fail_exports_without_rights();
         self.review_rights_of_jobs();
     }
 

@@ -69,6 +69,7 @@ use crate::admission::rehearse;
 use crate::context::{Context, Effects};
 use crate::history::{History, Setting};
 use crate::membership::{Coordinators, Membership};
+use crate::permits::Permits;
 use crate::replication::Replication;
 use crate::runs::Runs;
 use crate::scheduler::{Round, Scheduler};
@@ -91,6 +92,7 @@ pub struct Cluster {
     algorithms: Registry,
     cx: Context,
     tables: Tables,
+    permits: Permits,
     coordinators: Coordinators,
     members: Membership,
     history: History,
@@ -134,6 +136,7 @@ impl Cluster {
         let history = History::new(rows.voters, nodes, &tables.root, contents, Setting::of(&config), &mut cx);
         let mut cluster = Self {
             algorithms: config.algorithms,
+            permits: Permits::since(tables.root.milestones().revocation),
             tables,
             coordinators: Coordinators::new(config.process, rows.coordinators, &mut cx),
             activity: Activity::new(cx.timestamp()),

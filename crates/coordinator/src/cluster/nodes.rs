@@ -79,7 +79,7 @@ impl Cluster {
                 self.cx.send(session, Order::Found(found));
             }
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
-            Report::Kept(_) | Report::LacksBase => {}
+            Report::Kept(_) | Report::LacksBase | Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if self.members.note_probe(node, &peer, reached) {

@@ -16,7 +16,7 @@ use crate::ids::NodeId;
 use crate::origin::are_proved_alike;
 use crate::placement::ByShard;
 use crate::replication::Survey;
-use crate::rights::{self, Rights};
+use crate::rights;
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
 use crate::view::View;
 
@@ -221,7 +221,7 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     let user = request.user.as_deref();
     if let Some(record) = record.filter(|_| request.join) {
         // It has a row for every vertex, and so tells more than the results do.
-        rights_beyond_results(view, record, user)?;
+        rights::beyond_results(view, record, user)?;
     }
     let properties = record.map(|record| properties(view, record, &request.with, user)).transpose()?;
     Ok(Subject {
@@ -275,14 +275,6 @@ fn are_loaded_alike(one: &SnapshotRecord, other: &SnapshotRecord) -> bool {
         && sizes(one) == sizes(other)
 }
 
-/// A user's results are theirs whatever they have been granted, but the rest of the snapshot is not.
-fn rights_beyond_results(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Result<Rights> {
-    rights::to_snapshot(view, user, snapshot).ok_or_else(|| {
-        ErrorKind::Forbidden
-            .because("you have no grant of the job's snapshot, so leave out `with` and `join`")
-    })
-}
-
 /// The positions of some properties, if `user` can read them.
 fn properties(
     view: View,
@@ -293,7 +285,7 @@ fn properties(
     if names.is_empty() {
         return Ok(Vec::new());
     }
-    let rights = rights_beyond_results(view, snapshot, user)?;
+    let rights = rights::beyond_results(view, snapshot, user)?;
     names.iter().try_for_each(|name| rights.check_column(name))?;
     let id = snapshot.id();
     if snapshot.removed {

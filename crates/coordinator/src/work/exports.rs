@@ -178,6 +178,10 @@ impl Exports {
         self.failures.get(key).cloned().map(Err).or(is_staged.then_some(Ok(())))
     }
 
+    pub fn check_not_failed(&self, key: &ExportKey) -> Result<()> {
+        self.failures.get(key).cloned().map_or(Ok(()), Err)
+    }
+
     pub fn outcome(&self, key: &ExportKey) -> Option<&Result<()>> {
         self.ended.get(key).map(|(_, outcome)| outcome)
     }

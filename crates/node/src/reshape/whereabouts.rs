@@ -1,6 +1,5 @@
 //! Asks the leader where a snapshot's vertex table is.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +7,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use phantom_protocol::{Fault, Found, HeldSplit, Report, RunId, Sought, Sources};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::questions::Questions;
 use crate::reports::ReportQueue;
 
 /// For how long one answer serves all who want a snapshot's sources.
@@ -23,23 +22,19 @@ pub struct Whereabouts(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    leader: Option<ReportQueue>,
-    /// The leader answers in the order in which it is asked.
-    waiting: VecDeque<oneshot::Sender<Found>>,
+    questions: Questions<Found>,
     recent: Vec<(RunId, Instant, AskedSources)>,
 }
 
 impl Whereabouts {
     /// Notes that a session has begun, or ended. The questions that are open fail.
     pub fn set_leader(&self, leader: Option<ReportQueue>) {
-        *self.0.lock() = State { leader, ..State::default() };
+        *self.0.lock() = State { questions: Questions::to(leader), ..State::default() };
     }
 
     /// Takes the leader's next answer.
     pub fn hear(&self, found: Found) {
-        if let Some(asker) = self.0.lock().waiting.pop_front() {
-            let _ = asker.send(found);
-        }
+        self.0.lock().questions.hear(found);
     }
 
     pub fn sources(&self, snapshot: RunId) -> AskedSources {
@@ -70,13 +65,8 @@ impl Whereabouts {
 
 impl State {
     fn ask(&mut self, sought: Sought) -> impl Future<Output = Result<Found, Fault>> + use<> {
-        let (asker, answer) = oneshot::channel();
-        if let Some(leader) = &self.leader {
-            leader.send(Report::Seek(sought));
-            self.waiting.push_back(asker);
-        }
-        answer.map(|found| {
-            found.map_err(|_| Fault::Network(None, "no leader can say where a column is".into()))
+        self.questions.ask(Report::Seek(sought)).map(|found| {
+ found.ok_or_else(|| Fault::Network(None, "no leader can say where a column is".into()))
         })
     }
 }

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use super::Shared;
 use super::jobs::Owned;
 use crate::access::Caller;
+use crate::blobs::Reader;
 use crate::failure::Failure;
 
 /// A done job's whole result as Parquet, if it has at most 4,000,000 values and 64 MiB.
@@ -28,11 +29,12 @@ pub async fn download(
     let label = label(&job, &RowsRequest::default());
     drop(job);
     let turn = server.limits.download(&caller).await;
+    let reader = Reader::of(&caller, &*server.service).await?;
     let mut manifest = server.service.cut_manifest(id).await?;
     if manifest.rows.saturating_mul(1 + manifest.columns.len() as u64) > MAX_DOWNLOAD_VALUES {
         return Err(too_large(id).into());
     }
-    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));
+    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &reader));
     let blobs = server.nodes.within(MAX_DOWNLOAD_BYTES as u64, too_large(id));
     let runtime = Handle::current();
     // The thread keeps the turn, because it goes on even if the client hangs up.

@@ -17,6 +17,7 @@ use utoipa::IntoParams;
 use super::{Reply, Shared, Wait};
 use crate::Server;
 use crate::access::Caller;
+use crate::blobs::Reader;
 use crate::body::Parsed;
 use crate::command::Once;
 use crate::failure::Failure;
@@ -183,8 +184,9 @@ pub async fn result(
     let with: Vec<_> =
         columns.with.iter().flat_map(|names| names.split_terminator(',')).map(String::from).collect();
     let _turn = server.limits.listing(&caller).await;
+    let reader = Reader::of(&caller, &*server.service).await?;
     let mut manifest = server.service.manifest(job.id, &with, caller.user()).await?;
-    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));
+    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &reader));
     Ok(Json(manifest))
 }
 

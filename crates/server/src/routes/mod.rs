@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{MatchedPath, Request, State};
-use axum::http::StatusCode;
+use axum::extract::{MatchedPath, Query, Request, State};
+use axum::http::{StatusCode, Uri};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
@@ -186,12 +186,16 @@ pub fn openapi() -> openapi::OpenApi {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Wait {
+pub(crate) struct Wait {
     /// How many seconds to wait at most, up to 60. By default the answer comes at once.
     wait: Option<u32>,
 }
 
 impl Wait {
+    pub fn is_asked_by(uri: &Uri) -> bool {
+        Query::<Self>::try_from_uri(uri).is_ok_and(|wait| !wait.duration().is_zero())
+    }
+
     fn duration(&self) -> Duration {
         Duration::from_secs(self.wait.unwrap_or(0).min(60).into())
     }

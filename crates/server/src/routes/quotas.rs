@@ -12,10 +12,7 @@ use crate::strict_json::StrictJson;
 /// The caller's quota and how much of it is used. The operator sees the default, and then every user's.
 #[utoipa::path(get, path = "/v1/quotas", responses((status = OK, body = Vec<Quota>)))]
 pub async fn quotas(State(server): Shared, caller: Extension<Caller>) -> Reply<Vec<Quota>> {
-    Ok(Json(match caller.user() {
-        Some(user) => vec![server.service.quota(user).await?],
-        None => server.service.quotas().await?,
-    }))
+    Ok(Json(server.service.quotas(caller.user()).await?))
 }
 
 /// Changes one user's limits, or the default for all users. Operator only.

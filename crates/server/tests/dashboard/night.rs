@@ -170,6 +170,10 @@ fn unused<T>() -> Result<T> {
 
 #[async_trait]
 impl Service for Night {
+    async fn permit(&self, user: &str) -> Result<String> {
+        Ok(user.into())
+    }
+
     fn for_command(self: Arc<Self>, _: phantom_api::Command) -> Arc<dyn Service> {
         self
     }
@@ -206,7 +210,7 @@ impl Service for Night {
         Ok(Quota::default())
     }
 
-    async fn quotas(&self) -> Result<Vec<Quota>> {
+    async fn quotas(&self, _: Option<&str>) -> Result<Vec<Quota>> {
         Ok(vec![Quota::default()])
     }
 

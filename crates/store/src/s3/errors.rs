@@ -1,7 +1,9 @@
 //! What the failure of a request means.
 
 use std::io;
+use std::sync::LazyLock;
 
+use regex::Regex;
 use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
 
@@ -35,7 +37,7 @@ const LASTING_ANSWERS: [&str; 3] =
 ///
 /// An error is an [`Outage`] unless it is known to be a mistake: S3 has refused the request, or it could not be made.
 pub fn explain(error: object_store::Error) -> io::Error {
-    let text = error.to_string();
+    let text = without_logins(&error.to_string());
     let between = |start, end| Some(text.split_once(start)?.1.split_once(end)?.0);
     let code = between("<Code>", '<');
     let is_denied = text.contains("403 Forbidden") || text.contains("401 Unauthorized");
@@ -75,6 +77,12 @@ pub fn explain(error: object_store::Error) -> io::Error {
     }
     let is_answer_cut = http.is_some() && failed_request.is_none();
     io::Error::other(Outage::new(reason, is_busy || is_answer_cut))
+}
+
+/// Leaves out what stands before the host in each URL. The endpoint may have a password there, and users see these errors.
+fn without_logins(text: &str) -> String {
+    static LOGIN: LazyLock<Regex> = LazyLock::new(|| Regex::new("://[^/ ]*@").expect("it is valid"));
+    LOGIN.replace_all(text, "://").into_owned()
 }
 
 /// As [`explain`], for a client that could not be made. Its settings are to blame, unless it was the part that reads the

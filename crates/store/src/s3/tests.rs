@@ -128,3 +128,10 @@ fn an_object_that_is_always_served_in_a_way_that_cannot_be_read_is_no_outage() {
         assert_eq!(Outage::behind(&error), None);
     }
 }
+
+#[test]
+fn no_error_shows_the_password_of_the_endpoint() {
+    let source = "Error performing GET http://ann:se@cret@127.0.0.1:1/bucket/t@3 in 4s".into();
+    let shown = explain(object_store::Error::Generic { store: "S3", source }).to_string();
+    assert!(shown.contains("GET http://127.0.0.1:1/bucket/t@3 in"), "{shown}");
+}

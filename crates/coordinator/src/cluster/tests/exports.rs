@@ -20,8 +20,12 @@ fn one_file_unstaged() -> (Rig, ExportKey) {
 }
 
 fn export_one_file(rig: &mut Rig) -> ExportKey {
+    export_as(rig, ExportRequest::default())
+}
+
+fn export_as(rig: &mut Rig, request: ExportRequest) -> ExportKey {
     let key = ExportKey("key".into());
-    let request = ExportRequest { jobs: vec![JobId(1)], to: "/out".into(), ..Default::default() };
+    let request = ExportRequest { jobs: vec![JobId(1)], to: "/out".into(), ..request };
     let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
     let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
     rig.act(|cluster| cluster.begin_export(&key, &request, plan)).unwrap();
@@ -109,4 +113,29 @@ fn a_job_is_not_exported_in_the_place_of_another_that_had_its_id() {
     };
     assert_eq!(refusal_for(own), None);
     assert_eq!(refusal_for(own + 1), Some(ErrorKind::NotFound));
+}
+
+#[test]
+fn an_export_ends_with_a_right_that_it_needs() {
+    fn token(hash: &str) -> api::Token {
+        api::Token { user: "ann".into(), hash: hash.into(), issued_at: 0 }
+    }
+    let goes_on = |join, change: fn(&mut Rig)| {
+        let mut rig = Rig::new(2, None);
+        rig.act(|cluster| cluster.put_token(token("first")));
+        rig.grant("g", "ann", &[]);
+        rig.submit(vec![lone(0, "ann")]);
+        rig.finish();
+        let key = export_as(&mut rig, ExportRequest { user: Some("ann".into()), join, ..Default::default() });
+        change(&mut rig);
+        rig.wait(1);
+        let is_written = rig.cluster.runs.attempt_at(&Work::Export(key.clone())).is_some();
+        assert_eq!(is_written, rig.cluster.exports.staging_outcome(&key).is_none());
+        is_written
+    };
+    assert!(!goes_on(true, |rig| rig.revoke(None, "g", "ann").unwrap()));
+    assert!(goes_on(false, |rig| rig.revoke(None, "g", "ann").unwrap()));
+    assert!(goes_on(true, |rig| rig.grant("g", "ann", &["risk"])));
+    assert!(!goes_on(false, |rig| rig.act(|cluster| cluster.revoke_token("ann")).unwrap()));
+    assert!(!goes_on(false, |rig| rig.act(|cluster| cluster.put_token(token("second")))));
 }

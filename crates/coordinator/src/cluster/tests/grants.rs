@@ -221,3 +221,13 @@ fn a_user_from_before_grants_is_granted_everything_once_and_a_new_one_nothing() 
     rig.hand_over();
     assert!(!rig.may_use("ann", "g"));
 }
+
+#[test]
+fn a_column_is_closed_by_its_name_in_the_capitals_of_any_language() {
+    let mut rig = Rig::new(2, None);
+    rig.grant("g", "ann", &["STRASSE", "KİMLİK", "ADI"]);
+    let rights = rights::to_name(rig.cluster.view(), Some("ann"), "g").unwrap();
+    for column in ["straße", "kimlik", "adı"] {
+        assert!(!rights.is_open(column), "{column}");
+    }
+}
