@@ -2,7 +2,6 @@
 
 import numpy as np
 import pyarrow as pa
-import pytest
 from deltalake import write_deltalake
 
 from .rigs import SCRATCH, Cluster, until, wait_for
@@ -15,7 +14,6 @@ def edges(count: int) -> pa.Table:
     return pa.table({"src": src, "dst": dst})
 
 
-@pytest.mark.known_issue("growing-table-fails-waiting-batch")
 def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> None:
     cluster = Cluster(2, "--memory", "1GiB")
     coordinator = cluster.coordinator()
@@ -31,3 +29,5 @@ def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> N
     if wait_for(lambda: load.poll() is not None, 70) and load.returncode == 0:
         job = cluster.job("parts")
         assert job["state"] != "failed", f"the load succeeded, and its batch failed: {job['error']}"
+        versions = cluster.json("graphs")[0]["source"]["versions"]
+        assert versions == {str(TABLE): 0}, f"the load began at version 0, and has read {versions}"

@@ -2,13 +2,11 @@
 
 import json
 
-import pytest
 
 from .rigs import Cluster, wait_for
 from .rigs.additions import add_node
 
 
-@pytest.mark.known_issue("lost-snapshot-blocks-its-reload")
 def test_a_lost_snapshot_does_not_count_against_the_load_that_replaces_it() -> None:
     cluster = Cluster(2, "--memory", "400MiB")
     ann = cluster.user("ann")

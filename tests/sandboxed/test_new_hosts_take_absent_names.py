@@ -3,7 +3,6 @@
 import json
 import subprocess
 
-import pytest
 
 from .rigs import BINARY, ENDLESS, SCRATCH, Client, run, until, wait_for, write_file
 from .rigs.machines import CREDENTIALS
@@ -20,7 +19,6 @@ def start_nodes(guest: str) -> list[subprocess.Popen[bytes]]:
     return [start("node", machine, guest, *flags) for machine in "ab"]
 
 
-@pytest.mark.known_issue("new-hosts-take-absent-names")
 def test_a_job_awaits_stopped_nodes_although_new_ones_start_on_their_machines() -> None:
     run(BINARY, "credentials", "--out", CREDENTIALS)
     token = (CREDENTIALS / "token").read_text().strip()

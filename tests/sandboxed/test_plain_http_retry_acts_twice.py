@@ -5,12 +5,10 @@ import urllib.error
 import urllib.request
 from contextlib import suppress
 
-import pytest
 
 from .rigs import Cluster, until, write_file
 
 
-@pytest.mark.known_issue("plain-http-retry-acts-twice")
 def test_a_late_try_does_not_bring_back_a_removed_batch() -> None:
     cluster = Cluster(2, "--failure-timeout", "30s")
     cluster.run("load", "g", "--edges", write_file("src,dst\n1,2\n"))

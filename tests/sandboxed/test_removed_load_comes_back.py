@@ -2,12 +2,10 @@
 
 import signal
 
-import pytest
 
 from .rigs import Cluster, wait_for
 
 
-@pytest.mark.known_issue("removed-load-comes-back")
 def test_a_load_can_be_cancelled_just_after_the_leader_has_changed() -> None:
     cluster = Cluster(2)
     load = cluster.start("load", "g", "--model", "chung-lu", "--edges", "4e6")

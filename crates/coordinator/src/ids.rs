@@ -31,7 +31,7 @@ impl fmt::Display for PassId {
 }
 
 /// A load, through all its attempts: the idempotency key of its request.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LoadKey(pub Arc<str>);
 
 impl From<&str> for LoadKey {

@@ -21,7 +21,8 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
-use crate::queries::{batches, jobs, reports, reruns, results, snapshots, users};
+use crate::origin::Asked;
+use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
@@ -80,12 +81,23 @@ impl Coordinator {
         user: Option<&str>,
         input: Source,
         earlier: Option<Proof>,
+        pinned: Option<source::Pinned>,
     ) -> Result<Result<source::Planned, String>, String> {
         let mounts = match (self.plans.place_of(key), &input) {
             (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
             (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let survey = self.clone().survey(input, mounts.clone(), earlier);
+        let survey_of = |input| self.clone().survey(input, mounts.clone(), earlier);
+        let as_before = pinned.map(|pinned| (survey_of(pinned.apply_to(input.clone())), pinned, Asked::new(&input)));
+        let afresh = survey_of(input);
+        let survey = async move {
+            if let Some((survey, pinned, asked)) = as_before
+                && let Some(planned) = survey.await.ok().and_then(|planned| pinned.confirm(planned, asked))
+            {
+                return Ok(planned);
+            }
+            afresh.await
+        };
         // It goes on between the requests that wait for it.
         let work = async move { JoinSet::from_iter([survey]).join_all().await.remove(0) };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
@@ -122,29 +134,30 @@ impl Coordinator {
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
-    async fn follow_load(&self, request: source::Request, patience: Duration) -> Result<Load> {
+    async fn follow_load(&self, request: &source::Request, patience: Duration) -> Result<Load> {
         let leadership = self.leadership()?;
-        if leadership.query(|view, _| snapshots::load_status(view, &request)).await?.is_none() {
+        if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
             let LoadRequest { source, mirroring, user, .. } = request.load.clone();
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
+            let pinned = leadership.peek(|view| source::Pinned::of(interrupted::asked_for_by(view, request)?));
             let planned =
-                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier).await {
+                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier, pinned).await {
                     Ok(planned) => planned.map_err(invalid)?,
                     Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
                 };
             let take =
-                |cluster: &mut Cluster| cluster.take_load(&request, planned, mirroring.unwrap_or_default());
+                |cluster: &mut Cluster| cluster.take_load(request, planned, mirroring.unwrap_or_default());
             if let Some(graph) = leadership.ask(take).await? {
                 return Ok(Load::Done { graph });
             }
         }
         let is_loading =
-            |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
+            |view: View| matches!(snapshots::load_status(view, request), Ok(Some(Load::Loading { .. })));
         leadership.wait(patience, |view| !is_loading(view)).await;
-        let status = |view: View, _: &_| match snapshots::load_status(view, &request)? {
+        let status = |view: View, _: &_| match snapshots::load_status(view, request)? {
             Some(status) => Ok(status),
             // It has followed another's load and has no receipt. Its next try is a repeat of the snapshot.
             None if view.tables.snapshots.named(&request.load.name).is_ok() => {
@@ -228,8 +241,9 @@ impl Service for Coordinator {
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
         let ticket = self.ticket(Subject::Load, &request.key);
         let request = source::Request { ticket: ticket.clone(), ..source::Request::new(request) };
-        let outcome = self.follow_load(request, patience).await;
+        let outcome = self.follow_load(&request, patience).await;
         if let Err(refusal) = &outcome {
+            self.leadership()?.act(|cluster| cluster.note_refused_load(&request, refusal));
             self.settle(ticket, Err(refusal.clone())).await?;
         }
         outcome

@@ -1,5 +1,7 @@
 //! Turns what a client asked to load into splits that nodes can read. Only footers and headers are read here.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use phantom_api::{self as api, Files, Generated};
@@ -10,6 +12,7 @@ use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
 use crate::tables::Ticket;
+use crate::tables::records::LoadRecord;
 
 /// The names of a snapshot's properties are in the catalogue and in every list of snapshots, so they are bounded.
 const MOST_NAME_BYTES: usize = 1 << 20;
@@ -107,6 +110,41 @@ pub fn spec(
     Generated { model, edges, pad_bytes, seed, vertices, exponent, amounts }: Generated,
 ) -> Result<Spec, String> {
     Ok(Spec { model: model.parse()?, edges, pad_bytes, seed, vertices, exponent, amounts })
+}
+
+/// The versions of its tables at which an earlier leader began a load.
+pub struct Pinned {
+    versions: BTreeMap<PathBuf, i64>,
+    user: Option<String>,
+    input: Fingerprint,
+}
+
+impl Pinned {
+    pub fn of(load: &LoadRecord) -> Option<Self> {
+        let versions = BTreeMap::from_iter(load.versions.iter().map(|(path, &version)| (path.into(), version)));
+        (!versions.is_empty()).then(|| Self { versions, user: load.user.clone(), input: load.input.clone() })
+    }
+
+    /// The load's `source`, with those versions named.
+    pub fn apply_to(&self, source: api::Source) -> api::Source {
+        let api::Source::Files(mut files) = source else { return source };
+        let of_edges = files.edge_tables.iter_mut().map(|table| &mut table.path);
+        let of_vertices = files.vertex_tables.iter_mut().map(|table| &mut table.path);
+        for path in [&mut files.edges, &mut files.vertices].into_iter().chain(of_edges).chain(of_vertices).flatten() {
+            if let Some(version) = self.versions.get(Path::new(path)) {
+                *path = format!("{}@{version}", path.trim_end_matches('/'));
+            }
+        }
+        api::Source::Files(files)
+    }
+
+    /// The plan of that, as that of what was `asked` for. There is none if the paths now lead to other files.
+    pub fn confirm(&self, planned: Planned, mut asked: Asked) -> Option<Planned> {
+        let Source::Files(plan) = &*planned.source else { return None };
+        asked.note_versions(&plan.versions);
+        asked.proof = planned.asked.proof;
+        (planned.fingerprint.loaded_by(self.user.as_deref()) == self.input).then_some(Planned { asked, ..planned })
+    }
 }
 
 /// The tables that a client asked for.

@@ -171,14 +171,20 @@ fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]
 }
 
 /// By snapshot, when a night last ended with a result for every job. A night is a batch with more than half as many jobs
-/// as the snapshot's largest, so that a question in the daytime neither stands in for one nor spoils one.
+/// as the snapshot's largest, so that a question in the daytime neither stands in for one nor spoils one. In case the night never
+/// came, it also needs over a quarter as many as the largest earlier batch of its [`series`].
 fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<u64>), u64> {
     let mut by_snapshot = BTreeMap::<_, Vec<_>>::new();
+    let mut largest_by_series = BTreeMap::<_, u32>::new();
+    let size = |batch: &BatchSummary| batch.jobs + batch.removed;
     for batch in batches {
-        by_snapshot.entry((batch.graph.as_str(), batch.loaded_at)).or_default().push(batch);
+        let largest = largest_by_series.entry(series(&batch.graph)).or_default();
+        *largest = size(batch).max(*largest);
+        if 4 * size(batch) > *largest {
+            by_snapshot.entry((batch.graph.as_str(), batch.loaded_at)).or_default().push(batch);
+        }
     }
     let last_end = |own: Vec<&BatchSummary>| {
-        let size = |batch: &BatchSummary| batch.jobs + batch.removed;
         let most = own.iter().map(|batch| size(batch)).max()?;
         let nights = own.iter().filter(|batch| 2 * size(batch) > most);
         let good = nights.filter(|batch| batch.done == batch.jobs && batch.removed_without_result == 0);
@@ -213,4 +219,22 @@ fn age(at: u64) -> u64 {
 /// The encoder writes label values as they are.
 fn escape(value: &str) -> String {
     value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+}
+
+/// What is the same in the names of one pipeline's snapshots, which differ in a date or a number.
+fn series(name: &str) -> String {
+    name.replace(|letter: char| letter.is_ascii_digit(), "")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_question_is_no_night_where_earlier_nights_were_large() {
+        let batches = [("night-1", 20), ("night-2", 1), ("night-3", 1), ("night-4", 15), ("small-1", 1)];
+        let batches = batches.map(|(graph, jobs)| BatchSummary { graph: graph.into(), jobs, done: jobs, last_ended_at: Some(0), ..Default::default() });
+        let good = Vec::from_iter(good_nights(&batches).into_keys().map(|(name, _)| name));
+        assert_eq!(good, ["night-1", "night-4", "small-1"]);
+    }
 }

@@ -3,6 +3,7 @@
 use phantom_api::{ErrorKind, QuotaChange, Result, Token};
 
 use super::Cluster;
+use crate::queries::interrupted;
 
 impl Cluster {
     pub fn put_token(&mut self, token: Token) {
@@ -17,8 +18,11 @@ impl Cluster {
     pub fn revoke_token(&mut self, user: &str) -> Result<()> {
         self.tables.tokens.revoke(user, &mut self.cx)?;
         self.note_revocation(user);
+        let error = ErrorKind::Conflict.because("the load was cancelled with its user's token");
+        let earlier = interrupted::loads(self.view()).filter(|record| record.user.as_deref() == Some(user));
+        self.fail_interrupted_loads(earlier.map(|record| record.id).collect(), &error);
         for key in self.loads.of_user(user).map(|load| load.key.clone()).collect::<Vec<_>>() {
-            self.fail_load(&key, ErrorKind::Conflict.because("the load was cancelled with its user's token"));
+            self.fail_load(&key, error.clone());
         }
         Ok(())
     }

@@ -53,7 +53,11 @@ impl Cluster {
         }
         let mut batch = None;
         self.answer_once(ticket, |cluster| Ok(batch.insert(cluster.accept(checked)?).to_string()))?;
-        Ok(batch.expect("it has been accepted"))
+        let batch = batch.expect("it has been accepted");
+        if let Some(ticket) = ticket {
+            self.tables.receipts.keep_with_batch(ticket, batch, self.tables.room, &mut self.cx);
+        }
+        Ok(batch)
     }
 
     /// Keeps the outcome of a command that has changed nothing in the catalogue. Where a write could do harm, only this

@@ -3,7 +3,6 @@
 //! Nothing exists until one write commits it. That write is made here, when [`Runs`](crate::runs::Runs) says that
 //! every member of an attempt has its parts on all their replicas. Those of passes are in [`answers`](super::answers).
 
-use phantom_api::ErrorKind;
 use phantom_protocol::{Event, Fault, RunId};
 use tracing::info;
 
@@ -87,7 +86,8 @@ impl Cluster {
             };
             let is_back = self.replication.objects_of(namesake.id()).all(is_durable);
             match snapshots::check_may_replace(self.view(), namesake, load.user.as_deref(), Some(&made)) {
-                Err(error) => return self.fail_load(key, ErrorKind::Conflict.because(error.message)),
+                // The name became the load's when that was accepted.
+                Err(_) => self.move_aside(namesake.id()),
                 Ok(()) if is_back => {
                     return self.end_as_repeat(key, namesake.id());
                 }
@@ -107,7 +107,7 @@ impl Cluster {
         self.forget_saved_work(key);
         let mut record = self.loads[key].snapshot(run, summary, self.cx.now());
         let splits = self.take_splits_of_load(key);
-        let load = self.loads.remove(key);
+        let load = self.close_load(key);
         record.graph.loaded_at = Some(self.cx.timestamp());
         record.origin.note_success(load.user.as_deref(), &self.cx);
         record.first_layout = attempt

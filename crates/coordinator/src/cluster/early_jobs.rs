@@ -13,11 +13,12 @@ use phantom_layout::Mirroring;
 use phantom_protocol::{Event, Order, RunId};
 use tracing::info;
 
-use super::Cluster;
+use super::{Access, Cluster};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
+use crate::queries::interrupted;
 use crate::runs::Work;
-use crate::tables::records::{BatchRecord, End, JobRecord};
+use crate::tables::records::{BatchRecord, End, JobRecord, LoadRecord};
 use crate::work::{Load, Preview};
 
 /// How long after a change of leader its client has to ask for a load again, before the jobs that await it fail.
@@ -37,11 +38,13 @@ pub(super) struct EarlyBatch {
 impl Cluster {
     /// The jobs that await a load, and have not ended.
     pub(super) fn early_jobs(&self, load: &Load) -> Vec<JobId> {
+        self.jobs_awaiting(&load.name, &load.input)
+    }
+
+    pub(super) fn jobs_awaiting(&self, name: &str, input: &Fingerprint) -> Vec<JobId> {
         let jobs = &self.tables.jobs;
-        jobs.open()
-            .filter(|job| job.awaits_load && load.serves(jobs.batch_of(job)))
-            .map(|job| job.id)
-            .collect()
+        let is_for_it = |batch: &BatchRecord| batch.graph == name && batch.input.as_ref() == Some(input);
+        jobs.open().filter(|job| job.awaits_load && is_for_it(jobs.batch_of(job))).map(|job| job.id).collect()
     }
 
     /// Notes that a batch has been submitted to a load. Returns the snapshot of its preview, if it has one.
@@ -204,12 +207,12 @@ impl Cluster {
         }
     }
 
-    pub(super) fn fail_early_jobs(&mut self, key: &LoadKey, error: &Error) {
-        for id in self.early_jobs(&self.loads[key]) {
+    pub(super) fn fail_early_jobs(&mut self, load: &LoadRecord, error: &Error) {
+        for id in self.jobs_awaiting(&load.name, &load.input) {
             // Any other error may quote paths and cells of files that the job's user cannot read.
             let user = &self.tables.jobs[id].line.user;
             let is_told =
-                error.kind == ErrorKind::Conflict || user.is_none() || *user == self.loads[key].user;
+                error.kind == ErrorKind::Conflict || user.is_none() || *user == load.user;
             let why = if is_told { &error.message } else { "only whoever asked for that load is told why" };
             self.withdraw(id, End::Failed(format!("its snapshot could not be loaded: {why}")));
         }
@@ -257,12 +260,19 @@ impl Cluster {
         }
     }
 
-    /// A load is not in the catalogue, so it outlives its leader only if its client is still asking.
+    /// The plan of a load is not in the catalogue, so it outlives its leader only if its client is still asking.
     pub(super) fn fail_jobs_of_forgotten_loads(&mut self) {
+        let may_write = self.check(Access::Write).is_ok();
+        if let Some(since) = self.awaits_loads_since.as_mut().filter(|_| !may_write) {
+            *since = self.cx.now();
+        }
         if self.awaits_loads_since.take_if(|since| self.cx.now() >= *since + ASKED_AGAIN_WITHIN).is_none() {
             return;
         }
         self.loads.new_term = None;
+        for id in Vec::from_iter(interrupted::loads(self.view()).map(|record| record.id)) {
+            self.tables.loads.take(id, &mut self.cx);
+        }
         let jobs = &self.tables.jobs;
         let is_forgotten = |job: &&JobRecord| {
             job.awaits_load && !self.loads.iter().any(|load| load.serves(jobs.batch_of(job)))

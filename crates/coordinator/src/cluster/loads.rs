@@ -1,6 +1,6 @@
 //! What clients ask of loads and snapshots. The checks are in [`queries`](crate::queries).
 
-use phantom_api::{Error, ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Graph, Result};
 use phantom_layout::Mirroring;
 use phantom_protocol::{Awaited, RunId};
 
@@ -8,7 +8,7 @@ use super::Cluster;
 use crate::definition::Definition;
 use crate::ids::LoadKey;
 use crate::membership::Suspect;
-use crate::queries::{snapshots, users};
+use crate::queries::{interrupted, snapshots, users};
 use crate::rights;
 use crate::runs::Work;
 use crate::source::{Planned, Request};
@@ -22,12 +22,18 @@ impl Cluster {
         }
         let user = request.load.user.as_deref();
         let asked = Definition::of_plan(&planned, mirroring, user);
-        snapshots::check_may_take_name(self.view(), &request.load.name, user, Some(&asked))?;
+        let name = &request.load.name;
+        if !interrupted::keeps_its_name(self.view(), request) {
+            snapshots::check_may_take_name(self.view(), name, user, Some(&asked))?;
+        }
+        if interrupted::named(self.view(), name, user).next().is_some() {
+            self.check(super::Access::Write)?;
+        }
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
         if let Some(user) = &request.load.user {
-            users::allow_load(self.view(), user, planned.source.bytes())?;
+            users::allow_load(self.view(), user, name, planned.source.bytes())?;
             users::allow_columns(self.view(), user, &planned.source)?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
@@ -35,13 +41,15 @@ impl Cluster {
             self.take_name_from_users(&request.load.name)?;
         }
         let former_input = planned.former_fingerprint.loaded_by(request.load.user.as_deref());
-        let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        let mut load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        self.succeed_interrupted_loads(request, &mut load);
         self.adopt_unanswered_batches(&load, &former_input);
         self.fail_jobs_of_displaced_loads(&load);
         let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
         // What the last leader knew of those jobs is gone.
         let sweeps = if awaited.is_some() { f64::INFINITY } else { 0.0 };
         self.loads.insert(Load { awaited, sweeps, ..load });
+        self.record_loads();
         self.cx.wake_scheduler();
         Ok(())
     }
@@ -49,8 +57,6 @@ impl Cluster {
     /// Frees a name for the operator, whose load could otherwise be stopped by anyone who guessed it. A user's load of that
     /// name fails. A user's snapshot is renamed, and keeps its data and its jobs.
     fn take_name_from_users(&mut self, name: &str) -> Result<()> {
-        /// This leaves room for the ending in the longest name that the server takes.
-        const STEM_BYTES: usize = 100;
         if let Some(key) = self.loads.named(name).map(|load| load.key.clone()) {
             let reason = format!("the operator has taken the name {name}; load yours under another");
             self.fail_load(&key, ErrorKind::Conflict.because(reason));
@@ -59,38 +65,48 @@ impl Cluster {
             self.tables.snapshots.named(name).ok().filter(|it| it.graph.user.is_some()).map(|it| it.id())
         {
             self.check(super::Access::Write)?;
-            let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
-            let is_free = |name: &String| {
-                self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none()
-            };
-            let renamed = (1..)
-                .map(|number| format!("{stem}-moved-{number}"))
-                .find(is_free)
-                .expect("some name is free");
-            tracing::warn!(name, renamed, "a user's snapshot gives up its name to the operator's load");
-            self.tables.snapshots.rename(id, renamed, &mut self.cx);
+            self.move_aside(id);
         }
         Ok(())
     }
 
+    /// Renames a snapshot whose name goes to a load.
+    pub(super) fn move_aside(&mut self, id: RunId) {
+        let name = &self.tables.snapshots[id].graph.name;
+        let prefix = Graph::moved_prefix(name);
+        let is_free = |name: &String| self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none();
+        let renamed = (1..).map(|number| format!("{prefix}{number}")).find(is_free).expect("some name is free");
+        tracing::warn!(name, renamed, "a snapshot gives up its name to a load");
+        self.tables.snapshots.rename(id, renamed, &mut self.cx);
+    }
+
     pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        let error = ErrorKind::Conflict.because(format!("the load of {name} was cancelled"));
+        let earlier = interrupted::named(self.view(), name, user).map(|record| record.id).collect();
+        let was_interrupted = self.fail_interrupted_loads(earlier, &error);
         let load = self.loads.named(name).filter(|load| user.is_none() || load.user.as_deref() == user);
-        let key = load.map(|load| load.key.clone()).ok_or_else(|| {
-            let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
-            kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them"))
-        })?;
-        self.fail_load(&key, ErrorKind::Conflict.because(format!("the load of {name} was cancelled")));
+        match load.map(|load| load.key.clone()) {
+            Some(key) => self.fail_load(&key, error),
+            None if was_interrupted => {}
+            None => {
+                let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
+                return Err(kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them")));
+            }
+        }
         Ok(())
     }
 
     pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
         self.stop_load(key);
-        self.fail_early_jobs(key, &error);
-        self.loads[key]
-            .tickets()
-            .iter()
-            .for_each(|ticket| self.note_outcome(Some(ticket), Err(error.clone())));
-        self.loads.fail(key, error, self.cx.now());
+        self.tell_of_failure(self.record_of(&self.loads[key]), &error);
+        self.close_load(key);
+    }
+
+    /// Every load that ends under this leader goes through here.
+    pub(super) fn close_load(&mut self, key: &LoadKey) -> Load {
+        let load = self.loads.remove(key);
+        self.tables.loads.take(load.id, &mut self.cx);
+        load
     }
 
     /// Drops all that a load has made, since it is about to end without a snapshot of its own.
@@ -107,7 +123,8 @@ impl Cluster {
 
     /// Removes a snapshot, or cancels its load if that has not ended.
     pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
-        if self.tables.snapshots.named(name).is_err() && rights::to_name(self.view(), user, name).is_ok() {
+        let is_known = rights::to_name(self.view(), user, name).is_ok() || interrupted::named(self.view(), name, user).next().is_some();
+        if self.tables.snapshots.named(name).is_err() && is_known {
             return self.cancel_load(name, user);
         }
         let (snapshot, _) = rights::named(self.view(), user, name)?;

@@ -15,6 +15,7 @@
 //! - [`commits`], [`answers`] and [`faults`]: how those come out, and [`durability`]: when that may be confirmed;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
+//! - [`load_records`]: what lets a load outlive its leader;
 //! - [`completion`]: ending a load that lost a node after all of it was stored;
 //! - [`splits`]: what loads and snapshots share of their vertex tables;
 //! - [`exports`]: the attempts that write results out;
@@ -38,6 +39,7 @@ mod faults;
 mod grants;
 mod history;
 mod jobs;
+mod load_records;
 mod loads;
 mod losses;
 mod moves;
@@ -243,6 +245,7 @@ impl Cluster {
         self.review_history();
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
+        self.record_loads();
         self.record_splits();
         self.consider_hedging();
         self.review_held_commits();

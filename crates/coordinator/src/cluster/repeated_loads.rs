@@ -9,6 +9,7 @@ use tracing::info;
 use super::Cluster;
 use crate::definition::Definition;
 use crate::ids::LoadKey;
+use crate::queries::interrupted;
 use crate::queries::snapshots::{self, Holder};
 use crate::source::{Planned, Request};
 use crate::work::Follower;
@@ -29,7 +30,7 @@ impl Cluster {
         let check_is_same = |made: Definition, loader: Option<&str>| {
             made.check_is_same(&Definition::of_plan(&planned, mirroring, loader))
         };
-        match snapshots::repeatable(self.view(), name, user) {
+        match snapshots::repeatable(self.view(), name, user).filter(|_| !interrupted::keeps_its_name(self.view(), request)) {
             None => self.begin_load(request, planned, mirroring).map(|()| None),
             Some(Holder::Load(load)) => {
                 check_is_same(Definition::of_load(load), user).map_err(|difference| {
@@ -38,6 +39,7 @@ impl Cluster {
                 })?;
                 let key = load.key.clone();
                 self.loads.get_mut(&key).add_follower(Follower::new(request))?;
+                self.record_loads();
                 Ok(None)
             }
             Some(Holder::Snapshot(snapshot)) => {
@@ -56,7 +58,7 @@ impl Cluster {
     /// Ends a load as a repeat of a `snapshot` that has come back meanwhile. That one stays, since results lie beside it.
     pub(super) fn end_as_repeat(&mut self, key: &LoadKey, snapshot: RunId) {
         self.stop_load(key);
-        let load = self.loads.remove(key);
+        let load = self.close_load(key);
         info!(snapshot = load.name, "a snapshot has come back while the same was being loaded");
         self.tables.snapshots.note_repeat(snapshot, load.user.as_deref(), &mut self.cx);
         load.tickets().iter().for_each(|ticket| self.note_outcome(Some(ticket), Ok(snapshot.0.to_string())));

@@ -57,8 +57,6 @@ pub(super) struct Node {
 pub(super) struct Session {
     pub id: SessionId,
     pub address: Address,
-    /// Tells it from another node that has the same name by default.
-    pub spare_name: Option<String>,
     /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
     /// Since when its disk has failed to read some of its copies, if it does.
@@ -127,7 +125,6 @@ impl Node {
         self.session = Some(Session {
             id,
             address: hello.address.clone(),
-            spare_name: hello.spare_name.clone(),
             threads: hello.threads,
             withholds_since: hello.stock.is_withholding.then_some(now),
             is_endangered: hello.stock.is_endangered,

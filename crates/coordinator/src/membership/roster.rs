@@ -221,6 +221,7 @@ impl Roster {
         let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
         let record = NodeRecord {
             process: hello.process.clone(),
+            spare_name: hello.spare_name.clone(),
             memory: hello.memory,
             draining,
             left: None,

@@ -112,7 +112,7 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
                 .tables
                 .snapshots
                 .meant_by(job.snapshot, &submitted.graph)
-                .is_ok_and(|it| it.id() == job.snapshot),
+                .is_ok_and(|it| it.is_fit_for(job, batch)),
         };
         is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
     };

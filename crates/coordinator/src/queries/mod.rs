@@ -3,6 +3,7 @@
 //! Every function takes a [`View`](crate::view::View). Those that say why work waits also take the scheduler.
 
 pub mod batches;
+pub mod interrupted;
 pub mod jobs;
 pub mod losses;
 pub mod presence;

@@ -10,7 +10,6 @@ use super::presence::Presence;
 use super::{jobs, results, users};
 use crate::admission::{self, EarlierJobs, Verdict};
 use crate::job_line::JobLine;
-use crate::origin::are_proved_alike;
 use crate::rights::{self, Rights};
 use crate::tables::records::Use;
 use crate::view::View;
@@ -67,10 +66,7 @@ pub fn prepare(view: View, id: JobId, ended_at: Option<u64>, caller: Option<&str
             .because(format!("{user} submitted job {id}, and needs a grant of {} for it", batch.graph)),
         _ => rights::no_snapshot(&batch.graph),
     })?;
-    let has_same_input = batch.input.is_some()
-        && batch.input == snapshot.input
-        && are_proved_alike(batch.proof, snapshot.origin.proof);
-    if snapshot.id() != job.snapshot && !has_same_input {
+    if !snapshot.is_fit_for(job, batch) {
         let difference = snapshot
             .input
             .as_ref()

@@ -9,6 +9,7 @@ use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{RunId, ShardSize};
 
+use super::interrupted;
 use super::presence::Presence;
 use crate::admission::CheckedBatch;
 use crate::definition::Definition;
@@ -86,7 +87,14 @@ pub fn loads(view: View, scheduler: &Scheduler) -> Vec<LoadStatus> {
         },
         submitted_at: view.cx.timestamp_of(load.asked_at),
     };
-    let mut statuses: Vec<_> = view.loads.iter().map(status).collect();
+    let interrupted = interrupted::loads(view).map(|record| LoadStatus {
+        name: record.name.clone(),
+        user: record.user.clone(),
+        progress: 0.0,
+        waiting: Some("the leader has changed, and it goes on once its client has asked again".into()),
+        submitted_at: record.submitted_at,
+    });
+    let mut statuses: Vec<_> = view.loads.iter().map(status).chain(interrupted).collect();
     statuses.sort_by_key(|load| load.submitted_at);
     statuses
 }
@@ -122,7 +130,7 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         return made_by(view, &request.load, outcome).map(|graph| Some(api::Load::Done { graph }));
     }
     view.check_is_new(request.ticket.as_ref())?;
-    if repeatable(view, name, user.as_deref()).is_none() {
+    if repeatable(view, name, user.as_deref()).is_none() && !interrupted::keeps_its_name(view, request) {
         check_may_take_name(view, name, user.as_deref(), None)?;
     }
     Ok(None)

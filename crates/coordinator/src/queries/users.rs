@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{Grant, Quota, Resource, Result};
+use phantom_api::{Grant, Graph, Quota, Resource, Result};
 use phantom_format::columns::Field;
 use phantom_ingest::Source;
 use phantom_protocol::Allowance;
@@ -28,8 +28,8 @@ pub fn grants(view: View, user: Option<&str>) -> Vec<Grant> {
 /// One user's quota, or with `None` that of every user who has no limits of their own.
 pub fn quota(view: View, user: Option<&str>) -> Quota {
     let mut quota = view.tables.jobs.quotas().of(user);
-    quota.used.extend(user.map(|user| (Resource::Snapshots, snapshots_of(view, user))));
-    quota.used.extend(user.map(|user| (Resource::StoredBytes, stored_bytes(view, user))));
+    quota.used.extend(user.map(|user| (Resource::Snapshots, snapshots_of(view, user, None))));
+    quota.used.extend(user.map(|user| (Resource::StoredBytes, stored_bytes(view, user, None))));
     quota.limits.insert(Resource::StoredBytes, storage_limit(view, user));
     quota
 }
@@ -42,11 +42,17 @@ pub fn quotas(view: View) -> Vec<Quota> {
 }
 
 /// Refuses a user's new load if it is too large, or if they have all the snapshots that they may.
-pub fn allow_load(view: View, user: &str, bytes: u64) -> Result<()> {
+pub fn allow_load(view: View, user: &str, name: &str, bytes: u64) -> Result<()> {
     let quotas = view.tables.jobs.quotas();
-    quotas.allow(user, Resource::Snapshots, snapshots_of(view, user) + 1)?;
+    quotas.allow(user, Resource::Snapshots, snapshots_of(view, user, Some(name)) + 1)?;
     quotas.allow(user, Resource::LoadBytes, bytes)?;
-    allow_storage(view, user, bytes)
+    allow_in_all(view, user, stored_bytes(view, user, Some(name)).saturating_add(bytes))
+}
+
+/// A load counts in place of the lost snapshot that it will replace. One of the name `asked_for` is about to begin.
+fn is_being_replaced(view: View, snapshot: &SnapshotRecord, asked_for: Option<&str>) -> bool {
+    let Graph { name, user, .. } = &snapshot.graph;
+    !snapshot.removed && (asked_for == Some(name) || view.loads.named(name).is_some_and(|load| load.user == *user))
 }
 
 /// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other
@@ -96,7 +102,7 @@ pub fn allowance(view: View, user: &str, Load { source, splits, room_at_start, .
     const ROWS_FACTOR: u64 = 2;
 
     let quotas = view.tables.jobs.quotas();
-    let others = stored_bytes(view, user).saturating_sub(source.bytes());
+    let others = stored_bytes(view, user, None).saturating_sub(source.bytes());
     let follows_room = quotas.chosen_limit(Some(user), Resource::StoredBytes).is_none();
     // What earlier attempts have left on the disks counts as taken, and must not lower the limit as well.
     let limit = storage_limit(view, Some(user)).max(room_at_start.filter(|_| follows_room).unwrap_or(0));
@@ -121,7 +127,10 @@ pub fn allow_results<'a>(view: View, lines: impl IntoIterator<Item = &'a JobLine
 
 /// Fails if so many more bytes would take a user over their limit on what they store.
 pub fn allow_storage(view: View, user: &str, bytes: u64) -> Result<()> {
-    let wanted = stored_bytes(view, user).saturating_add(bytes);
+    allow_in_all(view, user, stored_bytes(view, user, None).saturating_add(bytes))
+}
+
+fn allow_in_all(view: View, user: &str, wanted: u64) -> Result<()> {
     if wanted == 0 {
         return Ok(());
     }
@@ -141,11 +150,11 @@ pub fn room(view: View) -> Option<u64> {
     Some(view.members.roster().free_disk_bytes()? / view.members.copies() as u64)
 }
 
-fn stored_bytes(view: View, user: &str) -> u64 {
+fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
     // Only those whose results keep a removed snapshot can free it, so it is they who pay for it.
     let is_theirs = |snapshot: &&SnapshotRecord| match &snapshot.graph.user {
         Some(_) if snapshot.removed => view.tables.jobs.user_has_results_on(user, snapshot.id()),
-        owner => owner.as_deref() == Some(user),
+        owner => owner.as_deref() == Some(user) && !is_being_replaced(view, snapshot, asked_for),
     };
     let mut counted = BTreeSet::new();
     let loaded = view.tables.snapshots.iter().filter(is_theirs).map(|snapshot| {
@@ -163,8 +172,8 @@ fn bytes_kept_of(snapshot: &SnapshotRecord) -> u64 {
 }
 
 /// How many snapshots a user has loaded or is loading.
-fn snapshots_of(view: View, user: &str) -> u64 {
+fn snapshots_of(view: View, user: &str, asked_for: Option<&str>) -> u64 {
     let loaded =
         view.tables.snapshots.listed().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
-    (loaded.count() + view.loads.of_user(user).count()) as u64
+    (loaded.filter(|snapshot| !is_being_replaced(view, snapshot, asked_for)).count() + view.loads.of_user(user).count()) as u64
 }

@@ -6,6 +6,7 @@
 mod before_grants;
 mod grants;
 mod jobs;
+mod loads;
 mod quotas;
 mod receipts;
 mod receipts_gone;
@@ -28,6 +29,7 @@ use phantom_storage::Object;
 
 pub use self::grants::Grants;
 pub use self::jobs::Jobs;
+use self::loads::AcceptedLoads;
 pub use self::quotas::{Quotas, no_room};
 pub use self::receipts::{Receipts, Ticket};
 pub use self::records::Subject;
@@ -51,6 +53,7 @@ use crate::context::Context;
 pub struct Tables {
     pub root: Root,
     pub snapshots: Snapshots,
+    pub loads: AcceptedLoads,
     pub jobs: Jobs,
     pub removals: Removals,
     pub tokens: Tokens,
@@ -121,6 +124,7 @@ impl Tables {
         let tables = Self {
             root,
             snapshots: Snapshots::new(snapshots),
+            loads: AcceptedLoads(reader.table()),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
             removals: Removals::new(reader.table()),
             tokens: Tokens::new(tokens, &mut grants, cx),

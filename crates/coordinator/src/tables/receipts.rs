@@ -13,9 +13,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_api::{Command, ErrorKind, FailedLoad, JobId, MAX_FAILED_LOADS, Result, Timing};
+use phantom_api::{BatchId, Command, ErrorKind, FailedLoad, JobId, MAX_FAILED_LOADS, Result, Timing};
 use phantom_catalogue::Room;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::receipts_gone::{Gone, is_trace, trace_key};
 use super::records::{ReceiptRecord, Record, Subject};
@@ -41,11 +41,12 @@ const DROPPED_AT_ONCE: usize = 2;
 const MESSAGE_BYTES: usize = 1000;
 
 /// Names the receipt of one command.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Ticket {
     key: String,
     caller: String,
     pub subject: Subject,
+    #[serde(skip)]
     timing: Option<Timing>,
 }
 
@@ -94,7 +95,7 @@ impl Pool {
             None => MOST_FOR_ALL_JOBS / part,
             Some(Subject::Job(_)) => MOST_FOR_A_JOB,
             Some(Subject::Removal) if is_recent => MOST_RECENT,
-            Some(Subject::Load | Subject::Export | Subject::Administration) if is_recent => {
+            Some(Subject::Load | Subject::Export | Subject::RemovedBatch | Subject::Administration) if is_recent => {
                 MOST_RECENT / part
             }
             Some(_) => MOST_FOR_A_SUBJECT / part,
@@ -226,13 +227,35 @@ impl Receipts {
         !is_only_in_memory
     }
 
+    /// Keeps a submission's receipt where later submissions cannot push it out, if nothing else could tell a late try of it.
+    pub fn keep_with_batch(&mut self, ticket: &Ticket, id: BatchId, room: Room, cx: &mut Context) {
+        if let Some(receipt) = self.by_key.get(&ticket.key).filter(|_| ticket.timing.is_none()) {
+            self.refile(receipt.number, Subject::Batch(id), room, cx);
+        }
+    }
+
+    /// Counts such a receipt among those of its caller's removed batches.
+    pub fn note_removed_batch(&mut self, id: BatchId, room: Room, cx: &mut Context) {
+        for number in self.numbers_about(Subject::Batch(id)) {
+            self.refile(number, Subject::RemovedBatch, room, cx);
+        }
+    }
+
+    fn refile(&mut self, number: u64, subject: Subject, room: Room, cx: &mut Context) {
+        let ReceiptRecord { key, caller, outcome, .. } = self.remove(number, cx);
+        self.note(&Ticket { key, caller, subject, timing: None }, outcome, room, true, cx);
+    }
+
     /// Drops the receipts of a job that has been removed.
     pub fn forget_job(&mut self, id: JobId, cx: &mut Context) {
-        let subject = Some(Subject::Job(id));
+        self.numbers_about(Subject::Job(id)).into_iter().for_each(|number| drop(self.remove(number, cx)));
+    }
+
+    fn numbers_about(&self, subject: Subject) -> Vec<u64> {
+        let subject = Some(subject);
         let first = Pool { subject, caller: String::new(), is_only_in_memory: false };
         let pools = self.pools.range(first..).take_while(|(pool, _)| pool.subject == subject);
-        let numbers = Vec::from_iter(pools.flat_map(|(_, numbers)| numbers).copied());
-        numbers.into_iter().for_each(|number| drop(self.remove(number, cx)));
+        pools.flat_map(|(_, numbers)| numbers).copied().collect()
     }
 
     fn make_room_for(&mut self, record: &ReceiptRecord, is_short: bool, cx: &mut Context) {

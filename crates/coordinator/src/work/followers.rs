@@ -1,6 +1,7 @@
 //! Requests that wait for a load which another request began, since they ask for the same snapshot.
 
 use phantom_api::{ErrorKind, Result};
+use serde::{Deserialize, Serialize};
 
 use super::Load;
 use crate::fingerprint::Fingerprint;
@@ -12,10 +13,11 @@ use crate::tables::Ticket;
 const MOST_FOLLOWERS: usize = 16;
 
 /// A request that succeeds or fails with the load that it follows.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Follower {
     pub key: LoadKey,
     pub request: Fingerprint,
-    ticket: Option<Ticket>,
+    pub ticket: Option<Ticket>,
 }
 
 impl Follower {
@@ -41,12 +43,14 @@ impl Load {
         followers.chain([(&self.key, &self.request)]).find(|(own, _)| *own == key).map(|(_, request)| request)
     }
 
-    /// Those of the commands that began it or follow it.
+    /// The request that began it, and those that follow it.
+    pub fn requests(&self) -> Vec<Follower> {
+        let own = Follower { key: self.key.clone(), request: self.request.clone(), ticket: self.ticket.clone() };
+        std::iter::once(own).chain(self.followers.iter().cloned()).collect()
+    }
+
+    /// Those of the commands among them.
     pub fn tickets(&self) -> Vec<Ticket> {
-        self.ticket
-            .iter()
-            .chain(self.followers.iter().flat_map(|follower| &follower.ticket))
-            .cloned()
-            .collect()
+        self.requests().into_iter().filter_map(|request| request.ticket).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! Loads that are under way, or have just failed.
 //!
-//! Only its stored splits are in the catalogue until all of a load is on disk. An interrupted load goes on from what its
+//! Only its record and its stored splits are in the catalogue until it ends. An interrupted load goes on from what its
 //! nodes have saved, and one whose leader died is started again by its client's next request.
 
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ use crate::placement::ByShard;
 use crate::sizing::ample_for_load;
 use crate::source::{Planned, Request};
 use crate::tables::Ticket;
-use crate::tables::records::{BatchRecord, SnapshotRecord, SplitsRecord};
+use crate::tables::records::{BatchRecord, LoadRecord, SnapshotRecord, SplitsRecord};
 
 /// How long a failure is remembered, for a client that is still asking.
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
@@ -377,9 +377,8 @@ impl Loads {
         self.open.remove(key).expect("the load is open")
     }
 
-    pub fn fail(&mut self, key: &LoadKey, error: Error, at: Duration) {
-        let Load { key, name, user, request, followers, .. } = self.remove(key);
-        for (key, request) in followers.into_iter().map(|it| (it.key, it.request)).chain([(key, request)]) {
+    pub fn note_failure(&mut self, LoadRecord { name, user, requests, .. }: LoadRecord, error: &Error, at: Duration) {
+        for Follower { key, request, .. } in requests {
             let failure =
                 FailedLoad { name: name.clone(), request, error: error.clone(), user: user.clone(), at };
             self.remember(key, failure);

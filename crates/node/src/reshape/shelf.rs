@@ -74,6 +74,11 @@ impl Shelves {
         self.0.lock().remove(&snapshot);
     }
 
+    /// What they all take on the disk.
+    fn size(&self) -> u64 {
+        self.0.lock().values().map(|(shelf, _)| shelf.file.size()).sum()
+    }
+
     /// Drops those that hold columns in memory, because the node is short of it.
     pub fn shed(&self) {
         self.0.lock().retain(|_, (shelf, _)| !shelf.file.has_overflowed.load(Relaxed));
@@ -137,11 +142,11 @@ impl<T: Send + Sync + 'static> Products<T> {
 }
 
 impl ShelfFile {
-    /// Keeps some lists of bytes. They may take half of the disk's room at most, since outputs need it more.
+    /// Keeps some lists of bytes. All shelves together may take half of the disk's room at most, since outputs need it more.
     pub async fn keep(self: &Arc<Self>, node: &Context, lists: Vec<Vec<u8>>) -> Vec<Kept> {
         let file = self.clone();
         let scratch = node.store.scratch();
-        let has_room = self.size() < free_bytes(node);
+        let has_room = node.reshaping.shelves.size().max(self.size()) < free_bytes(node);
         let keep = move |bytes: Vec<u8>| {
             has_room.then(|| file.append(&scratch, &bytes)).flatten().unwrap_or_else(|| {
                 file.has_overflowed.store(true, Relaxed);

@@ -233,9 +233,7 @@ fn what_a_node_could_not_read_when_it_was_stopped_may_return_with_it() {
     assert!(refusal.kind == Conflict && refusal.message.contains("give-up"), "{refusal}");
 }
 
-/// A known issue: `journal/bugs/keyed-retry-refused-after-reload.md`.
 #[test]
-#[should_panic = "the repeat is refused"]
 fn a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot() {
     let mut rig = Rig::new(6, None);
     let submission = rig.submission(vec![lone(0, "a")]);
@@ -246,9 +244,7 @@ fn a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot() {
     assert_eq!(rig.act(|cluster| cluster.submit(submission)).expect("the repeat is refused"), batch);
 }
 
-/// A known issue: `journal/bugs/given-up-machines-return-and-fail-night.md`.
 #[test]
-#[should_panic = "the accepted load has failed"]
 fn a_load_that_has_taken_a_lost_snapshots_name_ends_although_that_returns() {
     let mut rig = Rig::new(6, None);
     let other = load_request("second", "g", 2000, None);
@@ -262,4 +258,6 @@ fn a_load_that_has_taken_a_lost_snapshots_name_ends_although_that_returns() {
     rig.start(5);
     rig.wait(30);
     rig.ask_for_load(&other).expect("the accepted load has failed");
+    let names = Vec::from_iter(rig.cluster.tables.snapshots.listed().map(|snapshot| &snapshot.graph.name));
+    assert_eq!(names, ["g-moved-1", "g"]);
 }

@@ -118,7 +118,7 @@ fn a_job_is_not_exported_in_the_place_of_another_that_had_its_id() {
 #[test]
 fn an_export_ends_with_a_right_that_it_needs() {
     fn token(hash: &str) -> api::Token {
-        api::Token { user: "ann".into(), hash: hash.into(), issued_at: 0 }
+        api::Token { user: "ann".into(), hash: hash.into() }
     }
     let goes_on = |join, change: fn(&mut Rig)| {
         let mut rig = Rig::new(2, None);

@@ -35,6 +35,7 @@ mod holdups;
 mod identity;
 mod late_tries;
 mod leeway;
+mod load_records;
 mod losses;
 mod lost_catalogue;
 mod modelled;

@@ -130,3 +130,17 @@ fn hosts_that_share_a_machine_and_a_folder_all_join_and_keep_their_names() {
     greet(&mut rig, 2, 2);
     assert_eq!(up(&rig), ["n0", "rack-node-2"]);
 }
+
+#[test]
+fn an_absent_nodes_name_goes_to_its_folder_on_another_host_but_not_to_a_new_one() {
+    for (is_new, expected) in [(true, "n1-second"), (false, "n1")] {
+        let mut rig = Rig::new(4, None);
+        rig.kill(1);
+        rig.greet(1, NodeHello { spare_name: Some("n1-first".into()), ..rig.hello(1) });
+        rig.kill(1);
+        rig.change_leader();
+        let cluster = rig.hello(1).cluster.filter(|_| !is_new);
+        let hello = NodeHello { spare_name: Some("n1-second".into()), cluster, ..rig.hello(1) };
+        assert_eq!(rig.cluster.members.name_for(&hello), expected);
+    }
+}

@@ -5,7 +5,7 @@ use tempfile::NamedTempFile;
 use super::*;
 
 /// A request to load a new file as `h`.
-fn some_file() -> (NamedTempFile, Request) {
+pub(super) fn some_file() -> (NamedTempFile, Request) {
     let file = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
     std::fs::write(file.path(), "src,dst\n1,2\n").unwrap();
     let files = api::Files { edges: vec![file.path().display().to_string()], ..Default::default() };
@@ -29,7 +29,7 @@ impl Rig {
         self.hand_over();
     }
 
-    fn awaiting(request: &Request) -> Self {
+    pub(super) fn awaiting(request: &Request) -> Self {
         let mut rig = Self::new(2, None);
         rig.loads_hang = true;
         rig.begin(request).unwrap();

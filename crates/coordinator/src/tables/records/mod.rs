@@ -87,6 +87,7 @@ tables! {
     Grant => "grant", String, |grant| Fingerprint::of(&(&grant.granted_by, &grant.user, &grant.pattern)).as_str().into();
     QuotaRecord => "quota", String, |quota| quota.user.clone();
     SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
+    LoadRecord => "load", RunId, |load| load.id;
     SplitsRecord => "splits", RunId, |record| record.id;
     BatchRecord => "batch", BatchId, |batch| batch.id;
     RemovalsRecord => "removals", String, |record| format!("{}-{:.32}", record.batch, Fingerprint::of(&record.user).as_str());

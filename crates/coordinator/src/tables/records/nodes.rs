@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub process: Process,
+    /// Tells it from another node that has the same name by default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spare_name: Option<String>,
     pub memory: Option<u64>,
     pub draining: bool,
     /// How it has left the cluster, if it has, and when, in milliseconds since 1970.

@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use phantom_api::{JobId, Resource, Token};
+use phantom_api::{BatchId, JobId, Resource, Token};
+use phantom_protocol::RunId;
 use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::Fingerprint;
+use crate::work::Follower;
 
 /// What a command is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -12,6 +16,10 @@ pub enum Subject {
     /// Its receipts go with it, since its id never names another.
     Job(JobId),
     Submission,
+    /// A submission that quoted no clock, for as long as its batch exists.
+    Batch(BatchId),
+    /// The same after that.
+    RemovedBatch,
     Load,
     /// Of a snapshot or a load.
     Removal,
@@ -33,6 +41,23 @@ pub struct ReceiptRecord {
     pub outcome: phantom_api::Result<String>,
     #[serde(skip)]
     pub is_only_in_memory: bool,
+}
+
+/// A load that has been accepted, and has not ended. Its request and its plan may be huge, so its client brings those again.
+#[derive(Serialize, Deserialize)]
+pub struct LoadRecord {
+    pub id: RunId,
+    pub name: String,
+    pub user: Option<String>,
+    /// The one that began it, and those that follow it.
+    pub requests: Vec<Follower>,
+    /// That of the batches which await it.
+    pub input: Fingerprint,
+    /// Of all that their jobs were checked against.
+    pub columns: Fingerprint,
+    /// By path, the version that it reads of each table that has a log.
+    pub versions: BTreeMap<String, i64>,
+    pub submitted_at: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,8 +9,9 @@ use phantom_protocol::{RunId, Snapshot, StoredSplit};
 use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 
+use super::{BatchRecord, JobRecord};
 use crate::fingerprint::Fingerprint;
-use crate::origin::Origin;
+use crate::origin::{Origin, are_proved_alike};
 
 #[derive(Serialize, Deserialize)]
 pub struct SnapshotRecord {
@@ -75,6 +76,12 @@ impl SnapshotRecord {
         let origins =
             (!self.origin_pieces.is_empty()).then(|| (self.id().origins(), self.origin_pieces.clone()));
         self.shape.objects().chain(origins)
+    }
+
+    /// Whether it is the snapshot that a `job` of this `batch` was submitted to, or was made of the same input.
+    pub fn is_fit_for(&self, job: &JobRecord, batch: &BatchRecord) -> bool {
+        let has_same_input = batch.input.is_some() && batch.input == self.input;
+        self.id() == job.snapshot || (has_same_input && are_proved_alike(batch.proof, self.origin.proof))
     }
 
     /// Whether it is this user's own. With no user it is the operator who asks.

@@ -1,0 +1,102 @@
+//! What lets a load outlive its leader.
+//!
+//! An accepted load has a [`LoadRecord`] until it ends. To the next leader it is [interrupted]: it is listed and can be cancelled,
+//! and it goes on when any of its clients asks again. The jobs that await it then go with it, whatever rows its files hold by then.
+
+use std::collections::BTreeSet;
+
+use phantom_api::Error;
+use phantom_ingest::Source;
+use phantom_protocol::RunId;
+
+use super::{Access, Cluster};
+use crate::fingerprint::Fingerprint;
+use crate::queries::interrupted;
+use crate::source::Request;
+use crate::tables::records::LoadRecord;
+use crate::work::Load;
+
+/// A record has the versions of only as many tables as have paths of so many bytes in all.
+const MOST_PATH_BYTES: usize = 64 << 10;
+
+impl Cluster {
+    /// Writes down the loads and the followers that are not yet, unless a write could do harm now.
+    pub(super) fn record_loads(&mut self) {
+        let is_recorded = |load: &Load| {
+            self.tables.loads.get(load.id).is_some_and(|record| record.requests.len() > load.followers.len())
+        };
+        let due = Vec::from_iter(self.loads.iter().filter(|load| !is_recorded(load)));
+        if due.is_empty() || self.check(Access::Write).is_err() || self.tables.room.is_exhausted {
+            return;
+        }
+        for record in Vec::from_iter(due.into_iter().map(|load| self.record_of(load))) {
+            self.tables.loads.put(record, &mut self.cx);
+        }
+    }
+
+    pub(super) fn record_of(&self, load: &Load) -> LoadRecord {
+        let versions = if let Source::Files(plan) = &*load.source { Some(&plan.versions) } else { None };
+        let versions = versions.into_iter().flatten().scan(0, |bytes, (path, &version)| {
+            *bytes += path.len();
+            (*bytes <= MOST_PATH_BYTES).then(|| (path.clone(), version))
+        });
+        LoadRecord {
+            id: load.id,
+            name: load.name.clone(),
+            user: load.user.clone(),
+            requests: load.requests(),
+            input: load.input.clone(),
+            columns: columns_of(load),
+            versions: versions.collect(),
+            submitted_at: self.cx.timestamp_of(load.asked_at),
+        }
+    }
+
+    /// Has a `load` that begins take over the interrupted one of its `request`, and displace any other that has its name.
+    pub(super) fn succeed_interrupted_loads(&mut self, request: &Request, load: &mut Load) {
+        if let Some(earlier) = interrupted::asked_for_by(self.view(), request) {
+            load.followers = earlier.requests.iter().filter(|it| it.key != load.key).cloned().collect();
+            if earlier.input != load.input && earlier.columns == columns_of(load) {
+                let jobs = self.jobs_awaiting(&earlier.name, &earlier.input);
+                for batch in BTreeSet::from_iter(jobs.into_iter().map(|id| self.tables.jobs[id].batch)) {
+                    self.tables.jobs.set_input(batch, load.input.clone(), load.asked.proof, &mut self.cx);
+                }
+            }
+        }
+        let earlier = interrupted::named(self.view(), &load.name, load.user.as_deref());
+        for id in Vec::from_iter(earlier.map(|record| record.id)) {
+            self.tables.loads.take(id, &mut self.cx);
+        }
+    }
+
+    /// Ends the interrupted loads that are `chosen`, and says whether there were any.
+    pub(super) fn fail_interrupted_loads(&mut self, chosen: Vec<RunId>, error: &Error) -> bool {
+        for &id in &chosen {
+            let record = self.tables.loads.take(id, &mut self.cx).expect("it is interrupted");
+            self.tell_of_failure(record, error);
+        }
+        !chosen.is_empty()
+    }
+
+    /// Ends the interrupted load that this request could not go on with, since its input is gone or no longer allowed.
+    pub fn note_refused_load(&mut self, request: &Request, refusal: &Error) {
+        if !refusal.kind.is_passing() && self.check(Access::Write).is_ok() {
+            let load = interrupted::asked_for_by(self.view(), request).map(|record| record.id);
+            self.fail_interrupted_loads(Vec::from_iter(load), refusal);
+        }
+    }
+
+    /// Fails the jobs that await a load, and has each of its requests answered with the `error` from now on.
+    pub(super) fn tell_of_failure(&mut self, load: LoadRecord, error: &Error) {
+        self.fail_early_jobs(&load, error);
+        load.requests.iter().for_each(|it| self.note_outcome(it.ticket.as_ref(), Err(error.clone())));
+        self.loads.note_failure(load, error, self.cx.now());
+        self.cx.announce_end();
+    }
+}
+
+fn columns_of(load: &Load) -> Fingerprint {
+    let shape = load.expected_shape();
+    let columns = [&shape.fields, &shape.edge_fields].map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.kind))));
+    Fingerprint::of(&(columns, shape.text_ids))
+}

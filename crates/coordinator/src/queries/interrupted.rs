@@ -1,0 +1,32 @@
+//! The loads that an earlier leader accepted, and for which no client has asked this one yet.
+
+use crate::source::Request;
+use crate::tables::records::LoadRecord;
+use crate::view::View;
+
+pub fn loads(view: View<'_>) -> impl Iterator<Item = &LoadRecord> {
+    let is_open = move |record: &LoadRecord| {
+        record.requests.iter().any(|it| view.loads.get(&it.key).is_some_and(|load| load.id == record.id))
+    };
+    view.tables.loads.iter().filter(move |record| !is_open(record))
+}
+
+/// The one that this request began or followed.
+pub fn asked_for_by<'a>(view: View<'a>, request: &Request) -> Option<&'a LoadRecord> {
+    loads(view).find(|record| {
+        record.requests.iter().any(|it| *it.key.0 == *request.load.key && it.request == request.fingerprint)
+    })
+}
+
+/// Whether this request goes on with one, whose name no other load or user has taken meanwhile.
+pub fn keeps_its_name(view: View, request: &Request) -> bool {
+    asked_for_by(view, request).is_some_and(|LoadRecord { name, user, .. }| {
+        let namesake = view.tables.snapshots.named(name).ok();
+        view.loads.named(name).is_none() && namesake.is_none_or(|snapshot| snapshot.graph.user == *user)
+    })
+}
+
+/// Those of this name that `user` may end.
+pub fn named<'a>(view: View<'a>, name: &str, user: Option<&str>) -> impl Iterator<Item = &'a LoadRecord> {
+    loads(view).filter(move |record| record.name == name && (user.is_none() || record.user.as_deref() == user))
+}
