@@ -1,11 +1,13 @@
 # A keyed batch cannot be repeated once its snapshot was replaced by its equal
 
-**State:** open. **Found by** an independent test of the fixes to requests.
+**State:** mended. **Found by** an independent test of the fixes to requests.
 
 **How it shows.** A night is retried while two partners are down. The unchanged load replaces the snapshot, and the keyed `submit` is refused from then on (P117). `result --with` of the earlier jobs fails too.
 
 **Cause.** `repeated_batch` in `queries/jobs.rs`, and the lookup of properties, want the very snapshot. A rerun accepts its equal.
 
-**The fix to try.** Have all three ask one function for a job's snapshot.
+**Fix.** A repeat and a rerun both ask `SnapshotRecord::is_fit_for`. `result --with` of the earlier jobs is still refused, as after any removal of a snapshot: the new one may order its vertices otherwise.
 
-**Test.** `a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot` in `crates/coordinator/src/cluster/tests/away.rs` is expected to fail.
+**Test.** `a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot` in `crates/coordinator/src/cluster/tests/away.rs`.
+
+**Cost.** None.

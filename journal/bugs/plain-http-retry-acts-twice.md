@@ -1,6 +1,6 @@
 # A plain HTTP caller's late try brings back a removed batch
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** An independent test of requests found it. A caller sent `POST /v1/batches` with a `key` and an `Idempotency-Key`, submitted 300 other batches, and
 removed the first one's job. A late copy of the first request then ran the batch again.
@@ -8,6 +8,8 @@ removed the first one's job. A late copy of the first request then ran the batch
 **Cause.** Receipts are kept for 256 submissions. `check_is_new` in `crates/coordinator/src/tables/receipts.rs` takes a try without a receipt for new, unless it has the
 optional header `Phantom-Moment`.
 
-**The fix to try.** Remember the keys of removed batches for a set time. Requiring the header would also end it, but would break callers that follow the manual.
+**Fix.** The receipt of a submission without that header is filed under its batch, where no other submission pushes it out. When the batch is removed, it joins those of the caller's removed batches.
 
-**Test.** `tests/sandboxed/test_plain_http_retry_acts_twice.py` is expected to fail.
+**Test.** `a_try_that_quotes_no_clock_brings_no_removed_batch_back_however_many_were_submitted_since` in `crates/coordinator/src/cluster/tests/late_tries.rs`.
+
+**Cost.** Receipts have two more subjects. They are still bounded: without the header, a try is new after a day, or after 256 further removed batches (4,096 within 20 minutes).

@@ -1,12 +1,14 @@
 # One question counts as a good night for a snapshot whose batch never ran
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** An independent test of the operator's tools found it. A night's batch was refused, and an analyst ran one search on its snapshot. The metrics then
 reported a good night for it, so `PhantomNightIsMissing` could not fire.
 
 **Cause.** `good_nights` in `crates/server/src/metrics.rs` takes a snapshot's largest batch for its night, and compares it with no other snapshot's.
 
-**The fix to try.** Compare a batch with the earlier nights too.
+**Fix.** A night also needs over a quarter of the jobs of the largest earlier batch on any snapshot whose name differs only in its digits.
 
-**Test.** `tests/sandboxed/test_question_stands_in_for_night.py` is expected to fail.
+**Test.** `one_question_is_no_night_where_earlier_nights_were_large` in `crates/server/src/metrics.rs`.
+
+**Cost.** A night that really shrinks to a quarter raises the alert until the larger batches are removed or expire. Names such as `monday` and `tuesday` are not compared.

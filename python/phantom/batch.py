@@ -28,6 +28,8 @@ class Batch(Mapping[str, Job]):
         self._command = command
         self._jobs = {job["name"]: Job(command, JobStatus._from_json(job)) for job in batch["jobs"]}
         self.id: int = batch["id"]
+        # It may then have lost jobs whose names it never knew.
+        self._is_looked_up = "removed" not in batch
 
     def __repr__(self) -> str:
         return f"<phantom.Batch {self.id} of {len(self)} jobs>"
@@ -58,6 +60,8 @@ class Batch(Mapping[str, Job]):
             status._raise_if_unsuccessful()
         if removed := self._jobs.keys() - {status.name for status in statuses}:
             raise NotFound(f"job {min(removed)!r} of batch {self.id} has been removed")
+        if self._is_looked_up and any(it["id"] == self.id and it["removed"] for it in self._command("batches")):
+            raise NotFound(f"some jobs of batch {self.id} have been removed")
         return self
 
     def to_arrow(

@@ -20,7 +20,6 @@ def test_a_wait_raises_if_the_rerun_of_a_lost_result_has_failed(graph, monkeypat
         job.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-batch-forgets-removed-jobs")
 def test_a_batch_that_is_looked_up_later_knows_that_a_job_was_removed(cluster, graph):
     bad = {"name": "bad", "algorithm": "cc", "where": "no_such_column > 1"}
     batch = graph.submit([{"name": "good", "algorithm": "cc"}, bad])

@@ -31,6 +31,11 @@ pub fn has_no_result(job: &JobStatus) -> bool {
     matches!(job.state, JobState::Failed | JobState::Cancelled)
 }
 
+/// The same, or that it has lost its result.
+pub fn is_unsuccessful(job: &JobStatus) -> bool {
+    has_no_result(job) || (job.state == JobState::Done && job.error.is_some())
+}
+
 impl BatchFile {
     pub fn read(path: &Path) -> Result<Self> {
         let text = read(path)?;
@@ -56,7 +61,7 @@ impl BatchFile {
 
     /// Fails, naming the file, the line and the job, if any job has failed or was cancelled.
     pub fn report_failures(&self, batch: &Batch) -> Result<()> {
-        let failed: Vec<_> = batch.jobs.iter().filter(|job| has_no_result(job)).collect();
+        let failed: Vec<_> = batch.jobs.iter().filter(|job| is_unsuccessful(job)).collect();
         if failed.is_empty() {
             return Ok(());
         }

@@ -34,11 +34,14 @@ pub struct Args {
     /// Fail, and say how many there are, if there are more rows than this [default: 10000]
     #[arg(long, value_name = "N", value_parser = parse_count)]
     limit: Option<u64>,
+    /// The user who loaded the snapshot, unless you or the operator did
+    #[arg(long, value_name = "USER")]
+    loaded_by: Option<String>,
 }
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let Self { graph, among, among_id, at, at_id, edge_where, limit } = self;
+        let Self { graph, among, among_id, at, at_id, edge_where, limit, loaded_by } = self;
         let ids = |lists: [Vec<String>; 2]| {
             let ids = Vec::from_iter(lists.into_iter().flatten().map(Into::into));
             (!ids.is_empty()).then_some(ids)
@@ -49,6 +52,7 @@ impl Args {
             edge_where,
             limit,
             after: None,
+            loaded_by,
         };
         print(&pick_edges(client, &graph, &request).await?, iso_8601, console);
         Ok(())

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use phantom_api::{Batch, ErrorKind, JobState, JobStatus, RowsRequest, Submission};
 use phantom_client::{Client, fresh_key};
 
-use super::batch_file::{BatchFile, has_no_result};
+use super::batch_file::{BatchFile, is_unsuccessful};
 use super::download::{Replace, destination, download, on_own_thread};
 use super::job_folders::{FOLDERS_AT_ONCE, JobFolders};
 use crate::console::Console;
@@ -110,7 +110,7 @@ impl Args {
             batch = follow(client, batch, folders, console).await?;
             warn_of_unconverged_jobs(&batch, console);
         }
-        let unfailed = batch.jobs.iter().filter(|job| !has_no_result(job)).count();
+        let unfailed = batch.jobs.iter().filter(|job| !is_unsuccessful(job)).count();
         let id = batch.id;
         let total = batch.jobs.len();
         let text = if waits {
@@ -121,7 +121,7 @@ impl Args {
         console.answer(&batch, text);
         if !waits {
             // Only jobs that were refused count. Whether any other has failed yet depends on how long the reply took.
-            batch.jobs.retain(|job| !has_no_result(job) || job.ended_at == Some(job.submitted_at));
+            batch.jobs.retain(|job| !is_unsuccessful(job) || job.ended_at == Some(job.submitted_at));
         }
         file.report_failures(&batch)
     }

@@ -285,3 +285,42 @@ fn a_download_link_ends_with_any_right_of_its_user_and_with_nobody_elses() -> Re
     }
     Ok(())
 }
+
+#[test]
+fn rows_come_from_a_users_snapshot_only_for_those_who_name_its_loader() -> Result<()> {
+    let payroll = Payroll::start()?;
+    payroll.eve("load night").path("--edges", payroll.site.path("open/edges.csv")).succeed()?;
+    payroll.operator("edges night --at 1").fail(&["--loaded-by eve"])?;
+    payroll.operator("edges night --at 1 --loaded-by eve").succeed()?;
+    payroll.eve("edges night --at 1").succeed().map(drop)
+}
+
+#[test]
+fn a_cycle_is_traced_on_a_snapshot_that_has_given_up_its_name() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let file = payroll.site.path("open/ring.csv");
+    fs::write(&file, "src,dst\n1,2\n2,3\n3,1\n")?;
+    payroll.eve("load night").path("--edges", &file).succeed()?;
+    let job = id_of_job(
+        payroll.with_job(payroll.eve("submit night"), json!({"algorithm": "cycles", "max_length": 3}))?,
+    )?;
+    payroll.operator("load night").path("--edges", payroll.site.path("open/edges.csv")).succeed()?;
+    payroll.eve(&format!("result {job} --path-to 1")).succeed().map(drop)
+}
+
+#[test]
+fn a_wait_is_not_answered_once_its_token_is_revoked() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let endless =
+        json!({"name": "endless", "user": "eve", "algorithm": "pagerank", "iterations": 1_000_000_000});
+    fs::write(payroll.site.path("endless.jsonl"), endless.to_string())?;
+    let batch: Value = payroll.operator("submit payroll").arg(payroll.site.path("endless.jsonl")).json()?;
+    let path = format!("/v1/batches/{}?wait=60", batch["id"]);
+    std::thread::scope(|scope| {
+        let wait = scope.spawn(|| payroll.site.send(Some(&payroll.eve), "GET", &path, ""));
+        payroll.operator("token revoke eve").succeed()?;
+        payroll.operator(&format!("cancel --batch {}", batch["id"])).succeed()?;
+        assert_eq!(wait.join().expect("it does not panic")?.status, 401);
+        Ok(())
+    })
+}

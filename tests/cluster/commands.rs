@@ -37,7 +37,8 @@ fn a_command_whose_answer_cannot_be_written_fails_unless_its_reader_has_left() -
     let to_full_disk = run(fs::File::create("/dev/full")?.into())?;
     assert!(!to_full_disk.status.success());
     assert!(String::from_utf8(to_full_disk.stderr)?.contains("No space left"));
-    let help = std::process::Command::new(BINARY).arg("--help").stdout(fs::File::create("/dev/full")?).output()?;
+    let help =
+        std::process::Command::new(BINARY).arg("--help").stdout(fs::File::create("/dev/full")?).output()?;
     assert!(!help.status.success());
 
     let (reader, writer) = std::io::pipe()?;

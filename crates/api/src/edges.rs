@@ -21,6 +21,9 @@ pub struct EdgesRequest {
     pub limit: Option<u64>,
     /// The `next` of the last answer to this request.
     pub after: Option<String>,
+    /// The user who loaded the snapshot. It is needed unless the caller or the operator did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loaded_by: Option<String>,
 }
 
 /// Some of the rows, column by column.

@@ -10,14 +10,20 @@ use phantom_format::columns::decimal;
 use phantom_protocol::{EdgeQuery, PickEdges, Route, Snapshot};
 
 use crate::admission::shorten;
-use crate::queries::results;
+use crate::queries::{results, snapshots};
 use crate::rights::{self, Rights};
 use crate::rows::{describe_columns, id_of};
 use crate::view::View;
 
 /// The snapshot of this name, if the user may read it and all of it can be, where its shards are, and the user's rights.
-pub fn locate(view: View, name: &str, user: Option<&str>) -> Result<(Arc<Snapshot>, Vec<Route>, Rights)> {
+pub fn locate(
+    view: View,
+    name: &str,
+    user: Option<&str>,
+    loaded_by: Option<&str>,
+) -> Result<(Arc<Snapshot>, Vec<Route>, Rights)> {
     let (snapshot, rights) = rights::named(view, user, name)?;
+    snapshots::check_is_expected(name, snapshot.graph.user.as_deref(), user, loaded_by)?;
     let id = snapshot.id();
     if let Some(kind) = view.presence_of(id).refusal() {
         return Err(kind.because(view.describe_loss(id)));
@@ -33,7 +39,7 @@ pub fn pick_of(
     rights: &Rights,
 ) -> Result<PickEdges> {
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
-    let EdgesRequest { among, at, edge_where: filter, limit, after } = request;
+    let EdgesRequest { among, at, edge_where: filter, limit, after, .. } = request;
     let (ids, needs_both_ends) = match (among, at) {
         (Some(ids), None) => (ids, true),
         (None, Some(ids)) => (ids, false),

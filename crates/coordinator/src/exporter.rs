@@ -22,11 +22,11 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use crate::cluster::Cluster;
-use crate::{export_plan, rights};
 use crate::ids::ExportKey;
 use crate::leader::Leadership;
 use crate::queries::results;
 use crate::tables::Ticket;
+use crate::{export_plan, rights};
 
 /// How many folders are worked on between two proofs that this coordinator still leads.
 const FOLDERS_AT_ONCE: usize = 16;
@@ -180,7 +180,8 @@ impl Exporter {
         let begun = join_all(Vec::from_iter(folders.iter().map(|&folder| begin(folder.clone())))).await;
         // Whoever is frozen after this proof has their turns ended by the next who publishes there.
         let leads = self.leadership.confirm().await;
-        let may_publish = leads.and_then(|()| self.leadership.peek(|view| view.exports.check_not_failed(&self.key)));
+        let may_publish =
+            leads.and_then(|()| self.leadership.peek(|view| view.exports.check_not_failed(&self.key)));
         let must_stop = may_publish.is_err();
         let end = |folder: Folder, begun: Called<(Option<TurnId>, Agent)>| async move {
             let (Some(turn), agent) = begun? else { return Ok(Outcome::Done) };

@@ -171,7 +171,9 @@ pub fn check_export(view: View, user: Option<&str>, plan: &ExportPlan) -> Result
         return Err(ErrorKind::Forbidden.because("the export has ended with its user's token"));
     }
     let needs_grant = plan.is_joined || !plan.properties.is_empty();
-    let Some(snapshot) = view.tables.snapshots.get(plan.snapshot.id).filter(|_| needs_grant) else { return Ok(()) };
+    let Some(snapshot) = view.tables.snapshots.get(plan.snapshot.id).filter(|_| needs_grant) else {
+        return Ok(());
+    };
     let rights = beyond_results(view, snapshot, user)?;
     plan.properties.iter().try_for_each(|&field| rights.check_column(&plan.snapshot.fields[field].name))
 }

@@ -88,7 +88,8 @@ impl Coordinator {
             (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
         let survey_of = |input| self.clone().survey(input, mounts.clone(), earlier);
-        let as_before = pinned.map(|pinned| (survey_of(pinned.apply_to(input.clone())), pinned, Asked::new(&input)));
+        let as_before =
+            pinned.map(|pinned| (survey_of(pinned.apply_to(input.clone())), pinned, Asked::new(&input)));
         let afresh = survey_of(input);
         let survey = async move {
             if let Some((survey, pinned, asked)) = as_before
@@ -142,9 +143,11 @@ impl Coordinator {
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
-            let pinned = leadership.peek(|view| source::Pinned::of(interrupted::asked_for_by(view, request)?));
+            let pinned =
+                leadership.peek(|view| source::Pinned::of(interrupted::asked_for_by(view, request)?));
             let planned =
-                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier, pinned).await {
+                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier, pinned).await
+                {
                     Ok(planned) => planned.map_err(invalid)?,
                     Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
                 };
@@ -428,7 +431,10 @@ impl Service for Coordinator {
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
         let (snapshot, routes, rights) = self
             .leadership()?
-            .query_within(|view, _| edges::locate(view, name, user), |_| Scope::Snapshots)
+            .query_within(
+                |view, _| edges::locate(view, name, user, request.loaded_by.as_deref()),
+                |_| Scope::Snapshots,
+            )
             .await?;
         let request =
             self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
@@ -472,7 +478,11 @@ impl Service for Coordinator {
     }
 
     async fn quotas(&self, user: Option<&str>) -> Result<Vec<Quota>> {
-        self.leadership()?.query(|view, _| Ok(if user.is_some() { vec![users::quota(view, user)] } else { users::quotas(view) })).await
+        self.leadership()?
+            .query(|view, _| {
+                Ok(if user.is_some() { vec![users::quota(view, user)] } else { users::quotas(view) })
+            })
+            .await
     }
 
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {

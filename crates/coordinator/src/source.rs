@@ -121,7 +121,8 @@ pub struct Pinned {
 
 impl Pinned {
     pub fn of(load: &LoadRecord) -> Option<Self> {
-        let versions = BTreeMap::from_iter(load.versions.iter().map(|(path, &version)| (path.into(), version)));
+        let versions =
+            BTreeMap::from_iter(load.versions.iter().map(|(path, &version)| (path.into(), version)));
         (!versions.is_empty()).then(|| Self { versions, user: load.user.clone(), input: load.input.clone() })
     }
 
@@ -130,7 +131,9 @@ impl Pinned {
         let api::Source::Files(mut files) = source else { return source };
         let of_edges = files.edge_tables.iter_mut().map(|table| &mut table.path);
         let of_vertices = files.vertex_tables.iter_mut().map(|table| &mut table.path);
-        for path in [&mut files.edges, &mut files.vertices].into_iter().chain(of_edges).chain(of_vertices).flatten() {
+        for path in
+            [&mut files.edges, &mut files.vertices].into_iter().chain(of_edges).chain(of_vertices).flatten()
+        {
             if let Some(version) = self.versions.get(Path::new(path)) {
                 *path = format!("{}@{version}", path.trim_end_matches('/'));
             }
@@ -143,7 +146,8 @@ impl Pinned {
         let Source::Files(plan) = &*planned.source else { return None };
         asked.note_versions(&plan.versions);
         asked.proof = planned.asked.proof;
-        (planned.fingerprint.loaded_by(self.user.as_deref()) == self.input).then_some(Planned { asked, ..planned })
+        (planned.fingerprint.loaded_by(self.user.as_deref()) == self.input)
+            .then_some(Planned { asked, ..planned })
     }
 }
 

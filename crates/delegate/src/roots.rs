@@ -43,7 +43,8 @@ impl Roots {
         let base = fixed_part(path);
         // A folder's name may look like a glob. What is missing behind it must be refused like what is there.
         let is_glob_within = || {
-            is_within(Path::new(base)) == Some(true) && Path::new(path).ancestors().find_map(is_within) == Some(true)
+            is_within(Path::new(base)) == Some(true)
+                && Path::new(path).ancestors().find_map(is_within) == Some(true)
         };
         split_version(path)
             .is_some_and(|(table, _)| Self::resolve(Path::new(table), roots, 0, folders).is_some())

@@ -21,9 +21,9 @@ use crate::keeping::Keeping;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
+use crate::questions::Questions;
 use crate::reshape::Reshaping;
 use crate::running::{ComputingRuns, StoppedRuns};
-use crate::questions::Questions;
 use crate::witness::Witness;
 
 /// One node's settings.

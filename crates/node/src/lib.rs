@@ -229,7 +229,9 @@ pub async fn copy_store(
 impl Blobs for Node {
     async fn is_permitted(&self, permit: &str) -> phantom_api::Result<bool> {
         let asked = self.0.permits.lock().ask(phantom_protocol::Report::Permit(permit.into()));
-        asked.await.ok_or_else(|| ErrorKind::Unavailable.because("no leader can say whether the link still holds"))
+        asked
+            .await
+            .ok_or_else(|| ErrorKind::Unavailable.because("no leader can say whether the link still holds"))
     }
 
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never

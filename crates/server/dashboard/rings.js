@@ -35,6 +35,7 @@ export async function ringsThrough(api, job, vertex, length) {
 
 /** The payments between members that could be on such a ring. Each has an end less than half of the way round. */
 async function paymentsAround(api, job, vertex, length) {
+  const loaded_by = (await api.get("graphs")).find(({ name }) => name === job.graph)?.user;
   const members = new Set([vertex]);
   const asked = new Set([vertex]);
   const visited = new Set();
@@ -44,7 +45,7 @@ async function paymentsAround(api, job, vertex, length) {
     for (const at of inGroups([...members].filter((id) => !visited.has(id)))) {
       let after;
       do {
-        const request = { at, edge_where: job.spec.edge_where, limit: Number.MAX_SAFE_INTEGER, after };
+        const request = { at, edge_where: job.spec.edge_where, limit: Number.MAX_SAFE_INTEGER, after, loaded_by };
         ({ columns, next: after } = await api.post(`graphs/${encodeURIComponent(job.graph)}/edges`, request));
         for (const row of rowsOf(columns)) if (!visited.has(row[0]) && !visited.has(row[1])) payments.push(row);
         if (payments.length > MOST_PAYMENTS) throw tooMany(vertex);

@@ -129,5 +129,6 @@ pub(crate) async fn authenticate(
 }
 
 fn wrong_token() -> Error {
-    Unauthenticated.because("the token is wrong or was revoked; the operator can issue one with `phantom token issue`")
+    Unauthenticated
+        .because("the token is wrong or was revoked; the operator can issue one with `phantom token issue`")
 }

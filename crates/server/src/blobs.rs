@@ -242,8 +242,10 @@ impl Rest {
 impl BlobServer {
     async fn check_permit(&self, reader: &str, permit: &str) -> Result<()> {
         let turn = self.checking.take(reader, 1).await;
-        let (holds, _) = self.ask(permit, turn, |blobs, permit| async move { blobs.is_permitted(&permit).await }).await?;
-        let refusal = "a token or a grant has been revoked since the name was signed; fetch the manifest again";
+        let (holds, _) =
+            self.ask(permit, turn, |blobs, permit| async move { blobs.is_permitted(&permit).await }).await?;
+        let refusal =
+            "a token or a grant has been revoked since the name was signed; fetch the manifest again";
         holds.then_some(()).ok_or_else(|| ErrorKind::Forbidden.because(refusal))
     }
 

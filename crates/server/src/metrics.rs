@@ -233,7 +233,13 @@ mod tests {
     #[test]
     fn one_question_is_no_night_where_earlier_nights_were_large() {
         let batches = [("night-1", 20), ("night-2", 1), ("night-3", 1), ("night-4", 15), ("small-1", 1)];
-        let batches = batches.map(|(graph, jobs)| BatchSummary { graph: graph.into(), jobs, done: jobs, last_ended_at: Some(0), ..Default::default() });
+        let batches = batches.map(|(graph, jobs)| BatchSummary {
+            graph: graph.into(),
+            jobs,
+            done: jobs,
+            last_ended_at: Some(0),
+            ..Default::default()
+        });
         let good = Vec::from_iter(good_nights(&batches).into_keys().map(|(name, _)| name));
         assert_eq!(good, ["night-1", "night-4", "small-1"]);
     }

@@ -80,21 +80,22 @@ impl Cluster {
         // A snapshot of that name which seemed lost may have come back meanwhile, and is then not replaced.
         let load = &self.loads[key];
         if let Ok(namesake) = self.tables.snapshots.named(&load.name) {
+            let id = namesake.id();
             let made = Definition::of_load(load);
             let is_durable = |object| {
                 !self.replication.lists(object) || self.replication.is_durable(object, &self.members)
             };
-            let is_back = self.replication.objects_of(namesake.id()).all(is_durable);
+            let is_back = self.replication.objects_of(id).all(is_durable);
             match snapshots::check_may_replace(self.view(), namesake, load.user.as_deref(), Some(&made)) {
                 // The name became the load's when that was accepted.
-                Err(_) => self.move_aside(namesake.id()),
+                Err(_) => self.move_aside(id),
                 Ok(()) if is_back => {
-                    return self.end_as_repeat(key, namesake.id());
+                    return self.end_as_repeat(key, id);
                 }
                 Ok(()) => {}
             }
         }
-        let lost = self.tables.snapshots.named(&load.name).ok().map(|lost| lost.id());
+        let lost = self.tables.snapshots.named(&self.loads[key].name).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let stored = self.loads.get_mut(key).stored.take();
         let (run, summary) = match (&attempt.progress, &stored) {

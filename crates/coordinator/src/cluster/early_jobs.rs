@@ -211,8 +211,7 @@ impl Cluster {
         for id in self.jobs_awaiting(&load.name, &load.input) {
             // Any other error may quote paths and cells of files that the job's user cannot read.
             let user = &self.tables.jobs[id].line.user;
-            let is_told =
-                error.kind == ErrorKind::Conflict || user.is_none() || *user == load.user;
+            let is_told = error.kind == ErrorKind::Conflict || user.is_none() || *user == load.user;
             let why = if is_told { &error.message } else { "only whoever asked for that load is told why" };
             self.withdraw(id, End::Failed(format!("its snapshot could not be loaded: {why}")));
         }

@@ -90,7 +90,8 @@ impl Cluster {
     }
 
     fn fail_exports_without_rights(&mut self) {
-        let refusal = |export: &Export| rights::check_export(self.view(), export.user.as_deref(), &export.plan).err();
+        let refusal =
+            |export: &Export| rights::check_export(self.view(), export.user.as_deref(), &export.plan).err();
         let refused = self.exports.iter().filter_map(|(key, export)| Some((key.clone(), refusal(export)?)));
         Vec::from_iter(refused).into_iter().for_each(|(key, refusal)| self.fail_export(&key, refusal));
     }
@@ -99,7 +100,7 @@ impl Cluster {
     pub(super) fn revoke_everything(&mut self) {
         warn!(
             "this catalogue has forgotten that some token or grant was revoked, so all users' tokens and grants are; \
-             issue them again"
+             unless a node now gives the lost writes back, issue them again"
         );
         self.tables.tokens.revoke_all(&mut self.cx);
         self.tables.grants.revoke_all(&mut self.cx);

@@ -152,7 +152,10 @@ impl Cluster {
         self.tables.jobs.remove_batch_if_empty(job.batch, &self.tables.set_aside, &mut self.cx);
         match self.tables.jobs.batch(job.batch) {
             Ok(_) => self.tables.removals.note(&job, job.output().is_some() && !is_lost, &mut self.cx),
-            Err(_) => self.tables.removals.forget_batch(job.batch, &mut self.cx),
+            Err(_) => {
+                self.tables.removals.forget_batch(job.batch, &mut self.cx);
+                self.tables.receipts.note_removed_batch(job.batch, self.tables.room, &mut self.cx);
+            }
         }
         Ok(())
     }

@@ -97,6 +97,7 @@ impl Cluster {
 
 fn columns_of(load: &Load) -> Fingerprint {
     let shape = load.expected_shape();
-    let columns = [&shape.fields, &shape.edge_fields].map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.kind))));
+    let columns = [&shape.fields, &shape.edge_fields]
+        .map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.kind))));
     Fingerprint::of(&(columns, shape.text_ids))
 }

@@ -74,8 +74,10 @@ impl Cluster {
     pub(super) fn move_aside(&mut self, id: RunId) {
         let name = &self.tables.snapshots[id].graph.name;
         let prefix = Graph::moved_prefix(name);
-        let is_free = |name: &String| self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none();
-        let renamed = (1..).map(|number| format!("{prefix}{number}")).find(is_free).expect("some name is free");
+        let is_free =
+            |name: &String| self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none();
+        let renamed =
+            (1..).map(|number| format!("{prefix}{number}")).find(is_free).expect("some name is free");
         tracing::warn!(name, renamed, "a snapshot gives up its name to a load");
         self.tables.snapshots.rename(id, renamed, &mut self.cx);
     }
@@ -90,7 +92,9 @@ impl Cluster {
             None if was_interrupted => {}
             None => {
                 let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
-                return Err(kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them")));
+                return Err(
+                    kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them"))
+                );
             }
         }
         Ok(())
@@ -123,7 +127,8 @@ impl Cluster {
 
     /// Removes a snapshot, or cancels its load if that has not ended.
     pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
-        let is_known = rights::to_name(self.view(), user, name).is_ok() || interrupted::named(self.view(), name, user).next().is_some();
+        let is_known = rights::to_name(self.view(), user, name).is_ok()
+            || interrupted::named(self.view(), name, user).next().is_some();
         if self.tables.snapshots.named(name).is_err() && is_known {
             return self.cancel_load(name, user);
         }

@@ -30,7 +30,9 @@ impl Cluster {
         let check_is_same = |made: Definition, loader: Option<&str>| {
             made.check_is_same(&Definition::of_plan(&planned, mirroring, loader))
         };
-        match snapshots::repeatable(self.view(), name, user).filter(|_| !interrupted::keeps_its_name(self.view(), request)) {
+        match snapshots::repeatable(self.view(), name, user)
+            .filter(|_| !interrupted::keeps_its_name(self.view(), request))
+        {
             None => self.begin_load(request, planned, mirroring).map(|()| None),
             Some(Holder::Load(load)) => {
                 check_is_same(Definition::of_load(load), user).map_err(|difference| {

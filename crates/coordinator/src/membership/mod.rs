@@ -153,7 +153,8 @@ impl Membership {
         let namesake = self.roster.named(&hello.process.id).and_then(|id| self.roster.get(id));
         let other = namesake.filter(|node| node.record.spare_name != hello.spare_name);
         let is_new = hello.cluster.is_none();
-        let is_taken = other.is_some_and(|it| it.session.is_some() || (is_new && it.record.spare_name.is_some()));
+        let is_taken =
+            other.is_some_and(|it| it.session.is_some() || (is_new && it.record.spare_name.is_some()));
         let is_known = |name| self.roster.named(name).is_some() || self.roster.departure_of(name).is_some();
         let spare = hello.spare_name.as_ref().filter(|&spare| is_taken || is_known(spare));
         spare.unwrap_or(&hello.process.id).clone()

@@ -28,5 +28,6 @@ pub fn keeps_its_name(view: View, request: &Request) -> bool {
 
 /// Those of this name that `user` may end.
 pub fn named<'a>(view: View<'a>, name: &str, user: Option<&str>) -> impl Iterator<Item = &'a LoadRecord> {
-    loads(view).filter(move |record| record.name == name && (user.is_none() || record.user.as_deref() == user))
+    loads(view)
+        .filter(move |record| record.name == name && (user.is_none() || record.user.as_deref() == user))
 }

@@ -252,16 +252,27 @@ pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<(Rights, Option<
         )));
     }
     let rights = rights::to_name(view, batch.user.as_deref(), name)?;
-    let reason = match (loader, &batch.loaded_by) {
-        (Some(loader), None) if batch.user.as_ref() != Some(loader) => format!(
+    check_is_expected(name, loader.as_deref(), batch.user.as_deref(), batch.loaded_by.as_deref())?;
+    Ok((rights, loader.clone()))
+}
+
+/// Refuses to answer `user` from the snapshot of a `loader` who is not themselves, the operator or the one that they have named.
+pub fn check_is_expected(
+    name: &str,
+    loader: Option<&str>,
+    user: Option<&str>,
+    loaded_by: Option<&str>,
+) -> Result<()> {
+    let reason = match (loader, loaded_by) {
+        (Some(loader), None) if user != Some(loader) => format!(
             "snapshot {name} was loaded by the user {loader}, {NOT_YOURS}; if you mean theirs, say \
              `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"
         ),
-        (_, Some(expected)) if loader.as_ref() != Some(expected) => {
-            let loader = loader.as_deref().unwrap_or("the operator");
+        (_, Some(expected)) if loader != Some(expected) => {
+            let loader = loader.unwrap_or("the operator");
             format!("snapshot {name} was loaded by {loader}, who is not the user that `--loaded-by` names")
         }
-        _ => return Ok((rights, loader.clone())),
+        _ => return Ok(()),
     };
     Err(ErrorKind::Conflict.because(reason))
 }

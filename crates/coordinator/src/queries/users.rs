@@ -52,7 +52,8 @@ pub fn allow_load(view: View, user: &str, name: &str, bytes: u64) -> Result<()> 
 /// A load counts in place of the lost snapshot that it will replace. One of the name `asked_for` is about to begin.
 fn is_being_replaced(view: View, snapshot: &SnapshotRecord, asked_for: Option<&str>) -> bool {
     let Graph { name, user, .. } = &snapshot.graph;
-    !snapshot.removed && (asked_for == Some(name) || view.loads.named(name).is_some_and(|load| load.user == *user))
+    !snapshot.removed
+        && (asked_for == Some(name) || view.loads.named(name).is_some_and(|load| load.user == *user))
 }
 
 /// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other
@@ -175,5 +176,6 @@ fn bytes_kept_of(snapshot: &SnapshotRecord) -> u64 {
 fn snapshots_of(view: View, user: &str, asked_for: Option<&str>) -> u64 {
     let loaded =
         view.tables.snapshots.listed().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
-    (loaded.filter(|snapshot| !is_being_replaced(view, snapshot, asked_for)).count() + view.loads.of_user(user).count()) as u64
+    (loaded.filter(|snapshot| !is_being_replaced(view, snapshot, asked_for)).count()
+        + view.loads.of_user(user).count()) as u64
 }

@@ -95,7 +95,9 @@ impl Pool {
             None => MOST_FOR_ALL_JOBS / part,
             Some(Subject::Job(_)) => MOST_FOR_A_JOB,
             Some(Subject::Removal) if is_recent => MOST_RECENT,
-            Some(Subject::Load | Subject::Export | Subject::RemovedBatch | Subject::Administration) if is_recent => {
+            Some(Subject::Load | Subject::Export | Subject::RemovedBatch | Subject::Administration)
+                if is_recent =>
+            {
                 MOST_RECENT / part
             }
             Some(_) => MOST_FOR_A_SUBJECT / part,

@@ -45,7 +45,8 @@ impl Load {
 
     /// The request that began it, and those that follow it.
     pub fn requests(&self) -> Vec<Follower> {
-        let own = Follower { key: self.key.clone(), request: self.request.clone(), ticket: self.ticket.clone() };
+        let own =
+            Follower { key: self.key.clone(), request: self.request.clone(), ticket: self.ticket.clone() };
         std::iter::once(own).chain(self.followers.iter().cloned()).collect()
     }
 

@@ -377,7 +377,12 @@ impl Loads {
         self.open.remove(key).expect("the load is open")
     }
 
-    pub fn note_failure(&mut self, LoadRecord { name, user, requests, .. }: LoadRecord, error: &Error, at: Duration) {
+    pub fn note_failure(
+        &mut self,
+        LoadRecord { name, user, requests, .. }: LoadRecord,
+        error: &Error,
+        at: Duration,
+    ) {
         for Follower { key, request, .. } in requests {
             let failure =
                 FailedLoad { name: name.clone(), request, error: error.clone(), user: user.clone(), at };

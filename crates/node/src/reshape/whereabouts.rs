@@ -66,7 +66,7 @@ impl Whereabouts {
 impl State {
     fn ask(&mut self, sought: Sought) -> impl Future<Output = Result<Found, Fault>> + use<> {
         self.questions.ask(Report::Seek(sought)).map(|found| {
- found.ok_or_else(|| Fault::Network(None, "no leader can say where a column is".into()))
+            found.ok_or_else(|| Fault::Network(None, "no leader can say where a column is".into()))
         })
     }
 }

@@ -117,6 +117,7 @@ impl<'a> Tracer<'a> {
             conditions.push(format!("{column} = {time}"));
         }
         let request = EdgesRequest {
+            loaded_by: graph.user.clone(),
             among: Some(vec![from.clone(), to.clone()]),
             edge_where: (!conditions.is_empty()).then(|| conditions.join(" AND ")),
             limit: Some(u64::MAX),
@@ -135,7 +136,8 @@ impl<'a> Tracer<'a> {
     async fn snapshot(&self) -> Result<Graph> {
         let loaded_at = self.job.snapshot.as_ref().and_then(|snapshot| snapshot.loaded_at);
         let is_its_own = |graph: &Graph| {
-            let may_have_moved = loaded_at.is_some() && graph.name.starts_with(&Graph::moved_prefix(&self.job.graph));
+            let may_have_moved =
+                loaded_at.is_some() && graph.name.starts_with(&Graph::moved_prefix(&self.job.graph));
             graph.loaded_at == loaded_at && (graph.name == self.job.graph || may_have_moved)
         };
         self.service.graphs(self.user).await?.into_iter().find(is_its_own).ok_or_else(|| {

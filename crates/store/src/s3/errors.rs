@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::LazyLock;
 
-use regex::Regex;
 use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
+use regex::Regex;
 
 use crate::error::refusal;
 use crate::{Outage, Reach};

@@ -21,6 +21,23 @@ impl Rig {
         self.act(|cluster| cluster.revoke(&revocation, caller))
     }
 
+    /// Holds after every event. Only the jobs that these `changes` could concern are looked at.
+    pub(super) fn assert_open_jobs_would_be_admitted(&self, changes: &[Change]) {
+        let view = self.cluster.view();
+        let keys =
+            changes.iter().filter_map(|(Change::Put(name, _) | Change::Delete(name))| name.split_once('/'));
+        let jobs = if keys.clone().any(|(table, _)| ["grant", "snapshot"].contains(&table)) {
+            Vec::from_iter(view.tables.jobs.open())
+        } else {
+            let ids = keys.filter(|&(table, _)| table == "job").map(|(_, id)| JobId(id.parse().unwrap()));
+            ids.filter_map(|id| view.tables.jobs.job(id).ok()).collect()
+        };
+        for job in jobs.into_iter().filter(|job| job.end.is_none() && job.needs_grant) {
+            let rights = rights::of_open_job(view, job).expect("an open job has no grant");
+            rights.check_job(&job.line).and(rights::check_uses(view, job.acting_user(), job)).unwrap();
+        }
+    }
+
     fn submit_as_ann(&mut self, graph: &str, jobs: Vec<Value>) -> api::Result<api::BatchId> {
         let submission =
             Submission { graph: graph.into(), user: Some("ann".into()), ..self.submission(jobs) };

@@ -186,3 +186,15 @@ fn a_caller_leaves_one_trace_for_each_kind_of_subject_and_for_a_day() {
     flood(&mut rig, "bob", 0..200, Subject::Removal);
     assert_eq!(traces(&rig), 0);
 }
+
+#[test]
+fn a_try_that_quotes_no_clock_brings_no_removed_batch_back_however_many_were_submitted_since() {
+    let mut rig = Rig::new(2, None);
+    let ticket = super::commands::ticket("", 0, Subject::Submission);
+    submit(&mut rig, &ticket).unwrap();
+    flood(&mut rig, "", 1..300, Subject::Submission);
+    remove_first_job(&mut rig);
+    flood(&mut rig, "", 300..600, Subject::Submission);
+    rig.hand_over();
+    assert!(submit(&mut rig, &ticket).unwrap_err().message.contains(api::BATCH_REMOVED));
+}

@@ -27,7 +27,9 @@ fn a_load_is_listed_and_can_be_ended_before_its_client_asks_the_next_leader() {
 
 #[test]
 fn a_batch_goes_with_its_load_if_the_input_has_grown_but_not_if_it_has_other_ids() {
-    for (text, state) in [("src,dst\n1,2\n2,3\n", JobState::Running), ("src,dst\nann,bob\n", JobState::Failed)] {
+    for (text, state) in
+        [("src,dst\n1,2\n2,3\n", JobState::Running), ("src,dst\nann,bob\n", JobState::Failed)]
+    {
         let (file, request) = some_file();
         let mut rig = Rig::awaiting(&request);
         std::fs::write(file.path(), text).unwrap();
@@ -46,7 +48,9 @@ fn a_load_ends_if_its_client_is_refused_or_stays_away() {
         let mut rig = Rig::awaiting(&request);
         rig.hand_over();
         match is_refused {
-            true => rig.act(|it| it.note_refused_load(&request, &api::ErrorKind::Invalid.because("it is gone"))),
+            true => {
+                rig.act(|it| it.note_refused_load(&request, &api::ErrorKind::Invalid.because("it is gone")))
+            }
             false => rig.wait(310),
         }
         assert_eq!((listed(&rig), rig.job(1).state), (0, JobState::Failed));

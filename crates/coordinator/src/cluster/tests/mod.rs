@@ -284,6 +284,7 @@ impl Rig {
         let outcome = event(&mut self.cluster);
         for _ in 0..1000 {
             let effects = self.cluster.reconcile();
+            self.assert_open_jobs_would_be_admitted(&effects.changes);
             for change in effects.changes {
                 match change {
                     Change::Put(name, value) => self.catalogue.insert(name, value),
