@@ -42,6 +42,7 @@ mod jobs;
 mod load_records;
 mod loads;
 mod losses;
+mod misfits;
 mod moves;
 mod nodes;
 mod pieces;

@@ -38,6 +38,7 @@ mod leeway;
 mod load_records;
 mod losses;
 mod lost_catalogue;
+mod misfits;
 mod modelled;
 mod moves;
 mod narrowing;
